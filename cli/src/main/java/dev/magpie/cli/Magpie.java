@@ -1,0 +1,35 @@
+package dev.magpie.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. Exit status: 0 done, 1 a check or an operation failed, 2 bad usage or input. */
+@Command(
+    name = "magpie",
+    version = "magpie 0.1.0",
+    description = "Top merchants and latency percentiles, with bounds that always hold.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Magpie {
+  private Magpie() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Magpie()).setExecutionExceptionHandler(Magpie::report);
+  }
+
+  private static int report(Exception failure, CommandLine command, ParseResult parsed) {
+    String reason = failure.getMessage() == null ? failure.toString() : failure.getMessage();
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + reason);
+    return failure instanceof IllegalArgumentException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+}

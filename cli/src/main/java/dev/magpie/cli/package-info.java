@@ -1,0 +1,2 @@
+/** The magpie command. */
+package dev.magpie.cli;

@@ -1,0 +1,2 @@
+/** What an API server embeds to send its events. */
+package dev.magpie.client;

@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.magpie</groupId>
+    <artifactId>magpie</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>magpie-lab</artifactId>
+  <description>Load, exact checks, fault runs and benchmarks.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.magpie</groupId>
+      <artifactId>magpie-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.magpie</groupId>
+      <artifactId>magpie-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+  </dependencies>
+</project>

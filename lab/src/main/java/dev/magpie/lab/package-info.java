@@ -1,0 +1,2 @@
+/** Load, exact checks, fault runs and benchmarks. */
+package dev.magpie.lab;

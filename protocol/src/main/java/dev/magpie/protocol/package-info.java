@@ -1,0 +1,2 @@
+/** Events, batches, receipts, results, routing and their wire formats. */
+package dev.magpie.protocol;

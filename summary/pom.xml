@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.magpie</groupId>
+    <artifactId>magpie</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>magpie-summary</artifactId>
+  <description>Counter tables, latency summaries and merge trees, with bounds that always hold.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.dynatrace.hash4j</groupId>
+      <artifactId>hash4j</artifactId>
+    </dependency>
+  </dependencies>
+</project>
