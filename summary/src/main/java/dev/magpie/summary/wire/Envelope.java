@@ -1,0 +1,62 @@
+package dev.magpie.summary.wire;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+
+/**
+ * The frame around a summary that travels alone: a byte for its kind, a byte for the version of its
+ * form, the body, and the CRC32C of all three (big-endian).
+ *
+ * @param kind a letter that no other type uses
+ * @param version 1 to 255, raised whenever the body's form changes
+ */
+public record Envelope(char kind, int version) {
+  private static final int HEADER_BYTES = 2;
+
+  public byte[] wrap(Consumer<WireWriter> body) {
+    WireWriter out = new WireWriter();
+    out.writeByte(kind);
+    out.writeByte(version);
+    body.accept(out);
+    byte[] bytes = Arrays.copyOf(out.toByteArray(), out.size() + Integer.BYTES);
+    ByteBuffer.wrap(bytes).putInt(out.size(), checksum(bytes, out.size()));
+    return bytes;
+  }
+
+  /**
+   * Checks the frame and reads the body, which must use up its bytes. A constructor that refuses
+   * what was read, or a sum that overflows, also counts as damage.
+   *
+   * @throws DamagedBytesException if anything is amiss
+   */
+  public <T> T unwrap(byte[] bytes, Function<WireReader, T> body) {
+    int checked = bytes.length - Integer.BYTES;
+    WireReader.check(checked >= HEADER_BYTES, "it ends too early");
+    WireReader.check(
+        ByteBuffer.wrap(bytes).getInt(checked) == checksum(bytes, checked), "wrong checksum");
+    WireReader in = new WireReader(bytes, 0, checked);
+    WireReader.check(in.readByte() == kind, "it is another kind of summary");
+    int found = in.readByte();
+    if (found != version) {
+      throw new DamagedBytesException("version " + found + ", but this build reads " + version);
+    }
+    try {
+      T value = body.apply(in);
+      WireReader.check(in.remaining() == 0, "bytes follow its end");
+      return value;
+    } catch (DamagedBytesException e) {
+      throw e;
+    } catch (IllegalArgumentException | ArithmeticException e) {
+      throw new DamagedBytesException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static int checksum(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,69 @@
+package dev.magpie.summary.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** Appends values to a growing buffer, in the form that {@link WireReader} reads. */
+public final class WireWriter {
+  private static final int MAX_VARINT_BYTES = 10;
+
+  private byte[] buffer = new byte[64];
+  private int size;
+
+  /** Writes the low eight bits. */
+  public void writeByte(int value) {
+    reserve(1);
+    buffer[size++] = (byte) value;
+  }
+
+  /** Writes a value that is not negative, seven bits a byte, lowest first. */
+  public void writeVarint(long value) {
+    if (value < 0) {
+      throw new IllegalArgumentException("a varint cannot be negative: " + value);
+    }
+    writeBits(value);
+  }
+
+  /** Writes any value; those near zero, on either side, are short. */
+  public void writeSignedVarint(long value) {
+    writeBits((value << 1) ^ (value >> 63));
+  }
+
+  /** Writes the bytes without their length. */
+  public void writeBytes(byte[] bytes, int offset, int length) {
+    reserve(length);
+    System.arraycopy(bytes, offset, buffer, size, length);
+    size += length;
+  }
+
+  /** Writes the length of the text in UTF-8, then those bytes. */
+  public void writeString(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    writeVarint(bytes.length);
+    writeBytes(bytes, 0, bytes.length);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  private void writeBits(long bits) {
+    reserve(MAX_VARINT_BYTES);
+    while ((bits & ~0x7FL) != 0) {
+      buffer[size++] = (byte) (bits | 0x80);
+      bits >>>= 7;
+    }
+    buffer[size++] = (byte) bits;
+  }
+
+  private void reserve(int bytes) {
+    if (buffer.length - size < bytes) {
+      buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, Math.addExact(size, bytes)));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The binary forms' building blocks: varints, bounds-checked reading and a checked envelope. */
+package dev.magpie.summary.wire;
