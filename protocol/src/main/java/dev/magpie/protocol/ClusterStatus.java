@@ -1,0 +1,55 @@
+package dev.magpie.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's view of the cluster, as {@code /v1/status} gives it.
+ *
+ * @param node the node that answered
+ * @param ready whether every group has a serving owner and results are being published
+ * @param waitingFor in plain words, whatever holds the cluster or this node up
+ * @param settings absent until the node has joined
+ * @param lagMs how long ago the oldest unpublished window ended, or 0 if it has not
+ */
+public record ClusterStatus(
+    String node,
+    boolean ready,
+    List<String> waitingFor,
+    @Nullable ClusterSettings settings,
+    @Nullable String publisher,
+    @Nullable Long latestWindow,
+    long lagMs,
+    List<Node> nodes,
+    List<Group> groups) {
+
+  /**
+   * @param cpuMs the CPU time of the node's process so far
+   * @param storedBytes what its storage holds on disk
+   * @param shortSegments closed log segments of which it should hold a whole copy and does not yet
+   */
+  public record Node(
+      String id,
+      String url,
+      String machine,
+      List<String> roles,
+      boolean up,
+      long cpuMs,
+      long storedBytes,
+      int shortSegments) {}
+
+  /**
+   * The shards from {@code firstShard} to {@code lastShard}, which share a log.
+   *
+   * @param epoch rises at each takeover
+   * @param copies how many nodes its new entries reach
+   */
+  public record Group(
+      int group,
+      int firstShard,
+      int lastShard,
+      @Nullable String owner,
+      long epoch,
+      boolean serving,
+      int copies) {}
+}

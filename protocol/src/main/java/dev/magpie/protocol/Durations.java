@@ -1,0 +1,41 @@
+package dev.magpie.protocol;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Durations as people write them: {@code 500ms}, {@code 10s}, {@code 1h}, {@code never}. */
+public final class Durations {
+  /** Longer than any real time, yet safe to add to one. */
+  public static final long FOREVER_MS = 1L << 60;
+
+  private static final Pattern FORM = Pattern.compile("(\\d{1,9}(?:\\.\\d{1,3})?)(ms|s|m|h|d)");
+  private static final List<String> UNITS = List.of("d", "h", "m", "s", "ms");
+  private static final long[] UNIT_MS = {86_400_000, 3_600_000, 60_000, 1000, 1};
+
+  private Durations() {}
+
+  public static long parseMs(String text) {
+    Matcher form = FORM.matcher(text);
+    if (!form.matches()) {
+      throw new IllegalArgumentException("'" + text + "' is not a duration like 500ms, 10s or 1h");
+    }
+    return Math.round(Double.parseDouble(form.group(1)) * UNIT_MS[UNITS.indexOf(form.group(2))]);
+  }
+
+  /** Also takes {@code never} and {@code forever}. */
+  public static long parseLimitMs(String text) {
+    return text.equals("never") || text.equals("forever") ? FOREVER_MS : parseMs(text);
+  }
+
+  public static String format(long ms) {
+    if (ms >= FOREVER_MS) {
+      return "forever";
+    }
+    int unit = 0;
+    while (ms % UNIT_MS[unit] != 0) {
+      unit++;
+    }
+    return ms == 0 ? "0s" : ms / UNIT_MS[unit] + UNITS.get(unit);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.magpie.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/** Why a request got no answer. The status has its HTTP meaning on every protocol. */
+public final class Refusal extends RuntimeException {
+  public static final int INVALID = 400;
+  public static final int NOT_FOUND = 404;
+  public static final int TOO_OLD = 409;
+  public static final int EXPIRED = 410;
+  public static final int TOO_LARGE = 413;
+  public static final int OVERLOADED = 429;
+  public static final int UNAVAILABLE = 503;
+
+  private final int status;
+  private final @Nullable String field;
+
+  public Refusal(int status, @Nullable String field, String detail) {
+    // Refusals come by the thousand under overload, when a stack trace is least affordable.
+    super(detail, null, false, false);
+    this.status = status;
+    this.field = field;
+  }
+
+  public static Refusal invalid(String field, String fault) {
+    return new Refusal(INVALID, field, field + " " + fault);
+  }
+
+  public static Refusal overloaded(String detail) {
+    return new Refusal(OVERLOADED, null, detail);
+  }
+
+  public static Refusal unavailable(String detail) {
+    return new Refusal(UNAVAILABLE, null, detail);
+  }
+
+  public int status() {
+    return status;
+  }
+
+  /** The part of the input that is at fault, if one is. */
+  public @Nullable String field() {
+    return field;
+  }
+
+  public String detail() {
+    return String.valueOf(getMessage());
+  }
+
+  /** True if the outcome is unknown, so that the same request should be sent again. */
+  public boolean retryable() {
+    return status == OVERLOADED || status == UNAVAILABLE;
+  }
+}

@@ -1,0 +1,61 @@
+package dev.magpie.server.api;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.SavedBatch;
+import dev.magpie.server.cluster.RegionRegistry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node can do for its clients, apart from any protocol. Thread-safe, and no method blocks.
+ * Each throws, or fails its future with, a {@link dev.magpie.protocol.Refusal}: also while the node
+ * is still joining, or if it lacks the role.
+ */
+public interface Backend {
+  /** The published windows, both ends included; none if {@code latest < first}. */
+  record Published(long first, long latest) {}
+
+  /** Gives a replay in steps, so that a slow reader holds little memory. One call at a time. */
+  interface Replay {
+    /** The next batches, or none at the end. They may also hold events of other windows. */
+    CompletableFuture<List<SavedBatch>> next();
+  }
+
+  Layout layout();
+
+  /** Saves a batch, through whichever nodes own its shards. Answers within a few seconds. */
+  CompletableFuture<Receipt> save(Batch batch);
+
+  /** The URL of the node that owns all of this source's shards, if that is one other node. */
+  @Nullable String betterNodeFor(String source);
+
+  /** Never stale: it covers every result that any node showed before the call. */
+  CompletableFuture<Published> published();
+
+  /** What this node already knows to be published. It may lag. */
+  Published known();
+
+  /** Completes when this node knows the window to be published. Cancel it to stop waiting. */
+  CompletableFuture<Void> whenPublished(long window);
+
+  /**
+   * The JSON of the results from {@code from} on, which must be {@link #known}: at least one, and
+   * none after {@code to}.
+   */
+  CompletableFuture<List<byte[]>> results(long from, long to);
+
+  /** One group's events of these windows. Refused unless all are sealed and none has expired. */
+  CompletableFuture<Replay> replay(int group, long from, long to);
+
+  RegionRegistry regions();
+
+  /** Whether this node has joined and can reach what its roles need. */
+  boolean ready();
+
+  /** Always answers, within about a second. */
+  CompletableFuture<ClusterStatus> status();
+}

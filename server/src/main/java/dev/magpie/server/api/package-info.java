@@ -1,0 +1,2 @@
+/** The port that clients and readers talk to. */
+package dev.magpie.server.api;

@@ -1,0 +1,27 @@
+package dev.magpie.server.cluster;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The members of the cluster and the owners of its logs, as seen by one node that has joined.
+ * Thread-safe; no method blocks, and every future completes within some seconds.
+ */
+public interface Directory {
+  /** Cheap: the same object until something changes. */
+  ClusterView view();
+
+  /**
+   * Makes this node the log's owner at {@code epoch + 1}, if its epoch is still {@code epoch} (0 if
+   * it was never claimed). The view shows a claim that succeeded by the time the future completes.
+   *
+   * <p>A claim is not queued or retried while the store is out of reach: the reason for it would be
+   * stale by then. One that fails may yet have taken effect, and then shows in the view later.
+   */
+  CompletableFuture<Boolean> claim(String log, long epoch);
+
+  /** Whether the log's epoch was this one at some instant during the call. Never a stale read. */
+  CompletableFuture<Boolean> isCurrent(String log, long epoch);
+
+  /** Replaces what this node says of itself. */
+  CompletableFuture<Void> announce(Member self);
+}

@@ -1,0 +1,28 @@
+package dev.magpie.server.cluster;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Bounds the number of regions in the cluster, and with it the size of every summary. Thread-safe,
+ * and no method blocks. Futures fail with a {@link dev.magpie.protocol.Refusal}.
+ */
+public interface RegionRegistry {
+  /**
+   * @param fixed whether a region that is not listed is refused, even below the limit
+   */
+  record Listing(List<String> regions, int limit, boolean fixed) {}
+
+  /** Whether all are registered, from memory. This is on the way of every batch. */
+  boolean knowsAll(List<String> regions);
+
+  /** Registers all of these or none. */
+  CompletableFuture<Void> register(List<String> regions);
+
+  CompletableFuture<Listing> list();
+
+  /** Frees the region's place. Its saved events and published results stay. */
+  CompletableFuture<Listing> retire(String region);
+
+  CompletableFuture<Listing> replace(Listing listing);
+}

@@ -1,0 +1,15 @@
+package dev.magpie.server.cluster;
+
+/** A job that a node can hold. */
+public enum Role {
+  /** Takes events from clients. */
+  INGEST,
+  /** Owns groups of shards, folds, and may be the publisher. */
+  SHARD,
+  /** Holds copies of logs. */
+  STORAGE,
+  /** Votes on metadata. */
+  VOTER,
+  /** Serves results and replays. */
+  API
+}

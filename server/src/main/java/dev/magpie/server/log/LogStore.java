@@ -1,0 +1,36 @@
+package dev.magpie.server.log;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Named logs of entries, indexed from 0 without gaps. An entry is <em>durable</em> once it is
+ * fsynced on two machines; from then on it keeps its index and its bytes until it is trimmed.
+ *
+ * <p>Thread-safe, and no method blocks. Every future completes within some seconds; a failure's
+ * message tells an operator what the call was waiting for, and the caller may try again.
+ */
+public interface LogStore {
+  int MAX_ENTRY_BYTES = 4 << 20;
+
+  /**
+   * Becomes the log's only writer, creating the log if need be. Every entry that an earlier writer
+   * was told, or will ever be told, is durable lies below the new writer's {@link LogWriter#start},
+   * and all entries below that are durable.
+   *
+   * <p>Fails if a higher epoch has taken the log, so that a slow loser cannot oust the winner.
+   */
+  CompletableFuture<LogWriter> takeOver(String log, long epoch);
+
+  /**
+   * Reads the entries of {@code [from, to)}, which the caller knows to be durable. To bound memory
+   * it may stop early, after at least one. Fails if they are trimmed or no copy can be reached.
+   */
+  CompletableFuture<List<byte[]>> read(String log, long from, long to);
+
+  /** The index of the oldest entry that is not trimmed. It may lag behind a recent trim. */
+  CompletableFuture<Long> firstIndex(String log);
+
+  /** Gives back the space of entries below the index, or of as many of them as is convenient. */
+  CompletableFuture<Void> trim(String log, long before);
+}

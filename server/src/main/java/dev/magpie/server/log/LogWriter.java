@@ -1,0 +1,25 @@
+package dev.magpie.server.log;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The right to append to one log, until another writer fences it. For one thread at a time. */
+public interface LogWriter {
+  /** The index that this writer's first entry gets. The rest follow in the order of the calls. */
+  long start();
+
+  /**
+   * Completes when this entry and all before it are durable; futures complete in order. After a
+   * failure, which may mean that the log was taken over, the entry may or may not be in the log and
+   * every later append fails too.
+   */
+  CompletableFuture<Void> append(byte[] entry);
+
+  /** False while disks are so full that only the few entries which free space should be written. */
+  boolean hasRoom();
+
+  /** How many nodes new entries reach: three, or two while one is away. */
+  int copies();
+
+  /** Lets go of the log, without waiting. Appends that are under way may fail. */
+  void close();
+}

@@ -1,0 +1,2 @@
+/** Replicated, fenced, append-only logs. */
+package dev.magpie.server.log;

@@ -1,0 +1,44 @@
+package dev.magpie.server.runtime;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Runs tasks one at a time, in order. An object that belongs to a loop touches its state only
+ * there, and needs no locks. A task that throws has broken an invariant, and stops the node.
+ */
+public interface Loop extends Executor {
+  /** Elapsed time, which never jumps and is the same for all loops of a node. */
+  long nowMs();
+
+  void schedule(long delayMs, Runnable task);
+
+  /** Runs the task now and then for ever, with this pause between runs. */
+  default void repeat(long pauseMs, Runnable task) {
+    execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            task.run();
+            schedule(pauseMs, this);
+          }
+        });
+  }
+
+  /** Continues on this loop. Unlike a future's own callbacks, these cannot swallow an exception. */
+  default <T> void after(
+      CompletableFuture<T> future, Consumer<T> then, Consumer<Throwable> failed) {
+    future.whenComplete(
+        (value, failure) ->
+            execute(
+                failure == null ? () -> then.accept(value) : () -> failed.accept(cause(failure))));
+  }
+
+  /** The failure itself, without the wrapper that a chain of futures puts around it. */
+  static Throwable cause(Throwable failure) {
+    Throwable inner = failure.getCause();
+    return failure instanceof CompletionException && inner != null ? inner : failure;
+  }
+}
