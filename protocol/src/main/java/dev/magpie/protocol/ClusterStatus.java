@@ -24,6 +24,8 @@ public record ClusterStatus(
     List<Group> groups) {
 
   /**
+   * A member of the cluster.
+   *
    * @param cpuMs the CPU time of the node's process so far
    * @param storedBytes what its storage holds on disk
    * @param shortSegments closed log segments of which it should hold a whole copy and does not yet

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface RegionRegistry {
   /**
+   * The registered regions.
+   *
    * @param fixed whether a region that is not listed is refused, even below the limit
    */
   record Listing(List<String> regions, int limit, boolean fixed) {}

@@ -1,0 +1,31 @@
+package dev.magpie.server.cluster;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Small named values in the metadata store, changed by compare-and-set. A name is a path such as
+ * {@code logs/results}. Thread-safe; no method blocks, and every future completes within seconds.
+ */
+public interface Documents {
+  /** The version of a document that does not exist. */
+  int ABSENT = -1;
+
+  /** An absent document has no bytes. */
+  record Document(byte[] bytes, int version) {}
+
+  /** May be stale, but is never older than a write that this node has seen succeed or conflict. */
+  CompletableFuture<Document> read(String name);
+
+  /** Sees every write that completed anywhere before the call, at the price of a vote. */
+  CompletableFuture<Document> readLatest(String name);
+
+  /**
+   * Writes if the version is still this one; the new version is one higher. False means that it did
+   * not take effect. After a failure, it may have.
+   */
+  CompletableFuture<Boolean> write(String name, byte[] bytes, int version);
+
+  /** The last parts of the names in a folder. May be stale. */
+  CompletableFuture<List<String>> list(String folder);
+}
