@@ -1,0 +1,188 @@
+package dev.magpie.summary.counter;
+
+import dev.magpie.summary.wire.Envelope;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The heavy keys of one or more streams, with bounds that hold through any merge tree. Immutable.
+ *
+ * <p>Keys are divided among <i>columns</i>, and each stream carries keys of one column only. A
+ * stream then says nothing about another column's keys, so its error is not charged to them.
+ *
+ * <p>Invariant: a listed key's true count lies in {@code [lower, upper]}, which is no wider than
+ * its column's floor. Any other key's true count is at most its column's floor.
+ */
+public final class CounterSummary {
+  private static final Envelope ENVELOPE = new Envelope('C', 1);
+
+  private final int columnCount;
+  // Only the columns that have events.
+  private final SortedMap<Integer, Column> columns;
+  // Sorted by key, so merging needs no hash and the bytes have one form.
+  private final List<Entry> entries;
+  private final long total;
+
+  CounterSummary(int columnCount, SortedMap<Integer, Column> columns, List<Entry> entries) {
+    this.columnCount = columnCount;
+    this.columns = columns;
+    this.entries = entries;
+    this.total = columns.values().stream().mapToLong(Column::total).reduce(0, Math::addExact);
+  }
+
+  static CounterSummary ofColumn(
+      int column, int columnCount, long total, long floor, List<Entry> entries) {
+    if (column < 0 || column >= columnCount) {
+      throw new IllegalArgumentException("there is no column " + column + " of " + columnCount);
+    }
+    SortedMap<Integer, Column> columns = new TreeMap<>();
+    if (total > 0) {
+      columns.put(column, new Column(total, floor));
+    }
+    return new CounterSummary(columnCount, columns, entries.stream().sorted(Entry.BY_KEY).toList());
+  }
+
+  /**
+   * Summarises the union of disjoint streams, and keeps the {@code keep} keys with the highest
+   * upper counts. Only that cut loses anything. The order of the parts does not matter.
+   *
+   * @throws IllegalArgumentException if there are no parts, if they differ in their number of
+   *     columns, or if they list one key in two columns
+   */
+  public static CounterSummary merge(List<CounterSummary> parts, int keep) {
+    checkKeep(keep);
+    return sum(parts).cut(keep);
+  }
+
+  /** The exact number of events. */
+  public long total() {
+    return total;
+  }
+
+  /** The number of listed keys. */
+  public int size() {
+    return entries.size();
+  }
+
+  /** The number of columns that keys are divided among. */
+  public int columns() {
+    return columnCount;
+  }
+
+  /** Whether every event came from this column; an empty summary fits any. */
+  public boolean isWithinColumn(int column) {
+    return columns.keySet().stream().allMatch(id -> id == column);
+  }
+
+  /** The highest floor. No interval is wider, and no key that is left out was seen more often. */
+  public long maxError() {
+    return columns.values().stream().mapToLong(Column::floor).max().orElse(0);
+  }
+
+  /** The {@code k} keys with the largest counts, or all listed keys if there are fewer. */
+  public TopKeys top(int k) {
+    return TopKeys.of(entries, maxError(), k);
+  }
+
+  public void writeTo(WireWriter out) {
+    CounterCodec.write(columnCount, columns, entries, out);
+  }
+
+  /** Reads what {@link #writeTo} wrote, and checks every invariant that needs no events. */
+  public static CounterSummary readFrom(WireReader in) {
+    return CounterCodec.read(in);
+  }
+
+  public byte[] toBytes() {
+    return ENVELOPE.wrap(this::writeTo);
+  }
+
+  /**
+   * Reads what {@link #toBytes} wrote.
+   *
+   * @throws dev.magpie.summary.wire.DamagedBytesException if the bytes are anything else
+   */
+  public static CounterSummary fromBytes(byte[] bytes) {
+    return ENVELOPE.unwrap(bytes, CounterSummary::readFrom);
+  }
+
+  List<Entry> entries() {
+    return entries;
+  }
+
+  static void checkKeep(int keep) {
+    if (keep < 1) {
+      throw new IllegalArgumentException("a summary must keep at least one key, not " + keep);
+    }
+  }
+
+  /**
+   * True counts add, so bounds add. A part that does not list a key adds [0, its floor]. Hence the
+   * upper count is the sum of all floors, plus the excess over its floor in each part that does.
+   */
+  private static CounterSummary sum(List<CounterSummary> parts) {
+    if (parts.isEmpty()) {
+      throw new IllegalArgumentException("there is nothing to merge");
+    }
+    int columnCount = parts.get(0).columnCount;
+    SortedMap<Integer, Column> columns = new TreeMap<>();
+    List<Entry> excesses = new ArrayList<>();
+    for (CounterSummary part : parts) {
+      if (part.columnCount != columnCount) {
+        throw new IllegalArgumentException(
+            "cannot merge summaries of " + columnCount + " and " + part.columnCount + " columns");
+      }
+      part.columns.forEach((id, column) -> columns.merge(id, column, Column::plus));
+      for (Entry entry : part.entries) {
+        long excess = entry.upper() - floorOf(entry, part.columns);
+        excesses.add(new Entry(entry.key(), entry.column(), entry.lower(), excess));
+      }
+    }
+    excesses.sort(Entry.BY_KEY);
+
+    // No sum below overflows: it is at most the column's total, which was added exactly.
+    List<Entry> sums = new ArrayList<>();
+    for (int next = 0; next < excesses.size(); ) {
+      Entry first = excesses.get(next);
+      long lower = 0;
+      long upper = floorOf(first, columns);
+      while (next < excesses.size() && Arrays.equals(excesses.get(next).key(), first.key())) {
+        Entry entry = excesses.get(next++);
+        if (entry.column() != first.column()) {
+          throw new IllegalArgumentException(
+              "one key is in columns " + first.column() + " and " + entry.column());
+        }
+        lower += entry.lower();
+        upper += entry.upper();
+      }
+      sums.add(new Entry(first.key(), first.column(), lower, upper));
+    }
+    return new CounterSummary(columnCount, columns, sums);
+  }
+
+  /** A dropped key raises the floor of its own column, and of no other, to its upper count. */
+  private CounterSummary cut(int keep) {
+    Cut cut = new Cut(entries.size(), i -> entries.get(i).upper(), keep);
+    SortedMap<Integer, Column> raised = new TreeMap<>(columns);
+    List<Entry> kept = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (cut.keeps(entry.upper())) {
+        kept.add(entry);
+      } else {
+        raised.computeIfPresent(
+            entry.column(), (id, column) -> column.withFloorAtLeast(entry.upper()));
+      }
+    }
+    return new CounterSummary(columnCount, raised, kept);
+  }
+
+  private static long floorOf(Entry entry, SortedMap<Integer, Column> columns) {
+    return Objects.requireNonNull(columns.get(entry.column())).floor();
+  }
+}

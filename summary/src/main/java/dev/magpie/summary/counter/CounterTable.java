@@ -1,0 +1,146 @@
+package dev.magpie.summary.counter;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Counts the keys of one stream in bounded memory. It is exact until it is full; then it evicts its
+ * lighter half, and goes on with a lower and an upper count for each key. Not thread-safe.
+ *
+ * <p>This is Space-Saving (Metwally et al., 2005), evicting in batches so that a known key costs
+ * one lookup and one addition. The same stream gives the same summary on any machine.
+ *
+ * <p>Invariant: a key in the table was seen between {@code upper - missed} and {@code upper} times,
+ * and any other key at most as often as its floor says. After n events no floor exceeds {@code n /
+ * (guaranteedCapacity() / 2 + 1)}.
+ */
+public final class CounterTable {
+  public static final int MAX_KEY_BYTES = 128;
+
+  /** Sized for a shard that sees some hundred thousand events in a window. */
+  public static final int DEFAULT_CAPACITY = 4096;
+
+  /** How many entries a shard should ship: about 20 KB of 21-byte names. */
+  public static final int DEFAULT_KEEP = 1024;
+
+  private static final int CELLS_PER_ENTRY = 8;
+  // Memory is budgeted for keys of 48 bytes on average. Longer ones leave room for fewer entries,
+  // though never for fewer than this.
+  private static final int LONGEST_KEYS_HELD = 1024;
+  private static final int TAIL_WORDS_PER_ENTRY = 3;
+
+  private final int guaranteedCapacity;
+  private final int capacity;
+  // Its counts are the upper counts.
+  private final KeyStore store;
+  private final Floors floors;
+  // By entry: the key's floor when it was admitted. Empty while the table is exact.
+  private long[] missed = {};
+  private int survivors;
+  private long total;
+
+  /**
+   * Starts empty, and grows as keys arrive.
+   *
+   * @param capacity the most keys held at once, from 2 to 2^20
+   */
+  public CounterTable(int capacity) {
+    this(capacity, KeyHash.SECRET);
+  }
+
+  CounterTable(int capacity, KeyHash indexHash) {
+    if (capacity < 2 || capacity > KeyStore.MAX_CAPACITY) {
+      throw new IllegalArgumentException("capacity must be from 2 to 2^20, not " + capacity);
+    }
+    int tailCapacity =
+        Math.max(
+            capacity * TAIL_WORDS_PER_ENTRY,
+            Math.min(capacity, LONGEST_KEYS_HELD) * KeyStore.MAX_TAIL_WORDS);
+    this.capacity = capacity;
+    this.guaranteedCapacity = tailCapacity / KeyStore.MAX_TAIL_WORDS;
+    this.store = new KeyStore(capacity, tailCapacity, indexHash);
+    this.floors = new Floors(capacity * CELLS_PER_ENTRY);
+  }
+
+  /** Counts one event. The key has 1 to 128 bytes, and is copied if it is new. */
+  public void add(byte[] key, int offset, int length) {
+    if (!store.increment(key, offset, length)) {
+      admit(key, offset, length);
+    }
+    total++;
+  }
+
+  public long total() {
+    return total;
+  }
+
+  /**
+   * Takes a snapshot of the {@code keep} keys with the highest upper counts.
+   *
+   * <p>The caller promises that keys are divided among {@code columns} classes, and that this table
+   * saw only keys of class {@code column}. If any key can reach any table, pass 0 and 1.
+   */
+  public CounterSummary summarize(int column, int columns, int keep) {
+    CounterSummary.checkKeep(keep);
+    Cut cut = new Cut(store.size(), store::count, keep);
+    List<Entry> entries = new ArrayList<>();
+    for (int entry = 0; entry < store.size(); entry++) {
+      long upper = store.count(entry);
+      if (cut.keeps(upper)) {
+        long lower = isExact() ? upper : upper - missed[entry];
+        entries.add(new Entry(store.key(entry), column, lower, upper));
+      }
+    }
+    long floor = Math.max(floors.highest(), cut.threshold());
+    return CounterSummary.ofColumn(column, columns, total, floor, entries);
+  }
+
+  /** How many keys fit however long they are. Up to 48 bytes each, the whole capacity does. */
+  public int guaranteedCapacity() {
+    return guaranteedCapacity;
+  }
+
+  /** The bytes in this table's arrays now. */
+  public long memoryBytes() {
+    return store.memoryBytes() + floors.memoryBytes() + (long) Long.BYTES * missed.length;
+  }
+
+  /** What {@link #memoryBytes} never exceeds, whatever the stream. */
+  public long maxMemoryBytes() {
+    return store.maxMemoryBytes() + floors.maxMemoryBytes() + (long) Long.BYTES * capacity;
+  }
+
+  private boolean isExact() {
+    return floors.highest() == 0;
+  }
+
+  private void admit(byte[] key, int offset, int length) {
+    while (!store.hasRoomFor(length)) {
+      evictLighterHalf();
+    }
+    int entry = store.append(key, offset, length);
+    long floor = 0;
+    if (!isExact()) {
+      floor = floors.of(store.hash(entry, KeyHash.PUBLIC));
+      missed[entry] = floor;
+    }
+    store.setCount(entry, floor + 1);
+  }
+
+  private void evictLighterHalf() {
+    if (isExact()) {
+      missed = new long[capacity];
+    }
+    Cut cut = new Cut(store.size(), store::count, store.size() / 2);
+    survivors = 0;
+    store.retain(
+        entry -> {
+          if (cut.keeps(store.count(entry))) {
+            missed[survivors++] = missed[entry];
+            return true;
+          }
+          floors.raise(store.hash(entry, KeyHash.PUBLIC), store.count(entry));
+          return false;
+        });
+  }
+}
