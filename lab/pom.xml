@@ -12,6 +12,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+      <version>4.1.0</version>
+    </dependency>
+    <dependency>
       <groupId>dev.magpie</groupId>
       <artifactId>magpie-client</artifactId>
     </dependency>

@@ -1,0 +1,2 @@
+/** Events as CSV. */
+package dev.magpie.lab.csv;

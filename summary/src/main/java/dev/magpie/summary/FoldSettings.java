@@ -1,0 +1,74 @@
+package dev.magpie.summary;
+
+import dev.magpie.summary.tree.TreeShape;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
+
+/**
+ * What all the parts of a fold must agree on, and the policy that gives each summary type its tree.
+ *
+ * @param spread the number of shards in which one merchant can live; it divides {@code shards}
+ * @param counterTree {@code auto}, or a name that {@link TreeShape#parse} takes
+ * @param latencyTree likewise
+ */
+public record FoldSettings(int shards, int spread, String counterTree, String latencyTree) {
+  public static final String AUTO = "auto";
+
+  /**
+   * Each level of merges can add n / keep to a count's error, whatever its fan-in, so the least
+   * depth is best. The fan-in is capped only because a merge holds all its inputs.
+   */
+  private static final TreeShape COUNTER_POLICY = new TreeShape.Kary(16);
+
+  /**
+   * A latency summary shrinks only by spending rank slack, and a merge finds fresh slack only in an
+   * input that has not been merged before. A chain has such an input at every step.
+   */
+  private static final TreeShape LATENCY_POLICY = new TreeShape.Chain();
+
+  public FoldSettings {
+    if (shards < 1 || shards > ShardSet.MAX_SHARDS) {
+      throw new IllegalArgumentException("shards must lie between 1 and " + ShardSet.MAX_SHARDS);
+    }
+    if (spread < 1 || shards % spread != 0) {
+      throw new IllegalArgumentException("spread must divide the number of shards");
+    }
+    shape(counterTree, COUNTER_POLICY);
+    shape(latencyTree, LATENCY_POLICY);
+  }
+
+  /** With the trees that the policy chooses. */
+  public static FoldSettings of(int shards, int spread) {
+    return new FoldSettings(shards, spread, AUTO, AUTO);
+  }
+
+  /** Shard {@code s} is in column {@code s % columns()}; a merchant keeps to one column. */
+  public int columns() {
+    return shards / spread;
+  }
+
+  public TreeShape counterShape() {
+    return shape(counterTree, COUNTER_POLICY);
+  }
+
+  public TreeShape latencyShape() {
+    return shape(latencyTree, LATENCY_POLICY);
+  }
+
+  void writeTo(WireWriter out) {
+    out.writeVarint(shards);
+    out.writeVarint(spread);
+    out.writeString(counterTree);
+    out.writeString(latencyTree);
+  }
+
+  static FoldSettings readFrom(WireReader in) {
+    int shards = in.readInt("the number of shards", 1, ShardSet.MAX_SHARDS);
+    return new FoldSettings(
+        shards, in.readInt("spread", 1, shards), in.readString(), in.readString());
+  }
+
+  private static TreeShape shape(String name, TreeShape policy) {
+    return name.equals(AUTO) ? policy : TreeShape.parse(name);
+  }
+}
