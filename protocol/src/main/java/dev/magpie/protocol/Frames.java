@@ -1,0 +1,63 @@
+package dev.magpie.protocol;
+
+import java.util.Arrays;
+
+/**
+ * The binary client protocol, which shares a node's port with HTTP.
+ *
+ * <pre>
+ * client = opening frame*     each frame holds one {@link Batch}
+ * node   = frame*             each frame holds one {@link Reply}, the first a greeting
+ * frame  = length payload     the length is four big-endian bytes, and counts the payload only
+ * </pre>
+ *
+ * A client need not wait for the greeting. A connection carries one session, so a sequence names a
+ * batch. Each batch gets one reply, in any order. A node that cannot go on (it has not joined, or
+ * the bytes make no sense) sends a refusal for {@link #NO_SEQUENCE} and closes the connection.
+ */
+public final class Frames {
+  public static final int OPENING_BYTES = 5;
+  public static final int LENGTH_BYTES = 4;
+
+  /** Room for a receipt that redates every event of the largest batch. */
+  public static final int MAX_REPLY_BYTES = 1 << 20;
+
+  /** Marks a refusal of the whole connection. */
+  public static final long NO_SEQUENCE = -1;
+
+  // No HTTP or TLS request starts with 0x89. The last byte is the version.
+  private static final byte[] OPENING = {(byte) 0x89, 'M', 'G', 'P', 1};
+
+  private Frames() {}
+
+  public static byte[] opening() {
+    return OPENING.clone();
+  }
+
+  /** Whether a connection that starts with this byte speaks this protocol. */
+  public static boolean startsOpening(byte first) {
+    return first == OPENING[0];
+  }
+
+  /** Throws a {@link Refusal} unless these are the {@link #OPENING_BYTES} of this version. */
+  public static void checkOpening(byte[] opening) {
+    if (!Arrays.equals(opening, OPENING)) {
+      throw Refusal.invalid("opening", "is not that of protocol version " + OPENING[4]);
+    }
+  }
+
+  /** The sequence to refuse a batch under when it does not parse, or {@link #NO_SEQUENCE}. */
+  public static long sequenceOf(byte[] batch) {
+    try {
+      ByteSource in = new ByteSource(batch);
+      if (in.unsigned() != Batch.VERSION) {
+        return NO_SEQUENCE;
+      }
+      in.skip(in.count());
+      in.skip(in.count());
+      return Math.max(in.unsigned(), NO_SEQUENCE);
+    } catch (Refusal malformed) {
+      return NO_SEQUENCE;
+    }
+  }
+}

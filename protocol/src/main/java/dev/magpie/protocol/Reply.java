@@ -1,0 +1,126 @@
+package dev.magpie.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node sends in one of the {@link Frames}.
+ *
+ * <pre>
+ * greeting = 0 windowMs nodeCount url*
+ * saved    = 1 sequence betterNode saved redatedCount (index windowStep)*
+ * refused  = 2 sequence betterNode status field detail
+ * </pre>
+ *
+ * Numbers and text are written by {@link ByteSink}; absent text is empty. Sequences and window
+ * steps are signed. Readers ignore bytes after these, so that later versions can add fields.
+ */
+public sealed interface Reply {
+  /** The frame's payload, without its length. */
+  byte[] toBytes();
+
+  /** The URLs are of nodes that take events, and may be none. */
+  record Greeting(long windowMs, List<String> nodes) implements Reply {
+    private static final int KIND = 0;
+
+    public Greeting {
+      if (windowMs < Layout.MIN_WINDOW_MS) {
+        throw ByteSource.malformed("the window is too short");
+      }
+      nodes = List.copyOf(nodes);
+    }
+
+    @Override
+    public byte[] toBytes() {
+      ByteSink out = new ByteSink(64).unsigned(KIND).unsigned(windowMs).unsigned(nodes.size());
+      nodes.forEach(out::text);
+      return out.toBytes();
+    }
+
+    private static Greeting read(ByteSource in) {
+      long windowMs = in.unsigned();
+      List<String> nodes = new ArrayList<>();
+      for (int left = in.count(); left > 0; left--) {
+        nodes.add(in.text());
+      }
+      return new Greeting(windowMs, nodes);
+    }
+  }
+
+  /** {@code betterNode} is the URL of a node that would not have had to forward the batch. */
+  record Saved(long sequence, Receipt receipt, @Nullable String betterNode) implements Reply {
+    private static final int KIND = 1;
+
+    @Override
+    public byte[] toBytes() {
+      ByteSink out = new ByteSink(32).unsigned(KIND).signed(sequence).text(orEmpty(betterNode));
+      out.unsigned(receipt.saved()).unsigned(receipt.redated().size());
+      long window = 0;
+      for (Receipt.Redated event : receipt.redated()) {
+        out.unsigned(event.index()).signed(event.window() - window);
+        window = event.window();
+      }
+      return out.toBytes();
+    }
+
+    private static Saved read(ByteSource in) {
+      long sequence = in.signed();
+      String betterNode = orNull(in.text());
+      int saved = atMost(Batch.MAX_EVENTS, in.unsigned());
+      List<Receipt.Redated> redated = new ArrayList<>();
+      long window = 0;
+      for (int left = in.count(); left > 0; left--) {
+        int index = atMost(saved - 1, in.unsigned());
+        window += in.signed();
+        redated.add(new Receipt.Redated(index, window));
+      }
+      return new Saved(sequence, new Receipt(saved, redated), betterNode);
+    }
+  }
+
+  /** The sequence may be {@link Frames#NO_SEQUENCE}. */
+  record Refused(long sequence, Refusal refusal, @Nullable String betterNode) implements Reply {
+    private static final int KIND = 2;
+
+    @Override
+    public byte[] toBytes() {
+      ByteSink out = new ByteSink(128).unsigned(KIND).signed(sequence).text(orEmpty(betterNode));
+      out.unsigned(refusal.status()).text(orEmpty(refusal.field())).text(refusal.detail());
+      return out.toBytes();
+    }
+
+    private static Refused read(ByteSource in) {
+      long sequence = in.signed();
+      String betterNode = orNull(in.text());
+      Refusal refusal = new Refusal(atMost(999, in.unsigned()), orNull(in.text()), in.text());
+      return new Refused(sequence, refusal, betterNode);
+    }
+  }
+
+  /** Reads a frame's payload, or throws a {@link Refusal}. */
+  static Reply parse(byte[] payload) {
+    ByteSource in = new ByteSource(payload);
+    return switch (atMost(Byte.MAX_VALUE, in.unsigned())) {
+      case Greeting.KIND -> Greeting.read(in);
+      case Saved.KIND -> Saved.read(in);
+      case Refused.KIND -> Refused.read(in);
+      default -> throw ByteSource.malformed("unknown kind of reply");
+    };
+  }
+
+  private static int atMost(int limit, long number) {
+    if (number < 0 || number > limit) {
+      throw ByteSource.malformed("a number is out of range");
+    }
+    return (int) number;
+  }
+
+  private static String orEmpty(@Nullable String text) {
+    return text == null ? "" : text;
+  }
+
+  private static @Nullable String orNull(String text) {
+    return text.isEmpty() ? null : text;
+  }
+}

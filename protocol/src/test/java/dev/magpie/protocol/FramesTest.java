@@ -1,0 +1,61 @@
+package dev.magpie.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FramesTest {
+  private static final Receipt RECEIPT =
+      new Receipt(9, List.of(new Receipt.Redated(0, 179_900_001), new Receipt.Redated(8, -4)));
+
+  @Test
+  void repliesSurviveTheWire() {
+    for (Reply reply :
+        List.of(
+            new Reply.Greeting(10_000, List.of("http://a:1", "http://b:2")),
+            new Reply.Saved(7, RECEIPT, "http://b:2"),
+            new Reply.Saved(0, new Receipt(1, List.of()), null))) {
+      assertThat(Reply.parse(reply.toBytes())).isEqualTo(reply);
+    }
+    Reply refused = new Reply.Refused(Frames.NO_SEQUENCE, Refusal.invalid("region", "is"), null);
+    assertThat(Reply.parse(refused.toBytes())).usingRecursiveComparison().isEqualTo(refused);
+  }
+
+  @Test
+  void aReplyCutShortIsRefused() {
+    byte[] whole = new Reply.Saved(7, RECEIPT, "http://b:2").toBytes();
+    for (int length = 0; length < whole.length; length++) {
+      byte[] part = Arrays.copyOf(whole, length);
+      assertThatThrownBy(() -> Reply.parse(part)).isInstanceOf(Refusal.class);
+    }
+  }
+
+  @Test
+  void theLargestReceiptFitsAFrame() {
+    List<Receipt.Redated> all =
+        IntStream.range(0, Batch.MAX_EVENTS)
+            .mapToObj(i -> new Receipt.Redated(i, i % 2 == 0 ? Long.MAX_VALUE : 0))
+            .toList();
+    assertThat(new Reply.Saved(1, new Receipt(all.size(), all), null).toBytes().length)
+        .isLessThan(Frames.MAX_REPLY_BYTES);
+  }
+
+  @Test
+  void anotherVersionIsRefused() {
+    byte[] opening = Frames.opening();
+    Frames.checkOpening(opening);
+    opening[Frames.OPENING_BYTES - 1]++;
+    assertThatThrownBy(() -> Frames.checkOpening(opening)).isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void aDamagedBatchStillTellsItsSequence() {
+    byte[] batch = Batch.of(new BatchId("s", "x", 300), List.of(new Event(1, "m", "r", 2))).bytes();
+    assertThat(Frames.sequenceOf(Arrays.copyOf(batch, batch.length - 1))).isEqualTo(300);
+    assertThat(Frames.sequenceOf(Arrays.copyOf(batch, 3))).isEqualTo(Frames.NO_SEQUENCE);
+  }
+}
