@@ -1,0 +1,112 @@
+package dev.magpie.cli;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.GeneralCodingRules.ACCESS_STANDARD_STREAMS;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.Serializable;
+import org.junit.jupiter.api.Test;
+
+/** The directions in which code may depend on other code. */
+class ArchitectureTest {
+  private static final JavaClasses MAGPIE =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.magpie");
+
+  @Test
+  void modulesDependOnlyDownwards() {
+    layeredArchitecture()
+        .consideringOnlyDependenciesInLayers()
+        .ensureAllClassesAreContainedInArchitecture()
+        .layer("summary")
+        .definedBy("dev.magpie.summary..")
+        .layer("protocol")
+        .definedBy("dev.magpie.protocol..")
+        .optionalLayer("client")
+        .definedBy("dev.magpie.client..")
+        .layer("server")
+        .definedBy("dev.magpie.server..")
+        .layer("lab")
+        .definedBy("dev.magpie.lab..")
+        .layer("cli")
+        .definedBy("dev.magpie.cli..")
+        .whereLayer("summary")
+        .mayNotAccessAnyLayer()
+        .whereLayer("protocol")
+        .mayNotAccessAnyLayer()
+        .whereLayer("client")
+        .mayOnlyAccessLayers("protocol")
+        .whereLayer("server")
+        .mayOnlyAccessLayers("summary", "protocol")
+        .whereLayer("cli")
+        .mayNotBeAccessedByAnyLayer()
+        .check(MAGPIE);
+  }
+
+  @Test
+  void packagesFormNoCycles() {
+    slices().matching("dev.magpie.(**)").should().beFreeOfCycles().check(MAGPIE);
+  }
+
+  @Test
+  void summariesDoNoInputOrOutput() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.magpie.summary..")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(
+                    "java.io..",
+                    "java.net..",
+                    "java.nio.channels..",
+                    "java.nio.file..",
+                    "java.util.logging..",
+                    "org.slf4j..")
+                .and(not(type(Serializable.class))))
+        .orShould(ACCESS_STANDARD_STREAMS)
+        .check(MAGPIE);
+  }
+
+  @Test
+  void bookKeeperStaysInsideTheLog() {
+    onlyInside("org.apache.bookkeeper..", "dev.magpie.server.log..");
+  }
+
+  /** The log is let in because BookKeeper must be handed a ZooKeeper client. */
+  @Test
+  void zooKeeperStaysInsideTheCluster() {
+    onlyInside("org.apache.curator..", "dev.magpie.server.cluster..");
+    onlyInside("org.apache.zookeeper..", "dev.magpie.server.cluster..", "dev.magpie.server.log..");
+  }
+
+  /** A checker that shared code with the summaries could share their mistakes. */
+  @Test
+  void theCheckerUsesNothingThatItChecks() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.magpie.lab.verify..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("dev.magpie.summary..")
+        .allowEmptyShould(true)
+        .check(MAGPIE);
+  }
+
+  private static void onlyInside(String library, String... packages) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(packages)
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(library)
+        .check(MAGPIE);
+  }
+}
