@@ -1,0 +1,76 @@
+package dev.magpie.summary.latency;
+
+import java.util.List;
+
+/**
+ * Counts sorted batches into cells. Its counters are 16 bits wide and cover only the octaves seen,
+ * which keeps a typical one near 4 KB; they are moved to wide ones before any could overflow.
+ */
+final class HistogramRecorder {
+  private static final char[] NO_COUNTS = {};
+
+  private Histogram earlier = Histogram.EMPTY;
+  private char[] counts = NO_COUNTS;
+  private int firstCell;
+
+  // Invariant: the sum of counts, and at most Character.MAX_VALUE.
+  private int counted;
+
+  void add(long[] sorted, int size) {
+    if (counted + size > Character.MAX_VALUE) {
+      earlier = summarize(sorted, 0);
+      counts = NO_COUNTS;
+      counted = 0;
+    }
+    cover(Cells.of(sorted[0]), Cells.of(sorted[size - 1]));
+    char[] cells = counts;
+    int first = firstCell;
+    for (int i = 0; i < size; i++) {
+      cells[Cells.of(sorted[i]) - first]++;
+    }
+    counted += size;
+  }
+
+  /** All that was added and one more batch, which may be empty and is not kept. */
+  Histogram summarize(long[] sorted, int size) {
+    long[] dense = Scratch.get().cellCounts;
+    int from = Cells.COUNT;
+    int to = 0;
+    if (counted > 0) {
+      from = firstCell;
+      to = firstCell + counts.length;
+      for (int i = 0; i < counts.length; i++) {
+        dense[firstCell + i] = counts[i];
+      }
+    }
+    if (size > 0) {
+      from = Math.min(from, Cells.of(sorted[0]));
+      to = Math.max(to, Cells.of(sorted[size - 1]) + 1);
+      for (int i = 0; i < size; i++) {
+        dense[Cells.of(sorted[i])]++;
+      }
+    }
+    Histogram recent = Histogram.drain(dense, from, to);
+    return earlier.size() == 0 ? recent : Histogram.merge(List.of(earlier, recent));
+  }
+
+  long heapBytes() {
+    return (long) counts.length * Character.BYTES + earlier.heapBytes();
+  }
+
+  private void cover(int lowCell, int highCell) {
+    int from = lowCell / Cells.PER_OCTAVE * Cells.PER_OCTAVE;
+    int to = (highCell / Cells.PER_OCTAVE + 1) * Cells.PER_OCTAVE;
+    if (counted == 0) {
+      firstCell = from;
+    }
+    from = Math.min(from, firstCell);
+    to = Math.max(to, firstCell + counts.length);
+    if (to - from > counts.length) {
+      char[] wider = new char[to - from];
+      System.arraycopy(counts, 0, wider, firstCell - from, counts.length);
+      counts = wider;
+      firstCell = from;
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.magpie.summary.latency;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the latencies of one stream, such as one region in one shard and window. Not thread-safe.
+ *
+ * <p>Adding a value only appends four bytes to a buffer, so hundreds of recorders can take turns on
+ * a thread at one cache line each. A full buffer is sorted and enters both summaries at once. The
+ * result depends on nothing but the settings and the order of the values.
+ */
+public final class LatencyRecorder {
+  static final int BATCH = 2048;
+  private static final int FIRST_CAPACITY = 8;
+
+  private final LatencySettings settings;
+  private final RankRecorder ranks;
+  private final HistogramRecorder histogram = new HistogramRecorder();
+  private long flushed;
+
+  private int pending;
+  private int[] lowBits = new int[FIRST_CAPACITY];
+
+  /** Bits 32 to 39 of the pending values. Absent unless one has lasted over 71 minutes. */
+  private byte @Nullable [] highBits;
+
+  public LatencyRecorder() {
+    this(LatencySettings.DEFAULT);
+  }
+
+  public LatencyRecorder(LatencySettings settings) {
+    this.settings = settings;
+    this.ranks = new RankRecorder(settings);
+  }
+
+  /**
+   * Records one value.
+   *
+   * @throws IllegalArgumentException if it is outside [0, 2^40); nothing is recorded then
+   */
+  public void add(long micros) {
+    if (pending == lowBits.length) {
+      makeRoom();
+    }
+    if (micros >>> Integer.SIZE != 0) {
+      keepHighBits(micros);
+    }
+    lowBits[pending++] = (int) micros;
+  }
+
+  public long count() {
+    return flushed + pending;
+  }
+
+  /** Summarises all values so far. Recording may go on, and goes as if this had not been called. */
+  public LatencySummary summarize() {
+    if (count() == 0) {
+      return LatencySummary.empty(settings);
+    }
+    long[] sorted = sortPending();
+    return new LatencySummary(
+        settings,
+        count(),
+        settings.keepsRanks() ? ranks.summarize(sorted, pending) : RankSummary.EMPTY,
+        settings.keepsHistogram() ? histogram.summarize(sorted, pending) : Histogram.EMPTY);
+  }
+
+  /** The bytes in this recorder's arrays. Its objects take about 250 more. */
+  public long heapBytes() {
+    long buffer = (long) lowBits.length * Integer.BYTES + (highBits == null ? 0 : highBits.length);
+    return buffer + ranks.heapBytes() + histogram.heapBytes();
+  }
+
+  private void keepHighBits(long micros) {
+    if (micros < 0 || micros > LatencySummary.MAX_VALUE) {
+      throw new IllegalArgumentException("a latency must be in [0, 2^40): " + micros);
+    }
+    if (highBits == null) {
+      highBits = new byte[BATCH];
+    }
+    highBits[pending] = (byte) (micros >>> Integer.SIZE);
+  }
+
+  private void makeRoom() {
+    if (pending < BATCH) {
+      lowBits = Arrays.copyOf(lowBits, 2 * pending);
+      return;
+    }
+    long[] sorted = sortPending();
+    if (settings.keepsRanks()) {
+      ranks.add(sorted, pending);
+    }
+    if (settings.keepsHistogram()) {
+      histogram.add(sorted, pending);
+    }
+    flushed += pending;
+    pending = 0;
+    highBits = null;
+  }
+
+  private long[] sortPending() {
+    BatchSorter sorter = Scratch.get().sorter;
+    long[] values = sorter.input();
+    for (int i = 0; i < pending; i++) {
+      values[i] = Integer.toUnsignedLong(lowBits[i]);
+    }
+    if (highBits != null) {
+      for (int i = 0; i < pending; i++) {
+        values[i] |= Byte.toUnsignedLong(highBits[i]) << Integer.SIZE;
+      }
+    }
+    return sorter.sort(pending);
+  }
+}

@@ -1,0 +1,237 @@
+package dev.magpie.summary.latency;
+
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A tail-biased Greenwald-Khanna summary with explicit rank bounds. Immutable.
+ *
+ * <p>It is a staircase that brackets above(x), the number of values greater than x. Steps run from
+ * the largest value down. Each covers the x from its {@code start} up to, but not including, the
+ * start of the step before it. Three invariants hold:
+ *
+ * <ol>
+ *   <li>Truth: {@code least <= above(x) <= most} for every x of the step.
+ *   <li>Tightness: {@code most <= (1 + error) * least}.
+ *   <li>Order: starts fall, and both bounds rise, strictly. The first step is (maximum, 0, 0), and
+ *       the last is (-1, n, n), with the minimum as the start before it.
+ * </ol>
+ *
+ * <p>The first two are linear, so they survive adding staircases, in any tree. Joining neighbours
+ * keeps the first, and is done only where it keeps the second.
+ */
+final class RankSummary {
+  /** Errors are whole multiples of this, so no bound depends on floating point. */
+  static final double ERROR_UNIT = 0x1p-30;
+
+  /** Up to this many values nothing is compressed, so every answer is exact. */
+  static final int EXACT_COUNT = 1024;
+
+  static final int STRIDE = 3;
+  private static final int START = 0;
+  private static final int LEAST = 1;
+  private static final int MOST = 2;
+  private static final long BELOW_ALL = -1;
+
+  static final RankSummary EMPTY = new RankSummary(new long[] {BELOW_ALL, 0, 0}, 0);
+
+  private final long[] steps;
+  private final int error;
+
+  private RankSummary(long[] steps, int error) {
+    this.steps = steps;
+    this.error = error;
+  }
+
+  /** Adds all parts without loss, then compresses once, as far as the target error allows. */
+  static RankSummary merge(List<RankSummary> parts, int target) {
+    if (parts.size() == 1) {
+      return parts.get(0).plus(EMPTY, target);
+    }
+    int half = parts.size() / 2;
+    return sum(parts.subList(0, half)).plus(sum(parts.subList(half, parts.size())), target);
+  }
+
+  private static RankSummary sum(List<RankSummary> parts) {
+    return parts.size() == 1 ? parts.get(0) : merge(parts, 0);
+  }
+
+  RankSummary plus(RankSummary other, int target) {
+    return plus(other.steps, other.steps.length, other.error, target);
+  }
+
+  /** Adds a batch, smallest value first. Its own staircase is exact. */
+  RankSummary plus(long[] sorted, int size, int target) {
+    long[] batch = Scratch.get().batchSteps;
+    int at = -STRIDE;
+    long previous = Long.MAX_VALUE;
+    long above = 0;
+    // A value equal to the one before writes its bounds past the end, where the next overwrites.
+    for (int i = size - 1; i >= 0; i--, above++) {
+      long value = sorted[i];
+      batch[at + STRIDE + LEAST] = above;
+      batch[at + STRIDE + MOST] = above;
+      at += strideIfNegative(value - previous);
+      batch[at + START] = value;
+      previous = value;
+    }
+    at += STRIDE;
+    batch[at + START] = BELOW_ALL;
+    batch[at + LEAST] = size;
+    batch[at + MOST] = size;
+    return plus(batch, at + STRIDE, 0, target);
+  }
+
+  /**
+   * Adds two staircases and compresses in one pass from the top. A step of the sum joins the step
+   * above it unless that would break tightness; being greedy gives the fewest steps possible.
+   *
+   * <p>This loop is most of the cost of recording and of folding. Its choices are as good as
+   * random, so it makes them by arithmetic and not by branching.
+   */
+  private RankSummary plus(long[] b, int bLength, int bError, int target) {
+    long[] a = steps;
+    long count = count() + b[bLength - STRIDE + LEAST];
+    int joinError = count <= EXACT_COUNT ? 0 : target;
+    long[] out = Scratch.get().steps(Math.addExact(a.length, bLength));
+    int i = 0;
+    int j = 0;
+    int at = -STRIDE;
+    long ceiling = -1; // The largest `most` that the step at `at` may take on.
+    while (true) {
+      long difference = a[i + START] - b[j + START];
+      long start = a[i + START] - (difference & (difference >> 63));
+      if (start == BELOW_ALL) {
+        break;
+      }
+      long least = a[i + LEAST] + b[j + LEAST];
+      long most = a[i + MOST] + b[j + MOST];
+      long opens = (ceiling - most) >> 63;
+      out[at + STRIDE + LEAST] = least;
+      at += (int) opens & STRIDE;
+      out[at + START] = start;
+      out[at + MOST] = most;
+      ceiling ^= (ceiling ^ (least + allowance(least, joinError))) & opens;
+      i += STRIDE - strideIfNegative(difference);
+      j += STRIDE - strideIfNegative(-difference);
+    }
+    at += STRIDE;
+    out[at + START] = BELOW_ALL;
+    out[at + LEAST] = count;
+    out[at + MOST] = count;
+    int worst = Math.max(joinError, Math.max(error, bError));
+    return new RankSummary(Arrays.copyOf(out, at + STRIDE), worst);
+  }
+
+  private static int strideIfNegative(long value) {
+    return (int) (value >> 63) & STRIDE;
+  }
+
+  /** Exactly floor(least * error * 2^-30), for least below 2^59 and error below 2^33. */
+  private static long allowance(long least, int error) {
+    return Math.multiplyHigh(least << 4, (long) error << 30);
+  }
+
+  long count() {
+    return steps[steps.length - STRIDE + LEAST];
+  }
+
+  int error() {
+    return error;
+  }
+
+  /** The number of values kept: one for each step but the last. */
+  int size() {
+    return steps.length / STRIDE - 1;
+  }
+
+  /**
+   * The rank-th smallest value is the smallest x with above(x) <= n - rank. That is certain in a
+   * step whose {@code most} is so small, and impossible in one whose {@code least} is not.
+   */
+  Percentile atRank(long rank) {
+    long above = count() - rank;
+    long upper = startOfLastStepWithin(MOST, above);
+    long lower = startOfLastStepWithin(LEAST, above);
+    return new Percentile(lower + (upper - lower) / 2, lower, upper);
+  }
+
+  private long startOfLastStepWithin(int bound, long above) {
+    int at = 0;
+    while (steps[at + STRIDE + bound] <= above) {
+      at += STRIDE;
+    }
+    return steps[at + START];
+  }
+
+  /** The step that covers x, looking down from the given step. */
+  int stepOf(long x, int from) {
+    int step = from;
+    while (steps[step * STRIDE + START] > x) {
+      step++;
+    }
+    return step;
+  }
+
+  boolean allows(int step, long above) {
+    return steps[step * STRIDE + LEAST] <= above && above <= steps[step * STRIDE + MOST];
+  }
+
+  /**
+   * Writes the maximum, then for each further step how far its start falls, how far {@code least}
+   * rises, and how much of its allowance is unused, which after compression is little.
+   */
+  void writeTo(WireWriter out) {
+    out.writeVarint(error);
+    out.writeVarint(size());
+    out.writeVarint(steps[START]);
+    BitWriter bits = new BitWriter();
+    Scale fall = new Scale();
+    Scale rise = new Scale();
+    Scale unused = new Scale();
+    for (int at = STRIDE; at < steps.length - STRIDE; at += STRIDE) {
+      long least = steps[at + LEAST];
+      bits.write(steps[at - STRIDE + START] - steps[at + START] - 1, fall);
+      bits.write(least - steps[at - STRIDE + LEAST] - 1, rise);
+      bits.write(least + allowance(least, error) - steps[at + MOST], unused);
+    }
+    bits.finish(out);
+  }
+
+  /** The form itself cannot break tightness; the order is checked. */
+  static RankSummary readFrom(WireReader in, long count, int maxError) {
+    int error = in.readInt("the rank error", 0, count <= EXACT_COUNT ? 0 : maxError);
+    int size = in.readInt("the number of steps", 1, Integer.MAX_VALUE / STRIDE - 2);
+    long maximum = in.readLong("the maximum", 0, LatencySummary.MAX_VALUE);
+    BitReader bits = new BitReader(in, 3L * (size - 1));
+    Scale fall = new Scale();
+    Scale rise = new Scale();
+    Scale unused = new Scale();
+    long[] steps = new long[(size + 1) * STRIDE];
+    steps[START] = maximum;
+    int last = size * STRIDE;
+    for (int at = STRIDE; at < last; at += STRIDE) {
+      long start = steps[at - STRIDE + START] - bits.read(fall) - 1;
+      long least = steps[at - STRIDE + LEAST] + bits.read(rise) + 1;
+      WireReader.check(start >= 0 && least < count, "a step is out of range");
+      long most = least + allowance(least, error) - bits.read(unused);
+      WireReader.check(
+          most >= least && most > steps[at - STRIDE + MOST] && most < count,
+          "rank bounds are out of order");
+      steps[at + START] = start;
+      steps[at + LEAST] = least;
+      steps[at + MOST] = most;
+    }
+    bits.finish();
+    steps[last + START] = BELOW_ALL;
+    steps[last + LEAST] = count;
+    steps[last + MOST] = count;
+    return new RankSummary(steps, error);
+  }
+
+  long heapBytes() {
+    return (long) steps.length * Long.BYTES;
+  }
+}
