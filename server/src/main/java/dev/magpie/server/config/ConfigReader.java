@@ -1,0 +1,137 @@
+package dev.magpie.server.config;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.cluster.Role;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The file's keys and their defaults. */
+final class ConfigReader {
+  private static final String ENDPOINT_KEYS =
+      "id host port peer_port storage_port metadata_port quorum_port election_port";
+  private static final Pattern SIZE = Pattern.compile("(\\d{1,18}) ?(?:([KMGT])(i?))?B");
+
+  private ConfigReader() {}
+
+  static NodeConfig read(Table file, Path folder) {
+    file.only(
+        ENDPOINT_KEYS + " machine roles data_dir listen insecure voters zookeeper storage cluster");
+    Table storage = file.table("storage").only("copies max_bytes replace_after bookkeeper");
+    Table cluster =
+        file.table("cluster")
+            .only(
+                "window shards spread groups counter_tree latency_tree grace partial_after"
+                    + " retention results_retention region_limit");
+    List<Endpoint> voters = file.tables("voters").stream().map(ConfigReader::voter).toList();
+    Endpoint self = self(file, voters);
+    if (!file.has("voters") && !file.has("zookeeper")) {
+      voters = List.of(self);
+    }
+    String bookkeeper = storage.textOrNull("bookkeeper");
+    return new NodeConfig(
+        self,
+        file.has("machine") ? file.text("machine") : hostName(),
+        file.has("roles")
+            ? Set.copyOf(file.list("roles", ConfigReader::role))
+            : NodeConfig.possibleRoles(self, voters, bookkeeper),
+        folder.resolve(file.text("data_dir")),
+        file.text("listen", self.host()),
+        file.flag("insecure"),
+        voters,
+        file.textOrNull("zookeeper"),
+        bookkeeper,
+        storage.number("copies", 3),
+        storage.parsed("max_bytes", ConfigReader::bytes, NodeConfig.NO_CAP),
+        storage.parsed(
+            "replace_after", Durations::parseLimitMs, NodeConfig.DEFAULT_REPLACE_AFTER_MS),
+        settings(cluster),
+        cluster.parsed(
+            "results_retention", Durations::parseLimitMs, NodeConfig.DEFAULT_RESULTS_RETENTION_MS),
+        cluster.number("region_limit", NodeConfig.DEFAULT_REGION_LIMIT));
+  }
+
+  /** A voter need not repeat what the list says of it. */
+  private static Endpoint self(Table file, List<Endpoint> voters) {
+    String id = file.text("id");
+    Endpoint fallback =
+        voters.stream()
+            .filter(voter -> voter.id().equals(id))
+            .findFirst()
+            .orElseGet(() -> new Endpoint(id, "127.0.0.1", Ports.from(Ports.DEFAULT)));
+    return new Endpoint(id, file.text("host", fallback.host()), ports(file, fallback.ports()));
+  }
+
+  private static Endpoint voter(Table entry) {
+    entry.only(ENDPOINT_KEYS);
+    return new Endpoint(
+        entry.text("id"), entry.text("host"), ports(entry, Ports.from(Ports.DEFAULT)));
+  }
+
+  private static Ports ports(Table table, Ports fallback) {
+    int port = table.number("port", fallback.client());
+    // Not Ports.from(port): near the top of the range, a default that is not used may be invalid.
+    int shift = port - fallback.client();
+    return new Ports(
+        port,
+        table.number("peer_port", fallback.peer() + shift),
+        table.number("storage_port", fallback.storage() + shift),
+        table.number("metadata_port", fallback.metadata() + shift),
+        table.number("quorum_port", fallback.quorum() + shift),
+        table.number("election_port", fallback.election() + shift));
+  }
+
+  private static ClusterSettings settings(Table cluster) {
+    int shards = cluster.number("shards", 256);
+    long windowMs = cluster.parsed("window", Durations::parseMs, 10_000L);
+    Layout usual = Layout.of(windowMs, shards, Layout.defaultSpread(shards));
+    return new ClusterSettings(
+        new Layout(
+            windowMs,
+            shards,
+            cluster.number("spread", usual.spread()),
+            cluster.number("groups", usual.groups())),
+        cluster.text("counter_tree", "auto"),
+        cluster.text("latency_tree", "auto"),
+        cluster.parsed("grace", Durations::parseMs, 500L),
+        cluster.parsed("partial_after", Durations::parseLimitMs, 8_000L),
+        cluster.parsed("retention", Durations::parseLimitMs, 3_600_000L));
+  }
+
+  private static Role role(String name) {
+    for (Role role : Role.values()) {
+      if (role.name().toLowerCase(Locale.ROOT).equals(name)) {
+        return role;
+      }
+    }
+    throw new IllegalArgumentException(
+        "'" + name + "' is not ingest, shard, storage, voter or api");
+  }
+
+  private static long bytes(String text) {
+    Matcher size = SIZE.matcher(text);
+    NodeConfig.require(size.matches(), "'" + text + "' is not a size like 500MB or 2TiB");
+    long bytes = Long.parseLong(size.group(1));
+    int powers = size.group(2) == null ? 0 : "KMGT".indexOf(size.group(2)) + 1;
+    for (int i = 0; i < powers; i++) {
+      NodeConfig.require(bytes < Long.MAX_VALUE / 1024, "'" + text + "' is too large");
+      bytes *= size.group(3).isEmpty() ? 1000 : 1024;
+    }
+    return bytes;
+  }
+
+  private static String hostName() {
+    try {
+      return InetAddress.getLocalHost().getHostName();
+    } catch (UnknownHostException unknown) {
+      throw new IllegalArgumentException("machine must be given: this host has no name", unknown);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.magpie.server.config;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Durations;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a file that {@link ConfigReader} reads back as the same configuration. */
+final class ConfigWriter {
+  private final StringBuilder toml = new StringBuilder();
+
+  private ConfigWriter() {}
+
+  static String write(NodeConfig config) {
+    ConfigWriter out = new ConfigWriter();
+    out.line("# A Magpie node. docs/configuration.md explains each key.");
+    out.endpoint(config.self());
+    out.text("machine", config.machine());
+    out.bare(
+        "roles",
+        config.roles().stream()
+            .sorted()
+            .map(role -> quote(role.name().toLowerCase(Locale.ROOT)))
+            .toList());
+    out.text("data_dir", config.dataDir().toString());
+    out.text("listen", config.listen());
+    out.bare("insecure", config.insecure());
+    out.text("zookeeper", config.zookeeper());
+    out.storage(config);
+    out.cluster(config);
+    for (Endpoint voter : config.voters()) {
+      out.line("\n[[voters]]");
+      out.endpoint(voter);
+    }
+    return out.toml.toString();
+  }
+
+  private void storage(NodeConfig config) {
+    line("\n[storage]");
+    bare("copies", config.copies());
+    text("replace_after", Durations.format(config.replaceAfterMs()));
+    text("bookkeeper", config.bookkeeper());
+    if (config.maxStoredBytes() != NodeConfig.NO_CAP) {
+      text("max_bytes", config.maxStoredBytes() + "B");
+    }
+  }
+
+  private void cluster(NodeConfig config) {
+    ClusterSettings settings = config.settings();
+    line("\n[cluster]\n# Fixed for the cluster's life.");
+    text("window", Durations.format(settings.layout().windowMs()));
+    bare("shards", settings.layout().shards());
+    bare("spread", settings.layout().spread());
+    bare("groups", settings.layout().groups());
+    text("counter_tree", settings.counterTree());
+    text("latency_tree", settings.latencyTree());
+    line("# These may change, one node after another.");
+    text("grace", Durations.format(settings.graceMs()));
+    text("partial_after", Durations.format(settings.partialAfterMs()));
+    text("retention", Durations.format(settings.retentionMs()));
+    text("results_retention", Durations.format(config.resultsRetentionMs()));
+    bare("region_limit", config.regionLimit());
+  }
+
+  private void endpoint(Endpoint endpoint) {
+    text("id", endpoint.id());
+    text("host", endpoint.host());
+    bare("port", endpoint.ports().client());
+    bare("peer_port", endpoint.ports().peer());
+    bare("storage_port", endpoint.ports().storage());
+    bare("metadata_port", endpoint.ports().metadata());
+    bare("quorum_port", endpoint.ports().quorum());
+    bare("election_port", endpoint.ports().election());
+  }
+
+  private void text(String key, @Nullable String value) {
+    if (value != null) {
+      bare(key, quote(value));
+    }
+  }
+
+  private void bare(String key, Object value) {
+    line(key + " = " + value);
+  }
+
+  private void line(String line) {
+    toml.append(line).append('\n');
+  }
+
+  /** JSON's escapes are TOML's too. */
+  private static String quote(String text) {
+    return TextNode.valueOf(text).toString();
+  }
+}

@@ -1,0 +1,186 @@
+package dev.magpie.server.config;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Role;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node is told. docs/configuration.md describes each value.
+ *
+ * @param voters sorted by id; empty exactly when {@code zookeeper} names an external ensemble
+ * @param zookeeper as {@code host:port,host:port/root}
+ * @param bookkeeper the metadata URI of an external BookKeeper
+ * @param maxStoredBytes {@link #NO_CAP}, or the most that this node's storage may hold
+ */
+public record NodeConfig(
+    Endpoint self,
+    String machine,
+    Set<Role> roles,
+    Path dataDir,
+    String listen,
+    boolean insecure,
+    List<Endpoint> voters,
+    @Nullable String zookeeper,
+    @Nullable String bookkeeper,
+    int copies,
+    long maxStoredBytes,
+    long replaceAfterMs,
+    ClusterSettings settings,
+    long resultsRetentionMs,
+    int regionLimit) {
+  public static final long NO_CAP = Long.MAX_VALUE;
+  public static final long DEFAULT_REPLACE_AFTER_MS = 5 * 60_000;
+  public static final long DEFAULT_RESULTS_RETENTION_MS = 30 * 86_400_000L;
+  public static final int DEFAULT_REGION_LIMIT = 1024;
+
+  // The list of regions is one document, and ZooKeeper holds none above a megabyte.
+  private static final int MAX_REGION_LIMIT = 4096;
+
+  public NodeConfig {
+    roles = Set.copyOf(roles);
+    dataDir = dataDir.toAbsolutePath().normalize();
+    voters = voters.stream().sorted(Comparator.comparing(Endpoint::id)).toList();
+    require(!machine.isBlank(), "machine must not be empty");
+    require(!roles.isEmpty(), "roles must not be empty");
+    require(
+        insecure || isLoopback(listen),
+        "listening on "
+            + listen
+            + " lets anyone who reaches it read and change everything, as there is no TLS or"
+            + " authentication; on a network that you trust, set insecure = true");
+    checkMetadata(self, roles, voters, zookeeper);
+    if (bookkeeper != null) {
+      require(
+          bookkeeper.matches("[a-z+]+://.+/.+"),
+          "storage.bookkeeper must be a URI like zk+hierarchical://host:2181/ledgers");
+      require(
+          !roles.contains(Role.STORAGE), "with storage.bookkeeper, no node has the role storage");
+    }
+    require(copies == 1 || copies == 3, "storage.copies must be 3, or 1 for a single node");
+    require(copies == 3 || voters.size() <= 1, "storage.copies = 1 is only for a single node");
+    require(maxStoredBytes > 0, "storage.max_bytes must be more than zero");
+    require(replaceAfterMs > 0, "storage.replace_after must be more than zero");
+    require(resultsRetentionMs > 0, "cluster.results_retention must be more than zero");
+    require(
+        regionLimit >= 1 && regionLimit <= MAX_REGION_LIMIT,
+        "cluster.region_limit must lie between 1 and " + MAX_REGION_LIMIT);
+  }
+
+  /** A node with every role that it can hold, which counts as a machine of its own. */
+  public static NodeConfig local(
+      Endpoint self, Path dataDir, List<Endpoint> voters, int copies, ClusterSettings settings) {
+    return new NodeConfig(
+        self,
+        self.id(),
+        possibleRoles(self, voters, null),
+        dataDir,
+        self.host(),
+        false,
+        voters,
+        null,
+        null,
+        copies,
+        NO_CAP,
+        DEFAULT_REPLACE_AFTER_MS,
+        settings,
+        DEFAULT_RESULTS_RETENTION_MS,
+        DEFAULT_REGION_LIMIT);
+  }
+
+  /** A relative {@code data_dir} starts at the file's folder. */
+  public static NodeConfig read(Path file) throws IOException {
+    String toml = Files.readString(file);
+    try {
+      return parse(toml, file.toAbsolutePath().resolveSibling(""));
+    } catch (IllegalArgumentException bad) {
+      throw new IllegalArgumentException(file + ": " + bad.getMessage(), bad);
+    }
+  }
+
+  public static NodeConfig parse(String toml, Path folder) {
+    return ConfigReader.read(Table.parse(toml), folder);
+  }
+
+  /** Spells out every value, so that a later change of a default does not change this node. */
+  public String toToml() {
+    return ConfigWriter.write(this);
+  }
+
+  public String id() {
+    return self.id();
+  }
+
+  public Ports ports() {
+    return self.ports();
+  }
+
+  public boolean has(Role role) {
+    return roles.contains(role);
+  }
+
+  public Member member() {
+    return new Member(
+        id(), machine, roles, self.url(), self.peerAddress(), self.storageAddress(), false);
+  }
+
+  static Set<Role> possibleRoles(
+      Endpoint self, List<Endpoint> voters, @Nullable String bookkeeper) {
+    Set<Role> roles = EnumSet.allOf(Role.class);
+    if (voters.stream().noneMatch(voter -> voter.id().equals(self.id()))) {
+      roles.remove(Role.VOTER);
+    }
+    if (bookkeeper != null) {
+      roles.remove(Role.STORAGE);
+    }
+    return roles;
+  }
+
+  static void require(boolean condition, String rule) {
+    if (!condition) {
+      throw new IllegalArgumentException(rule);
+    }
+  }
+
+  private static void checkMetadata(
+      Endpoint self, Set<Role> roles, List<Endpoint> voters, @Nullable String zookeeper) {
+    if (zookeeper == null) {
+      require(Set.of(1, 3, 5).contains(voters.size()), "there must be 1, 3 or 5 voters");
+    } else {
+      require(voters.isEmpty(), "give either voters or zookeeper, not both");
+      require(
+          zookeeper.matches("[^/,\\s]+:\\d+(,[^/,\\s]+:\\d+)*(/[\\w-][\\w.-]*)+"),
+          "zookeeper must be servers and a root path, like zk1:2181,zk2:2181/magpie");
+    }
+    require(
+        voters.stream().map(Endpoint::id).distinct().count() == voters.size(),
+        "two voters have the same id");
+    require(
+        voters.stream().map(Endpoint::peerAddress).distinct().count() == voters.size(),
+        "two voters have the same host and port");
+    boolean listed = voters.stream().anyMatch(voter -> voter.id().equals(self.id()));
+    require(
+        listed == roles.contains(Role.VOTER),
+        self.id() + " must have the role voter exactly if it is among the voters");
+    require(
+        !listed || voters.contains(self),
+        "the host or ports of " + self.id() + " differ from its entry among the voters");
+  }
+
+  private static boolean isLoopback(String host) {
+    try {
+      return InetAddress.getByName(host).isLoopbackAddress();
+    } catch (UnknownHostException unknown) {
+      return false;
+    }
+  }
+}

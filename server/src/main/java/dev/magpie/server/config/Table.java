@@ -1,0 +1,112 @@
+package dev.magpie.server.config;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A TOML table whose complaints name the key at fault. */
+final class Table {
+  private final String prefix;
+  private final JsonNode values;
+
+  private Table(String prefix, JsonNode values) {
+    this.prefix = prefix;
+    this.values = values;
+  }
+
+  static Table parse(String toml) {
+    try {
+      return new Table("", new TomlMapper().readTree(toml));
+    } catch (JsonProcessingException bad) {
+      JsonLocation at = bad.getLocation();
+      String line = at == null ? "" : " near line " + at.getLineNr();
+      throw new IllegalArgumentException("not TOML" + line + ": " + bad.getOriginalMessage(), bad);
+    }
+  }
+
+  /** Refuses any key but these, which are separated by spaces. */
+  Table only(String keys) {
+    List<String> known = List.of(keys.split(" "));
+    for (var property : values.properties()) {
+      NodeConfig.require(
+          known.contains(property.getKey()),
+          "unknown key "
+              + prefix
+              + property.getKey()
+              + "; known here: "
+              + String.join(", ", known));
+    }
+    return this;
+  }
+
+  boolean has(String key) {
+    return values.has(key);
+  }
+
+  String text(String key) {
+    NodeConfig.require(has(key), prefix + key + " is missing");
+    return value(key, JsonNode::isTextual, "text in quotes").asText();
+  }
+
+  String text(String key, String fallback) {
+    return has(key) ? text(key) : fallback;
+  }
+
+  @Nullable String textOrNull(String key) {
+    return has(key) ? text(key) : null;
+  }
+
+  <T> T parsed(String key, Function<String, T> parser, T fallback) {
+    return has(key) ? convert(key, text(key), parser) : fallback;
+  }
+
+  int number(String key, int fallback) {
+    return value(key, JsonNode::isInt, "a whole number").asInt(fallback);
+  }
+
+  boolean flag(String key) {
+    return value(key, JsonNode::isBoolean, "true or false").asBoolean();
+  }
+
+  <T> List<T> list(String key, Function<String, T> parser) {
+    List<T> items = new ArrayList<>();
+    for (JsonNode item : value(key, JsonNode::isArray, "a list")) {
+      items.add(convert(key, item.asText(), parser));
+    }
+    return items;
+  }
+
+  Table table(String key) {
+    return new Table(prefix + key + ".", value(key, JsonNode::isObject, "a table"));
+  }
+
+  List<Table> tables(String key) {
+    List<Table> tables = new ArrayList<>();
+    for (JsonNode item : value(key, JsonNode::isArray, "a list of tables")) {
+      NodeConfig.require(item.isObject(), prefix + key + " must be a list of tables");
+      tables.add(new Table(prefix + key + "[" + tables.size() + "].", item));
+    }
+    return tables;
+  }
+
+  private JsonNode value(String key, Predicate<JsonNode> fits, String kind) {
+    JsonNode value = values.path(key);
+    NodeConfig.require(
+        !has(key) || fits.test(value), prefix + key + " must be " + kind + ", not " + value);
+    return value;
+  }
+
+  private <T> T convert(String key, String text, Function<String, T> parser) {
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException bad) {
+      throw new IllegalArgumentException(prefix + key + ": " + bad.getMessage(), bad);
+    }
+  }
+}

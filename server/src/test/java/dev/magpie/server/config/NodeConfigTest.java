@@ -1,0 +1,100 @@
+package dev.magpie.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.cluster.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeConfigTest {
+  private static final Path FOLDER = Path.of("/etc/magpie");
+
+  @Test
+  void twoKeysAreEnough(@TempDir Path dir) throws IOException {
+    NodeConfig config =
+        NodeConfig.read(Files.writeString(dir.resolve("n.toml"), "id = 'n1'\ndata_dir = 'data'"));
+
+    assertThat(config.dataDir()).isEqualTo(dir.resolve("data"));
+    assertThat(config.roles()).containsExactlyInAnyOrder(Role.values());
+    assertThat(config.voters()).containsExactly(config.self());
+    assertThat(config.member().url()).isEqualTo("http://127.0.0.1:7401");
+    assertThat(config.settings())
+        .isEqualTo(
+            new ClusterSettings(
+                new Layout(10_000, 256, 16, 16), "auto", "auto", 500, 8_000, 3_600_000));
+  }
+
+  @Test
+  void theDocumentedExamplesAreReadAndWrittenBack() throws IOException {
+    List<NodeConfig> examples =
+        Pattern.compile("(?s)```toml(.*?)```")
+            .matcher(Files.readString(Path.of("../docs/configuration.md")))
+            .results()
+            .map(example -> NodeConfig.parse(example.group(1), FOLDER))
+            .toList();
+
+    assertThat(examples.get(0).self().peerAddress()).isEqualTo("10.0.0.1:7501");
+    assertThat(examples).allMatch(each -> NodeConfig.parse(each.toToml(), FOLDER).equals(each));
+  }
+
+  @Test
+  void externalStoresTakeAwayTheirRoles() {
+    NodeConfig config =
+        parse(
+            "zookeeper = 'a:1,b:2/x/y'; host = '::1'; port = 9000; machine = 'rack \"4\"';"
+                + " storage.bookkeeper = 'zk://a:1/ledgers'; storage.max_bytes = '2GiB';"
+                + " cluster.partial_after = 'never'");
+
+    assertThat(config.roles()).containsExactlyInAnyOrder(Role.INGEST, Role.SHARD, Role.API);
+    assertThat(config.self().peerAddress()).isEqualTo("[::1]:9100");
+    assertThat(config.maxStoredBytes()).isEqualTo(2L << 30);
+    assertThat(NodeConfig.parse(config.toToml(), FOLDER)).isEqualTo(config);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          prot = 1                          | unknown key prot
+          cluster.widow = '1s'              | unknown key cluster.widow
+          cluster.window = 10               | cluster.window must be text
+          cluster.window = '10'             | cluster.window: '10' is not a duration
+          cluster.spread = 7                | spread must divide
+          cluster.shards = 0                | shards must lie between
+          port = 70000                      | port 70000 is not in
+          peer_port = 7401                  | the ports must differ
+          port = = 1                        | not TOML near line 3
+          roles = ['voter', 'boss']         | roles: 'boss' is not
+          roles = ['api']                   | must have the role voter
+          listen = '0.0.0.0'                | set insecure = true
+          host = '10.0.0.1'                 | set insecure = true
+          host = 'a:7401'                   | without a port
+          zookeeper = 'a:2181'              | a root path
+          storage.copies = 2                | storage.copies must be 3
+          storage.max_bytes = 'lots'        | storage.max_bytes: 'lots' is not a size
+          voters = [{id = 'n1'}]            | voters[0].host is missing
+          voters = []                       | 1, 3 or 5 voters
+          voters = [{id='n1', host='localhost'}]; port = 1 | differ from its entry
+          """)
+  void aMistakeIsNamed(String lines, String complaint) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parse(lines))
+        .withMessageContaining(complaint);
+  }
+
+  private static NodeConfig parse(String lines) {
+    return NodeConfig.parse("id = 'n1'\ndata_dir = 'data'\n" + lines.replace(';', '\n'), FOLDER);
+  }
+}
