@@ -1,0 +1,38 @@
+package dev.magpie.lab.traffic;
+
+/**
+ * What traffic is made of, apart from its rate.
+ *
+ * @param merchants how many merchants follow Zipf's law
+ * @param exponent the law's exponent; at 0 all those merchants are equal
+ * @param hotShare the share of all events that goes to one further merchant
+ * @param newKeyShare the share of all events whose merchant is seen once and never again
+ */
+public record Mix(
+    int sources, int regions, int merchants, double exponent, double hotShare, double newKeyShare) {
+  public static final Mix REFERENCE = new Mix(6000, 16, 1_000_000, 1.1, 0.2, 0);
+
+  public Mix {
+    if (sources < 1 || regions < 1 || merchants < 1) {
+      throw new IllegalArgumentException("traffic needs a source, a region and a merchant");
+    }
+    if (!(exponent >= 0 && exponent <= 10)) {
+      throw new IllegalArgumentException("the exponent must lie between 0 and 10");
+    }
+    if (!(hotShare >= 0 && newKeyShare >= 0 && hotShare + newKeyShare <= 1)) {
+      throw new IllegalArgumentException("shares must not be negative, or add up to more than 1");
+    }
+  }
+
+  public Mix withSources(int count) {
+    return new Mix(count, regions, merchants, exponent, hotShare, newKeyShare);
+  }
+
+  public Mix withMerchants(int count, double zipfExponent) {
+    return new Mix(sources, regions, count, zipfExponent, hotShare, newKeyShare);
+  }
+
+  public Mix withShares(double hot, double newKeys) {
+    return new Mix(sources, regions, merchants, exponent, hot, newKeys);
+  }
+}
