@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -17,18 +16,36 @@ import java.util.stream.Collectors;
 public final class MergePlan {
   private final int leaves;
   private final List<int[]> steps;
+  private final int[] levels;
 
   private MergePlan(int leaves, List<int[]> steps) {
     this.leaves = leaves;
     this.steps = List.copyOf(steps);
+    this.levels = new int[leaves + steps.size()];
+    int node = leaves;
+    for (int[] step : steps) {
+      int[] below = Arrays.stream(step).map(input -> levels[input]).sorted().toArray();
+      levels[node++] = Math.max(below[below.length - 1], below[below.length - 2] + 1);
+    }
   }
 
   public static Builder over(int leaves) {
     return new Builder(leaves);
   }
 
+  /** Merges the inputs of one step. */
+  public interface Merge<T> {
+    /**
+     * Returns their union.
+     *
+     * @param share the step's level over the plan's {@link #levels}, in (0, 1]: how much of an
+     *     error budget for the whole plan may be gone after this step
+     */
+    T apply(List<T> inputs, double share);
+  }
+
   /** Runs the plan. An inner node is dropped as soon as it has been merged. */
-  public <T> T execute(List<T> parts, Function<List<T>, T> merge) {
+  public <T> T execute(List<T> parts, Merge<T> merge) {
     if (parts.size() != leaves) {
       throw new IllegalArgumentException("a plan for " + leaves + " parts got " + parts.size());
     }
@@ -38,9 +55,19 @@ public final class MergePlan {
       for (int node : step) {
         inputs.add(nodes.set(node, null));
       }
-      nodes.add(merge.apply(inputs));
+      nodes.add(merge.apply(inputs, (double) levels[nodes.size()] / levels()));
     }
     return nodes.get(nodes.size() - 1);
+  }
+
+  /**
+   * The tree's Strahler number: a leaf has level 0, and a step has its highest input's level, or
+   * one more if two inputs are that high. An input below its step's level has budget left to spend,
+   * so this is the number of shares that a budget must be cut into. A chain and a flat merge have
+   * one level; a balanced tree has as many as it is deep.
+   */
+  public int levels() {
+    return levels[levels.length - 1];
   }
 
   /** The most merges between a leaf and the root. */
@@ -52,7 +79,7 @@ public final class MergePlan {
   public int depth(int[] leafDepths) {
     return execute(
         Arrays.stream(leafDepths).boxed().toList(),
-        inputs -> 1 + inputs.stream().reduce(0, Math::max));
+        (inputs, share) -> 1 + inputs.stream().reduce(0, Math::max));
   }
 
   /** The most inputs of one step; 0 for a single leaf. */
@@ -67,7 +94,8 @@ public final class MergePlan {
     for (int leaf = 0; leaf < leaves; leaf++) {
       names.add(Integer.toString(leaf));
     }
-    return execute(names, inputs -> inputs.stream().collect(Collectors.joining(" ", "(", ")")));
+    return execute(
+        names, (inputs, share) -> inputs.stream().collect(Collectors.joining(" ", "(", ")")));
   }
 
   /** Collects steps, and refuses any that would merge a node twice. */

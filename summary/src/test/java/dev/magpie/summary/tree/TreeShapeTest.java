@@ -3,8 +3,10 @@ package dev.magpie.summary.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,7 +53,7 @@ class TreeShapeTest {
       List<Integer> reached =
           plan.execute(
               all.stream().map(List::of).toList(),
-              inputs -> inputs.stream().flatMap(List::stream).sorted().toList());
+              (inputs, share) -> inputs.stream().flatMap(List::stream).sorted().toList());
       assertThat(reached).isEqualTo(all);
     }
   }
@@ -69,6 +71,23 @@ class TreeShapeTest {
         assertThat(plan.fanIn()).isLessThanOrEqualTo(fanIn);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "chain,         1 1 1 1 1 1 1",
+    "flat,          1",
+    "balanced,      1 1 2 1 1 2 3",
+    "chain/4/chain, 1 1 1 1 1 1 2",
+    "flat/2/chain,  1 1 1 1 2 2 2"
+  })
+  void stepsShareABudgetByLevel(String name, String levels) {
+    MergePlan plan = TreeShape.parse(name).plan(new long[8]);
+    StringJoiner seen = new StringJoiner(" ");
+    plan.execute(
+        Collections.nCopies(8, seen),
+        (inputs, share) -> seen.add(Long.toString(Math.round(share * plan.levels()))));
+    assertThat(seen).hasToString(levels);
   }
 
   @Test
@@ -92,7 +111,7 @@ class TreeShapeTest {
     assertThatIllegalArgumentException().isThrownBy(plan::build);
     plan.merge(pair, 2);
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> plan.build().execute(List.of(1, 2), List::size));
+        .isThrownBy(() -> plan.build().execute(List.of(1, 2), (inputs, share) -> 0));
   }
 
   @ParameterizedTest

@@ -1,0 +1,171 @@
+package dev.magpie.summary;
+
+import dev.magpie.summary.counter.CounterSummary;
+import dev.magpie.summary.counter.CounterTable;
+import dev.magpie.summary.counter.TopKeys;
+import dev.magpie.summary.tree.MergePlan;
+import dev.magpie.summary.wire.Envelope;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The counts and latencies of one window over one set of shards. Immutable.
+ *
+ * <p>Invariant: both summaries cover each event of those shards exactly once, and no other. A
+ * recorder's seal starts it; {@link #fold} keeps it, as the only way to combine contributions.
+ */
+public final class Contribution {
+  /** How many merchants a merge keeps. */
+  public static final int MERGE_KEEP = CounterTable.DEFAULT_KEEP;
+
+  private static final Envelope ENVELOPE = new Envelope('W', 1);
+
+  private final FoldSettings settings;
+  private final long window;
+  private final ShardSet shards;
+  private final CounterSummary counters;
+  private final int counterDepth;
+  private final RegionLatencies latencies;
+  private final int latencyDepth;
+
+  Contribution(
+      FoldSettings settings,
+      long window,
+      ShardSet shards,
+      CounterSummary counters,
+      int counterDepth,
+      RegionLatencies latencies,
+      int latencyDepth) {
+    if (counters.total() != latencies.events()) {
+      throw new IllegalArgumentException(
+          "the counts cover " + counters.total() + " events, the latencies " + latencies.events());
+    }
+    this.settings = settings;
+    this.window = window;
+    this.shards = shards;
+    this.counters = counters;
+    this.counterDepth = counterDepth;
+    this.latencies = latencies;
+    this.latencyDepth = latencyDepth;
+  }
+
+  /**
+   * Folds each summary type through its own tree. The same parts give the same bytes, in whatever
+   * order they are listed.
+   *
+   * @throws IllegalArgumentException if there are no parts, if two share a shard, or if one is of
+   *     another window or was made with other settings
+   */
+  public static Contribution fold(List<Contribution> parts, FoldSettings settings, Stage stage) {
+    ShardSet shards = coveredBy(parts, settings);
+    List<Contribution> ordered =
+        parts.stream().sorted(Comparator.comparingInt(part -> part.shards.first())).toList();
+    long[] weights = ordered.stream().mapToLong(Contribution::events).toArray();
+    MergePlan counterPlan = settings.counterShape().plan(weights);
+    MergePlan latencyPlan = settings.latencyShape().plan(weights);
+    return new Contribution(
+        settings,
+        parts.get(0).window,
+        shards,
+        counterPlan.execute(
+            ordered.stream().map(part -> part.counters).toList(),
+            (inputs, share) -> CounterSummary.merge(inputs, MERGE_KEEP)),
+        counterPlan.depth(ordered.stream().mapToInt(part -> part.counterDepth).toArray()),
+        latencyPlan.execute(
+            ordered.stream().map(part -> part.latencies).toList(),
+            (inputs, share) -> RegionLatencies.merge(inputs, stage.slackSpent(share))),
+        latencyPlan.depth(ordered.stream().mapToInt(part -> part.latencyDepth).toArray()));
+  }
+
+  public FoldSettings settings() {
+    return settings;
+  }
+
+  public long window() {
+    return window;
+  }
+
+  /** Never empty. */
+  public ShardSet shards() {
+    return shards;
+  }
+
+  /** The exact number of events. */
+  public long events() {
+    return counters.total();
+  }
+
+  /** The {@code topK} largest merchants, and each region's latency at the given quantiles. */
+  public Answer answer(int topK, double... quantiles) {
+    TopKeys top = counters.top(topK);
+    return new Answer(
+        events(),
+        top.entries(),
+        top.unlistedUpper(),
+        latencies.answer(quantiles),
+        new Answer.Tree(settings.counterShape().name(), counterDepth),
+        new Answer.Tree(settings.latencyShape().name(), latencyDepth));
+  }
+
+  public byte[] toBytes() {
+    return ENVELOPE.wrap(this::writeTo);
+  }
+
+  /**
+   * Reads what {@link #toBytes} wrote.
+   *
+   * @throws dev.magpie.summary.wire.DamagedBytesException if the bytes are anything else
+   */
+  public static Contribution fromBytes(byte[] bytes) {
+    return ENVELOPE.unwrap(bytes, Contribution::readFrom);
+  }
+
+  @Override
+  public String toString() {
+    return "window " + window + ", shards " + shards + ", " + events() + " events";
+  }
+
+  private static ShardSet coveredBy(List<Contribution> parts, FoldSettings settings) {
+    if (parts.isEmpty()) {
+      throw new IllegalArgumentException("there is nothing to fold");
+    }
+    long window = parts.get(0).window;
+    ShardSet shards = ShardSet.of();
+    for (Contribution part : parts) {
+      if (part.window != window) {
+        throw new IllegalArgumentException("cannot fold window " + part.window + " into " + window);
+      }
+      if (!part.settings.equals(settings)) {
+        throw new IllegalArgumentException("cannot fold " + part.settings + " into " + settings);
+      }
+      shards = shards.plus(part.shards);
+    }
+    return shards;
+  }
+
+  private void writeTo(WireWriter out) {
+    settings.writeTo(out);
+    out.writeSignedVarint(window);
+    shards.writeTo(out);
+    out.writeVarint(counterDepth);
+    out.writeVarint(latencyDepth);
+    counters.writeTo(out);
+    latencies.writeTo(out);
+  }
+
+  private static Contribution readFrom(WireReader in) {
+    FoldSettings settings = FoldSettings.readFrom(in);
+    long window = in.readSignedVarint();
+    ShardSet shards = ShardSet.readFrom(in, settings.shards());
+    // Every merge joins at least one more shard.
+    int counterDepth = in.readInt("the counter tree's depth", 0, shards.size() - 1);
+    int latencyDepth = in.readInt("the latency tree's depth", 0, shards.size() - 1);
+    CounterSummary counters = CounterSummary.readFrom(in);
+    WireReader.check(counters.columns() == settings.columns(), "the counts have another spread");
+    RegionLatencies latencies = RegionLatencies.readFrom(in);
+    return new Contribution(
+        settings, window, shards, counters, counterDepth, latencies, latencyDepth);
+  }
+}
