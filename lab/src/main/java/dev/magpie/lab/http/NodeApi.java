@@ -1,0 +1,162 @@
+package dev.magpie.lab.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SavedBatch;
+import dev.magpie.protocol.WindowResult;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's HTTP API. Calls block, but give up on a silent node. An answer other than 2xx is
+ * thrown as a {@link Refusal}, and no answer as an {@link IOException}. Thread-safe.
+ *
+ * @param silenceMs how long the node may send nothing, before or within an answer
+ */
+public record NodeApi(URI url, int silenceMs) {
+  private static final int CONNECT_MS = 2_000;
+
+  public NodeApi {
+    if (url.getHost() == null
+        || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
+      throw new IllegalArgumentException("'" + url + "' is not a URL like http://127.0.0.1:7401");
+    }
+  }
+
+  public NodeApi(URI url) {
+    this(url, 30_000);
+  }
+
+  public ClusterStatus status() throws IOException {
+    return Json.read(get("/v1/status"), ClusterStatus.class);
+  }
+
+  public ClusterSettings settings() throws IOException {
+    ClusterStatus status = status();
+    if (status.settings() == null) {
+      throw Refusal.unavailable(
+          status.node() + " has not joined yet: " + String.join("; ", status.waitingFor()));
+    }
+    return status.settings();
+  }
+
+  /** Empty before the first result. */
+  public Optional<WindowResult> latest() throws IOException {
+    return find("/v1/windows/latest");
+  }
+
+  /** Empty until the window is published. */
+  public Optional<WindowResult> result(long window) throws IOException {
+    return find("/v1/windows/" + window);
+  }
+
+  /**
+   * Gives one group's saved batches of these windows, in the log's order. They may also hold events
+   * of other windows. Returns only if the replay was whole.
+   */
+  public void replay(int group, long from, long to, Consumer<SavedBatch> sink) throws IOException {
+    String path = "/v1/replay?format=binary&group=" + group + "&from=" + from + "&to=" + to;
+    try (DataInputStream in = new DataInputStream(new BufferedInputStream(open(path), 1 << 16))) {
+      for (int length = in.readInt(); length != 0; length = in.readInt()) {
+        if (length < 0 || length > 2 * Batch.MAX_BYTES) {
+          throw new IOException(url + " sent a damaged replay");
+        }
+        byte[] bytes = new byte[length];
+        in.readFully(bytes);
+        sink.accept(SavedBatch.parse(bytes));
+      }
+    } catch (EOFException e) {
+      throw new IOException(url + " broke off the replay of group " + group, e);
+    }
+  }
+
+  public byte[] get(String path) throws IOException {
+    try (InputStream body = open(path)) {
+      return body.readAllBytes();
+    }
+  }
+
+  public InputStream open(String path) throws IOException {
+    return exchange(connect(path, Map.of()), null);
+  }
+
+  /** Sends a request with a JSON body or none, and returns the answer's body. */
+  public byte[] send(String method, String path, byte @Nullable [] json) throws IOException {
+    HttpURLConnection connection = connect(path, Map.of("Content-Type", "application/json"));
+    connection.setRequestMethod(method);
+    try (InputStream body = exchange(connection, json)) {
+      return body.readAllBytes();
+    }
+  }
+
+  // Not java.net.http, which has no limit on silence within a body, and starts slowly.
+  HttpURLConnection connect(String path, Map<String, String> headers) throws IOException {
+    HttpURLConnection connection =
+        (HttpURLConnection) url.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    connection.setConnectTimeout(CONNECT_MS);
+    connection.setReadTimeout(silenceMs);
+    connection.setRequestProperty("Accept", "*/*");
+    headers.forEach(connection::setRequestProperty);
+    return connection;
+  }
+
+  InputStream exchange(HttpURLConnection connection, byte @Nullable [] json) throws IOException {
+    try {
+      if (json != null) {
+        connection.setDoOutput(true);
+        try (OutputStream out = connection.getOutputStream()) {
+          out.write(json);
+        }
+      }
+      if (connection.getResponseCode() / 100 != 2) {
+        throw refusalOf(connection);
+      }
+      return connection.getInputStream();
+    } catch (IOException e) {
+      throw new IOException("no answer from " + url + ": " + e.getMessage(), e);
+    }
+  }
+
+  private Optional<WindowResult> find(String path) throws IOException {
+    try {
+      return Optional.of(Json.read(get(path), WindowResult.class));
+    } catch (Refusal refusal) {
+      if (refusal.status() == Refusal.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw refusal;
+    }
+  }
+
+  private static Refusal refusalOf(HttpURLConnection connection) throws IOException {
+    int status = connection.getResponseCode();
+    try (InputStream in = connection.getErrorStream()) {
+      byte[] body = in == null ? new byte[0] : in.readNBytes(1 << 16);
+      if (!String.valueOf(connection.getContentType()).contains("json")) {
+        return new Refusal(status, null, "HTTP " + status + " " + new String(body, UTF_8).strip());
+      }
+      JsonNode problem = Json.MAPPER.readTree(body);
+      return new Refusal(
+          status,
+          problem.path("field").textValue(),
+          problem.path("detail").asText("HTTP " + status));
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.magpie.lab.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.WindowResult;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Results as they are published: each once, in order and without gaps. It listens to all the given
+ * nodes at once and takes whichever is first, so a dead or paused node costs no time.
+ */
+public final class ResultFeed implements AutoCloseable {
+  /** A result, and the wall-clock time at which it first arrived. */
+  public record Arrival(WindowResult result, long arrivedMs) {
+    public long freshnessMs() {
+      return arrivedMs - result.endMs();
+    }
+  }
+
+  private static final int RECONNECT_MS = 200;
+  private static final int MAX_UNREAD = 4096;
+
+  private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>(MAX_UNREAD);
+  private final List<Thread> listeners = new ArrayList<>();
+  private volatile @Nullable Long lastWindow;
+  private volatile String trouble = "";
+  private boolean begun;
+
+  private ResultFeed(List<URI> nodes, @Nullable Long lastWindow) {
+    this.lastWindow = lastWindow;
+    for (NodeApi node : nodes.stream().map(NodeApi::new).toList()) {
+      Thread listener = new Thread(() -> keepListening(node), "results-" + node.url());
+      listener.setDaemon(true);
+      listeners.add(listener);
+    }
+    listeners.forEach(Thread::start);
+  }
+
+  /** Begins with what the nodes send to a new reader. */
+  public static ResultFeed live(List<URI> nodes) {
+    return new ResultFeed(nodes, null);
+  }
+
+  /** Begins with this window, or with the oldest that is kept if that is a later one. */
+  public static ResultFeed from(List<URI> nodes, long window) {
+    return new ResultFeed(nodes, window - 1);
+  }
+
+  /** The next result, or empty if none comes in time. */
+  public Optional<Arrival> next(long timeoutMs) throws InterruptedException {
+    return Optional.ofNullable(arrivals.poll(timeoutMs, TimeUnit.MILLISECONDS));
+  }
+
+  /** Why a node's stream broke since the last result, or an empty text. */
+  public String trouble() {
+    return trouble;
+  }
+
+  /** A listener ends when its node next sends something or falls silent. */
+  @Override
+  public void close() {
+    listeners.forEach(Thread::interrupt);
+  }
+
+  private void keepListening(NodeApi node) {
+    try {
+      while (true) {
+        try {
+          listen(node);
+        } catch (IOException | Refusal e) {
+          trouble = String.valueOf(e.getMessage());
+        }
+        Thread.sleep(RECONNECT_MS);
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void listen(NodeApi node) throws IOException, InterruptedException {
+    Long last = lastWindow;
+    Map<String, String> resume = last == null ? Map.of() : Map.of("Last-Event-ID", last.toString());
+    try (BufferedReader lines =
+        new BufferedReader(
+            new InputStreamReader(
+                node.exchange(node.connect("/v1/stream", resume), null), UTF_8))) {
+      String data = null;
+      for (String line;
+          !Thread.currentThread().isInterrupted() && (line = lines.readLine()) != null; ) {
+        if (line.startsWith("data:")) {
+          data = line.substring("data:".length());
+        } else if (line.isEmpty() && data != null) {
+          long nowMs = System.currentTimeMillis();
+          if (!offer(new Arrival(Json.MAPPER.readValue(data, WindowResult.class), nowMs))) {
+            return;
+          }
+          data = null;
+        }
+      }
+    }
+  }
+
+  /** False if taking this result would leave a gap, so that its stream must start again. */
+  private synchronized boolean offer(Arrival arrival) throws InterruptedException {
+    long window = arrival.result().window();
+    Long last = lastWindow;
+    if (last != null && window <= last) {
+      return true;
+    }
+    if (begun && last != null && window > last + 1) {
+      trouble = "a stream went from window " + last + " to " + window;
+      return false;
+    }
+    arrivals.put(arrival);
+    lastWindow = window;
+    begun = true;
+    trouble = "";
+    return true;
+  }
+}

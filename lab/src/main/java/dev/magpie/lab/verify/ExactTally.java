@@ -1,0 +1,103 @@
+package dev.magpie.lab.verify;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Event;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+
+/**
+ * The truth about one window: each merchant's count and every latency. Not thread-safe: give each
+ * thread its own, and {@link #addAll} them at the end.
+ */
+public final class ExactTally {
+  public record Count(String merchant, long count) {}
+
+  private final NameCounts merchants = new NameCounts();
+  private final Map<String, Latencies> regions = new HashMap<>();
+  private long events;
+  private long redatedEvents;
+
+  /** Counts one event. {@code redated} says that this window is not the one of its own time. */
+  public void add(
+      byte[] merchant, int offset, int length, String region, long latencyUs, boolean redated) {
+    merchants.add(merchant, offset, length, 1);
+    latenciesOf(region).add(latencyUs);
+    events++;
+    redatedEvents += redated ? 1 : 0;
+  }
+
+  /** Counts the event on which a cursor of this batch stands. */
+  public void add(Batch batch, Batch.Cursor event, boolean redated) {
+    add(
+        batch.bytes(),
+        event.merchantOffset(),
+        event.merchantLength(),
+        event.region(),
+        event.latencyUs(),
+        redated);
+  }
+
+  public void add(Event event, boolean redated) {
+    byte[] merchant = event.merchant().getBytes(UTF_8);
+    add(merchant, 0, merchant.length, event.region(), event.latencyUs(), redated);
+  }
+
+  /** Adds all of another tally, which stays as it is, and returns this one. */
+  public ExactTally addAll(ExactTally other) {
+    other.merchants.forEach(merchants::add);
+    other.regions.forEach((region, latencies) -> latenciesOf(region).addAll(latencies));
+    events += other.events;
+    redatedEvents += other.redatedEvents;
+    return this;
+  }
+
+  public long events() {
+    return events;
+  }
+
+  public long redatedEvents() {
+    return redatedEvents;
+  }
+
+  public int merchants() {
+    return merchants.size();
+  }
+
+  public long countOf(String merchant) {
+    return merchants.countOf(merchant);
+  }
+
+  /** The {@code limit} largest, largest first. Ties at the end are cut anywhere. */
+  public List<Count> top(int limit) {
+    Comparator<Count> byCount = Comparator.comparingLong(Count::count);
+    PriorityQueue<Count> largest = new PriorityQueue<>(byCount);
+    merchants.forEach(
+        (bytes, offset, length, count) -> {
+          if (largest.size() < limit || count > largest.element().count()) {
+            largest.add(new Count(new String(bytes, offset, length, UTF_8), count));
+          }
+          if (largest.size() > limit) {
+            largest.remove();
+          }
+        });
+    List<Count> top = new ArrayList<>(largest);
+    top.sort(byCount.reversed());
+    return top;
+  }
+
+  /** The regions that have events. */
+  public Map<String, Latencies> regions() {
+    return Collections.unmodifiableMap(regions);
+  }
+
+  private Latencies latenciesOf(String region) {
+    return regions.computeIfAbsent(region, unused -> new Latencies());
+  }
+}

@@ -1,0 +1,45 @@
+package dev.magpie.lab.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Event;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ExactTallyTest {
+  @Test
+  void mergedTalliesAgreeWithAMapAndASortedList() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<ExactTally> parts = List.of(new ExactTally(), new ExactTally(), new ExactTally());
+    Map<String, Long> counts = new HashMap<>();
+    List<Long> latencies = new ArrayList<>();
+    // Enough names that some share their 32 bits of hash.
+    for (int i = 0; i < 600_000; i++) {
+      String merchant = "é".repeat(i % 97 == 0 ? 59 : 0) + random.nextInt(1 << random.nextInt(30));
+      long latencyUs = random.nextLong(1L << random.nextInt(41));
+      parts.get(random.nextInt(3)).add(new Event(0, merchant, "eu", latencyUs), i % 10 == 0);
+      counts.merge(merchant, 1L, Long::sum);
+      latencies.add(latencyUs);
+    }
+    ExactTally tally = new ExactTally();
+    parts.forEach(tally::addAll);
+
+    assertThat(tally.events()).isEqualTo(600_000);
+    assertThat(tally.redatedEvents()).isEqualTo(60_000);
+    assertThat(tally.merchants()).isEqualTo(counts.size());
+    counts.forEach((merchant, count) -> assertThat(tally.countOf(merchant)).isEqualTo(count));
+    assertThat(tally.countOf("absent")).isZero();
+    assertThat(tally.top(101).stream().map(ExactTally.Count::count))
+        .isEqualTo(counts.values().stream().sorted(Comparator.reverseOrder()).limit(101).toList());
+    latencies.sort(null);
+    Latencies eu = tally.regions().values().iterator().next();
+    for (int rank = 1; rank <= 600_000; rank += rank < 599_990 ? 9_836 : 1) {
+      assertThat(eu.smallest(rank)).isEqualTo(latencies.get(rank - 1));
+    }
+  }
+}
