@@ -53,6 +53,11 @@ public interface Backend {
 
   RegionRegistry regions();
 
+  /**
+   * An operator's overrule: the cluster stops waiting for this node and whatever it alone holds.
+   */
+  CompletableFuture<Void> giveUpOn(String node);
+
   /** Whether this node has joined and can reach what its roles need. */
   boolean ready();
 

@@ -10,6 +10,11 @@ public interface Peers {
   /** A record whose reply, also a record, is an {@code R}. */
   interface Request<R> {
     Class<R> replyType();
+
+    /** Whether it or its reply may be large. The others never queue behind such a request. */
+    default boolean bulky() {
+      return false;
+    }
   }
 
   /**

@@ -1,0 +1,79 @@
+package dev.magpie.server.runtime;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+
+/** The daemon threads that all sockets of a node share. Close it after everything that uses it. */
+public final class EventLoops implements AutoCloseable {
+  private static final int MAX_THREADS = 8;
+  private static final boolean EPOLL = Epoll.isAvailable();
+
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(
+          Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()),
+          new DefaultThreadFactory("magpie-io", true),
+          EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+
+  public EventLoopGroup group() {
+    return group;
+  }
+
+  /** Listens, and passes each new connection to {@code setUp} on that connection's own loop. */
+  public Channel listen(InetSocketAddress address, Consumer<Channel> setUp) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(initializer(setUp))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      String where = address.getHostString() + ":" + address.getPort();
+      throw new IOException(
+          "cannot listen on " + where + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    return bound.channel();
+  }
+
+  static Bootstrap dialer(EventLoop loop, Consumer<Channel> setUp) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+        .handler(initializer(setUp));
+  }
+
+  private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        setUp.accept(channel);
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly(5, SECONDS);
+  }
+}

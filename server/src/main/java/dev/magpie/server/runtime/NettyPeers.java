@@ -1,0 +1,192 @@
+package dev.magpie.server.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.protocol.Refusal;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * {@link Peers} over TCP, with two connections to each node that is asked: one for bulky requests
+ * and one for the rest. A future fails with the handler's {@link Refusal}, or with {@link
+ * NoAnswer}. Handlers and callbacks mostly run on event loops.
+ */
+public final class NettyPeers implements Peers, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyPeers.class);
+
+  /** For this long after a link breaks, requests fail without dialling. */
+  private static final long REDIAL_PAUSE_MS = 50;
+
+  private static final int MAX_INCOMING = 8192;
+
+  /** Longer than an asker keeps an idle link, so that it closes only those of vanished nodes. */
+  private static final int INCOMING_IDLE_SECONDS = 120;
+
+  record Service<R, Q>(Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+    CompletableFuture<R> handle(Object request) {
+      try {
+        return handler.apply(type.cast(request));
+      } catch (RuntimeException failure) {
+        if (!(failure instanceof Refusal)) {
+          LOG.warn("The handler of {} failed", type.getSimpleName(), failure);
+        }
+        return CompletableFuture.failedFuture(failure);
+      }
+    }
+  }
+
+  private record Lane(String address, boolean bulky) {}
+
+  private final EventLoops loops;
+  private final String ownAddress;
+  private final @Nullable InetSocketAddress dialFrom;
+  private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
+  private final Map<Lane, PeerLink> links = new ConcurrentHashMap<>();
+  private final ChannelGroup incoming;
+  private final Channel listener;
+  // Looking up a name blocks, so it is kept off the event loops.
+  private final ExecutorService resolver =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("magpie-resolve", true));
+  private volatile boolean closed;
+
+  /** Starts listening. {@code ownAddress} is the {@code host:port} by which this node is known. */
+  public NettyPeers(EventLoops loops, InetSocketAddress listen, String ownAddress)
+      throws IOException {
+    this.loops = loops;
+    this.ownAddress = ownAddress;
+    incoming = new DefaultChannelGroup(loops.group().next(), true);
+    listener = loops.listen(listen, this::accept);
+    dialFrom =
+        listen.getAddress().isAnyLocalAddress()
+            ? null
+            : new InetSocketAddress(listen.getAddress(), 0);
+  }
+
+  private void accept(Channel channel) {
+    if (incoming.size() >= MAX_INCOMING) {
+      channel.close();
+      return;
+    }
+    incoming.add(channel);
+    int limit = PeerFrames.MAX_QUEUED_BYTES + PeerFrames.MAX_BYTES;
+    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(limit, limit));
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(INCOMING_IDLE_SECONDS, 0, 0),
+            new FlushConsolidationHandler(64, true),
+            PeerFrames.splitter(),
+            new PeerResponder(services));
+  }
+
+  @Override
+  public <R, Q extends Request<R>> void serve(
+      Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+    services.put(type.getName(), new Service<>(type, handler));
+  }
+
+  @Override
+  public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    try {
+      if (closed) {
+        throw new NoAnswer(address, "this node is shutting down");
+      }
+      EventLoop timer;
+      if (address.equals(ownAddress)) {
+        askSelf(request, reply);
+        timer = listener.eventLoop();
+      } else {
+        PeerLink link = link(new Lane(address, request.bulky()));
+        link.send(request, reply);
+        timer = link.loop();
+      }
+      if (!reply.isDone()) {
+        Runnable expire =
+            () -> reply.completeExceptionally(new NoAnswer(address, timeoutMs + " ms passed"));
+        Future<?> timeout = timer.schedule(expire, timeoutMs, MILLISECONDS);
+        reply.whenComplete((value, failure) -> timeout.cancel(false));
+      }
+    } catch (RuntimeException failure) {
+      reply.completeExceptionally(failure);
+    }
+    return reply;
+  }
+
+  private <R> void askSelf(Request<R> request, CompletableFuture<R> reply) {
+    Service<?, ?> service = services.get(request.getClass().getName());
+    if (service == null) {
+      throw new NoAnswer(ownAddress, "it does not serve " + request.getClass().getName());
+    }
+    service
+        .handle(request)
+        .whenComplete(
+            (value, failure) -> {
+              if (failure == null) {
+                reply.complete(request.replyType().cast(value));
+              } else {
+                Throwable cause = Loop.cause(failure);
+                reply.completeExceptionally(
+                    cause instanceof Refusal ? cause : new NoAnswer(ownAddress, cause.toString()));
+              }
+            });
+  }
+
+  private PeerLink link(Lane lane) {
+    PeerLink link = links.get(lane);
+    return link != null ? link : links.computeIfAbsent(lane, this::dial);
+  }
+
+  private PeerLink dial(Lane lane) {
+    int colon = lane.address.lastIndexOf(':');
+    String host = lane.address.substring(0, colon);
+    int port = Integer.parseInt(lane.address.substring(colon + 1));
+    EventLoop loop = loops.group().next();
+    PeerLink link = new PeerLink(lane.address, loop);
+    link.broken()
+        .thenRun(
+            () -> loop.schedule(() -> links.remove(lane, link), REDIAL_PAUSE_MS, MILLISECONDS));
+    CompletableFuture.supplyAsync(() -> new InetSocketAddress(host, port), resolver)
+        .thenAcceptAsync(remote -> link.dial(remote, dialFrom), loop)
+        .whenCompleteAsync(
+            (done, failure) -> {
+              if (failure != null || closed) {
+                link.breakOff("it cannot be dialled");
+              }
+            },
+            loop);
+    return link;
+  }
+
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    listener.close().awaitUninterruptibly();
+    incoming.close().awaitUninterruptibly();
+    for (PeerLink link : links.values()) {
+      link.loop().execute(() -> link.breakOff("this node is shutting down"));
+    }
+    resolver.shutdown();
+  }
+}

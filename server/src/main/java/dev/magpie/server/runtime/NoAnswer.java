@@ -1,0 +1,9 @@
+package dev.magpie.server.runtime;
+
+/** A request between nodes ended with neither a reply nor a refusal. It may have been acted on. */
+public final class NoAnswer extends RuntimeException {
+  public NoAnswer(String address, String reason) {
+    // While a node is down these come by the thousand, and their stacks say nothing.
+    super("no answer from " + address + ": " + reason, null, false, false);
+  }
+}

@@ -1,0 +1,105 @@
+package dev.magpie.server.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import dev.magpie.protocol.Refusal;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What nodes send each other.
+ *
+ * <pre>
+ * frame = length:4 HEARTBEAT
+ *       | length:4 REQUEST id:8 nameLength:2 name CBOR
+ *       | length:4 (REPLY | REFUSED | FAILED) id:8 CBOR
+ * </pre>
+ */
+final class PeerFrames {
+  static final byte HEARTBEAT = 0;
+  static final byte REQUEST = 1;
+  static final byte REPLY = 2;
+  static final byte REFUSED = 3;
+  static final byte FAILED = 4;
+
+  /** Room for 32 MiB of payload and what describes it. */
+  static final int MAX_BYTES = 33 << 20;
+
+  /** A connection takes no further frame while more than this waits to be sent. */
+  static final int MAX_QUEUED_BYTES = 32 << 20;
+
+  private static final ObjectMapper CBOR =
+      CBORMapper.builder()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+          .build();
+
+  /** The body of a REFUSED frame. */
+  record Refused(int status, @Nullable String field, String detail) {
+    static Refused of(Refusal refusal) {
+      return new Refused(refusal.status(), refusal.field(), refusal.detail());
+    }
+
+    Refusal toRefusal() {
+      return new Refusal(status, field, detail);
+    }
+  }
+
+  private PeerFrames() {}
+
+  /** Cuts a stream into frames, without their lengths. */
+  static LengthFieldBasedFrameDecoder splitter() {
+    return new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+  }
+
+  static ByteBuf heartbeat() {
+    return Unpooled.buffer(5).writeInt(1).writeByte(HEARTBEAT);
+  }
+
+  static ByteBuf request(long id, Peers.Request<?> request) {
+    byte[] name = request.getClass().getName().getBytes(UTF_8);
+    return finish(begin(REQUEST, id).writeShort(name.length).writeBytes(name), request);
+  }
+
+  static ByteBuf answer(byte kind, long id, @Nullable Object body) {
+    return finish(begin(kind, id), body);
+  }
+
+  static String readName(ByteBuf frame) {
+    return frame.readCharSequence(frame.readUnsignedShort(), UTF_8).toString();
+  }
+
+  static <T> T readBody(ByteBuf frame, Class<T> type) throws IOException {
+    return CBOR.readValue((InputStream) new ByteBufInputStream(frame), type);
+  }
+
+  private static ByteBuf begin(byte kind, long id) {
+    return ByteBufAllocator.DEFAULT
+        .ioBuffer(512, MAX_BYTES)
+        .writeInt(0)
+        .writeByte(kind)
+        .writeLong(id);
+  }
+
+  private static ByteBuf finish(ByteBuf frame, @Nullable Object body) {
+    try {
+      CBOR.writeValue((OutputStream) new ByteBufOutputStream(frame), body);
+      return frame.setInt(0, frame.readableBytes() - Integer.BYTES);
+    } catch (IOException | IndexOutOfBoundsException e) {
+      frame.release();
+      throw new IllegalArgumentException("a message is too large or cannot be encoded", e);
+    }
+  }
+}

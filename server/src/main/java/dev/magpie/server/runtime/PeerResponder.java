@@ -1,0 +1,103 @@
+package dev.magpie.server.runtime;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.runtime.NettyPeers.Service;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The answering end of one connection. */
+final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerResponder.class);
+  private static final long HEARTBEAT_NANOS = 200_000_000;
+
+  private final Map<String, Service<?, ?>> services;
+  private long lastHeartbeatNanos = System.nanoTime();
+
+  PeerResponder(Map<String, Service<?, ?>> services) {
+    this.services = services;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
+    byte kind = frame.readByte();
+    if (kind == PeerFrames.HEARTBEAT) {
+      return;
+    }
+    if (kind != PeerFrames.REQUEST) {
+      throw new IOException("not a request");
+    }
+    Channel channel = context.channel();
+    long id = frame.readLong();
+    String name = PeerFrames.readName(frame);
+    // The name only picks among the served types: it never loads a class.
+    Service<?, ?> service = services.get(name);
+    if (service == null) {
+      send(channel, PeerFrames.FAILED, id, "it does not serve " + name);
+      return;
+    }
+    Object request;
+    try {
+      request = PeerFrames.readBody(frame, service.type());
+    } catch (IOException unreadable) {
+      send(channel, PeerFrames.FAILED, id, "it cannot read " + name + ": " + unreadable);
+      return;
+    }
+    service.handle(request).whenComplete((reply, failure) -> answer(channel, id, reply, failure));
+  }
+
+  private static void answer(
+      Channel channel, long id, @Nullable Object reply, @Nullable Throwable failure) {
+    if (failure == null) {
+      send(channel, PeerFrames.REPLY, id, reply);
+    } else if (Loop.cause(failure) instanceof Refusal refusal) {
+      send(channel, PeerFrames.REFUSED, id, PeerFrames.Refused.of(refusal));
+    } else {
+      send(channel, PeerFrames.FAILED, id, Loop.cause(failure).toString());
+    }
+  }
+
+  private static void send(Channel channel, byte kind, long id, @Nullable Object body) {
+    if (!channel.isWritable()) {
+      // The asker is gone, or far behind with its reading. Closing fails its calls at once.
+      channel.close();
+      return;
+    }
+    try {
+      channel.writeAndFlush(PeerFrames.answer(kind, id, body));
+    } catch (IllegalArgumentException unsendable) {
+      LOG.warn("A reply cannot be sent", unsendable);
+      channel.writeAndFlush(PeerFrames.answer(PeerFrames.FAILED, id, unsendable.getMessage()));
+    }
+  }
+
+  /** Any bytes earn a sign of life, since the asker's probe may be stuck behind a large frame. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    long now = System.nanoTime();
+    if (now - lastHeartbeatNanos >= HEARTBEAT_NANOS && context.channel().isWritable()) {
+      lastHeartbeatNanos = now;
+      context.writeAndFlush(PeerFrames.heartbeat());
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Closing {}", context.channel(), cause);
+    context.close();
+  }
+}

@@ -1,0 +1,189 @@
+package dev.magpie.server.runtime;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Refusal;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyPeersTest {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+  private static final long LONG_MS = 120_000;
+
+  record Parcel(byte[] bytes, List<byte[]> parts, Map<Integer, Long> map, @Nullable String note) {}
+
+  record Echo(Parcel parcel) implements Peers.Request<Parcel> {
+    static Echo of(int size) {
+      return new Echo(new Parcel(new byte[size], List.of(), Map.of(), null));
+    }
+
+    @Override
+    public Class<Parcel> replyType() {
+      return Parcel.class;
+    }
+
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  record Pong() {}
+
+  record Ping() implements Peers.Request<Pong> {
+    @Override
+    public Class<Pong> replyType() {
+      return Pong.class;
+    }
+  }
+
+  private final EventLoops loops = new EventLoops();
+  private final List<NettyPeers> started = new ArrayList<>();
+  private final int askerPort = freePort();
+  private final NettyPeers asker = start(askerPort);
+  private final int port = freePort();
+  private final String address = addressOf(port);
+
+  NettyPeersTest() throws IOException {}
+
+  @AfterEach
+  void stop() {
+    started.forEach(NettyPeers::close);
+    loops.close();
+  }
+
+  @Test
+  void carriesRecordsOfUpTo32Megabytes() throws Exception {
+    start(port).serve(Echo.class, echo -> completedFuture(echo.parcel));
+    byte[] large = new byte[32 << 20];
+    new Random(1).nextBytes(large);
+    Parcel sent = new Parcel(large, List.of(new byte[0], new byte[] {7}), Map.of(3, -4L), null);
+    Parcel back = asker.ask(address, new Echo(sent), LONG_MS).get();
+    assertThat(back.bytes).isEqualTo(large);
+    assertThat(back.parts).containsExactlyElementsOf(sent.parts);
+    assertThat(back.map).isEqualTo(sent.map);
+    assertThat(back.note).isNull();
+    assertThat(failureOf(asker.ask(address, Echo.of(34 << 20), LONG_MS)))
+        .hasMessageContaining("too large");
+  }
+
+  @Test
+  void askingOneselfCopiesNothing() throws Exception {
+    asker.serve(Echo.class, echo -> completedFuture(echo.parcel));
+    Echo echo = Echo.of(1);
+    assertThat(asker.ask(addressOf(askerPort), echo, LONG_MS).get()).isSameAs(echo.parcel);
+  }
+
+  @Test
+  void failuresLookTheSameFromNearAndFar() throws Exception {
+    Map<String, NettyPeers> nodes = Map.of(address, start(port), addressOf(askerPort), asker);
+    nodes.forEach(
+        (at, node) -> {
+          assertThat(failureOf(asker.ask(at, new Ping(), LONG_MS)))
+              .isInstanceOf(NoAnswer.class)
+              .hasMessageContaining("does not serve");
+          node.serve(Ping.class, ping -> CompletableFuture.failedFuture(Refusal.invalid("a", "b")));
+          Refusal refusal = (Refusal) failureOf(asker.ask(at, new Ping(), LONG_MS));
+          assertThat(refusal.status() + "/" + refusal.field() + "/" + refusal.detail())
+              .isEqualTo("400/a/a b");
+          node.serve(Ping.class, ping -> new CompletableFuture<>());
+          assertThat(failureOf(asker.ask(at, new Ping(), 30))).hasMessageContaining("30 ms passed");
+        });
+  }
+
+  @Test
+  void aStoppedNodeFailsAtOnceAndIsReachedWhenItIsBack() throws Exception {
+    for (int life = 0; life < 3; life++) {
+      assertThat(failureOf(asker.ask(address, new Ping(), LONG_MS))).isInstanceOf(NoAnswer.class);
+      try (NettyPeers node = start(port)) {
+        node.serve(Ping.class, ping -> completedFuture(new Pong()));
+        while (asker.ask(address, new Ping(), LONG_MS).handle((r, e) -> e != null).get()) {
+          Thread.sleep(10);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aSlowHandlerIsNotTakenForADeadNode() throws Exception {
+    start(port)
+        .serve(
+            Ping.class,
+            p -> new CompletableFuture<Pong>().completeOnTimeout(new Pong(), 4, SECONDS));
+    assertThat(asker.ask(address, new Ping(), LONG_MS).get()).isEqualTo(new Pong());
+  }
+
+  @Test
+  void aSilentConnectionIsRemadeEvenIfEveryCallTimesOutFirst() throws Exception {
+    try (ServerSocket mute = new ServerSocket(port, 8, LOOPBACK);
+        ThreadLoop pinger = new ThreadLoop("pinger", failure -> {})) {
+      mute.setSoTimeout(30_000);
+      pinger.repeat(100, () -> asker.ask(address, new Ping(), 20));
+      try (Socket first = mute.accept();
+          Socket second = mute.accept()) {
+        assertThat(second.getPort()).isNotEqualTo(first.getPort());
+      }
+    }
+  }
+
+  @Test
+  void aFullBulkyLaneRefusesMoreAndHoldsUpNoPing() throws Exception {
+    try (ServerSocket mute = new ServerSocket(port, 8, LOOPBACK)) {
+      Echo echo = Echo.of(8 << 20);
+      List<CompletableFuture<Parcel>> calls =
+          new ArrayList<>(List.of(asker.ask(address, echo, LONG_MS)));
+      try (Socket bulky = mute.accept()) {
+        for (int i = 0; i < 8; i++) {
+          calls.add(asker.ask(address, echo, LONG_MS));
+        }
+        assertThat(failureOf(calls.get(8))).hasMessageContaining("too much");
+        asker.ask(address, new Ping(), LONG_MS);
+        try (Socket small = mute.accept()) {
+          assertThat(small.getInputStream().readNBytes(5)[4]).isEqualTo(PeerFrames.REQUEST);
+        }
+      }
+    }
+  }
+
+  private static Throwable failureOf(CompletableFuture<?> future) {
+    return future.handle((value, failure) -> failure).join();
+  }
+
+  private NettyPeers start(int at) throws IOException {
+    NettyPeers peers = new NettyPeers(loops, new InetSocketAddress(LOOPBACK, at), addressOf(at));
+    started.add(peers);
+    return peers;
+  }
+
+  private static String addressOf(int port) {
+    return LOOPBACK.getHostAddress() + ":" + port;
+  }
+
+  private static int freePort() throws IOException {
+    while (true) {
+      try (ServerSocket probe =
+          new ServerSocket(10_000 + ThreadLocalRandom.current().nextInt(22_000), 1, LOOPBACK)) {
+        return probe.getLocalPort();
+      } catch (BindException taken) {
+        // Another try picks another port.
+      }
+    }
+  }
+}
