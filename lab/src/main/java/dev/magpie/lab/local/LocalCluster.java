@@ -1,0 +1,266 @@
+package dev.magpie.lab.local;
+
+import dev.magpie.lab.http.NodeApi;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.config.Ports;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Node processes on this machine, each of which counts as a machine of its own. They outlive this
+ * object and its JVM; see {@link TemporaryCluster} for ones that do not.
+ *
+ * <p>The nodes are the folders n1, n2, ... that hold a configuration. {@code cluster.json} is
+ * written for other programs and never read.
+ */
+public final class LocalCluster {
+  public static final int PORTS_PER_NODE = 6;
+  public static final long READY_WITHIN_MS = 120_000;
+
+  private static final int VOTERS = 3;
+  private static final String HOST = "127.0.0.1";
+  private static final int STATUS_SILENCE_MS = 3_000;
+  private static final int POLL_MS = 100;
+
+  interface Change {
+    void run() throws IOException;
+  }
+
+  private record Listed(String id, URI url, @Nullable Long pid, String dataDir) {}
+
+  private final Path dir;
+  private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
+  private volatile List<String> moreJavaOptions = List.of();
+  private boolean destroyed;
+
+  private LocalCluster(Path dir) throws IOException {
+    this.dir = dir.toRealPath();
+    while (Files.exists(nextFolder().resolve(LocalNode.CONFIG))) {
+      nodes.add(new LocalNode(this, nextFolder()));
+    }
+  }
+
+  public static boolean existsIn(Path dir) {
+    return Files.exists(dir.resolve("n1").resolve(LocalNode.CONFIG));
+  }
+
+  public static LocalCluster open(Path dir) throws IOException {
+    if (!existsIn(dir)) {
+      throw new IllegalArgumentException("there is no cluster in " + dir);
+    }
+    return new LocalCluster(dir);
+  }
+
+  /**
+   * Writes the configurations and starts nothing. The nodes' URLs have consecutive ports, and their
+   * other ports follow. With fewer than three nodes there is one voter and one copy.
+   */
+  public static LocalCluster create(Path dir, int nodes, int basePort, ClusterSettings settings)
+      throws IOException {
+    if (nodes < 1 || existsIn(dir)) {
+      throw new IllegalArgumentException(
+          nodes < 1 ? "a cluster needs a node" : dir + " already holds a cluster");
+    }
+    List<Endpoint> all =
+        IntStream.range(0, nodes)
+            .mapToObj(i -> endpoint("n" + (i + 1), basePort + i, nodes))
+            .toList();
+    for (int port = basePort; port < basePort + nodes * PORTS_PER_NODE; port++) {
+      if (!PortRange.isFree(port)) {
+        throw new IOException("port " + port + " is in use; choose another base port");
+      }
+    }
+    List<Endpoint> voters = all.subList(0, nodes < VOTERS ? 1 : VOTERS);
+    LocalCluster cluster = new LocalCluster(Files.createDirectories(dir));
+    for (Endpoint self : all) {
+      cluster.add(self, voters, voters.size(), settings);
+    }
+    return cluster;
+  }
+
+  /**
+   * Configures one more node like the first, on the ports after the last, and does not start it.
+   */
+  public LocalNode addNode() throws IOException {
+    NodeConfig first = nodes.get(0).config();
+    int port = first.ports().client() + nodes.size() * PORTS_PER_NODE;
+    return add(endpoint(nextId(), port, 1), first.voters(), first.copies(), first.settings());
+  }
+
+  public Path dir() {
+    return dir;
+  }
+
+  public List<LocalNode> nodes() {
+    return List.copyOf(nodes);
+  }
+
+  public LocalNode node(String id) {
+    return nodes.stream()
+        .filter(node -> node.id().equals(id))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("there is no node " + id));
+  }
+
+  public List<URI> urls() {
+    return nodes.stream().map(LocalNode::url).toList();
+  }
+
+  /** JVM options for nodes started from now on. They overrule those chosen for this machine. */
+  public void setJavaOptions(List<String> options) {
+    moreJavaOptions = List.copyOf(options);
+  }
+
+  /**
+   * Starts the nodes that are down, and returns when every node that is not paused says that the
+   * cluster is ready. Otherwise throws, with the nodes' own reasons, and leaves them running.
+   */
+  public void start() throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(READY_WITHIN_MS);
+    Set<LocalNode> launched = new HashSet<>();
+    while (true) {
+      // Looked at each time: a node that was killed just before this call takes a moment to go.
+      for (LocalNode node : nodes) {
+        if (!node.isRunning()) {
+          if (!launched.add(node)) {
+            writeListing();
+            throw new IOException(
+                node.id() + " exited. The end of " + node.logFile() + ":\n" + node.logTail(20));
+          }
+          node.start();
+        }
+      }
+      List<String> reasons = reasonsToWait();
+      if (reasons.isEmpty()) {
+        writeListing();
+        return;
+      }
+      if (System.nanoTime() > deadline) {
+        throw new IOException(
+            "the cluster in " + dir + " is not ready:\n  " + String.join("\n  ", reasons));
+      }
+      Thread.sleep(POLL_MS);
+    }
+  }
+
+  /** Shuts all nodes down and keeps their data. Returns the ids of those that had to be killed. */
+  public List<String> stop() throws IOException, InterruptedException {
+    for (LocalNode node : nodes) {
+      node.askToStop();
+    }
+    List<String> killed = new ArrayList<>();
+    for (LocalNode node : nodes) {
+      if (!node.awaitStop()) {
+        killed.add(node.id());
+      }
+    }
+    return killed;
+  }
+
+  /** Kills all nodes at the same moment. */
+  public void kill() throws IOException, InterruptedException {
+    nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+    for (LocalNode node : nodes) {
+      node.kill();
+    }
+  }
+
+  /** Kills all nodes and deletes the folder. No node can be started afterwards. */
+  void destroy() throws IOException, InterruptedException {
+    synchronized (this) {
+      destroyed = true;
+    }
+    kill();
+    Folders.delete(dir);
+  }
+
+  synchronized void change(Change change) throws IOException {
+    if (destroyed) {
+      throw new IOException("the cluster was shut down");
+    }
+    change.run();
+    writeListing();
+  }
+
+  synchronized void writeListing() throws IOException {
+    if (destroyed) {
+      return;
+    }
+    List<Listed> listed = new ArrayList<>();
+    for (LocalNode node : nodes) {
+      NodeConfig config = node.config();
+      Long pid = node.process().map(ProcessHandle::pid).orElse(null);
+      listed.add(
+          new Listed(node.id(), URI.create(config.self().url()), pid, config.dataDir().toString()));
+    }
+    String json =
+        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(Map.of("nodes", listed));
+    Folders.replace(dir.resolve("cluster.json"), json + "\n");
+  }
+
+  List<String> javaOptions() {
+    List<String> options = new ArrayList<>(Processes.nodeOptions(nodes.size()));
+    options.addAll(moreJavaOptions);
+    return options;
+  }
+
+  private List<String> reasonsToWait() {
+    List<LocalNode> awake = nodes.stream().filter(node -> !node.isPaused()).toList();
+    List<String> reasons = new ArrayList<>(awake.isEmpty() ? List.of("all are paused") : List.of());
+    for (LocalNode node : awake) {
+      try {
+        ClusterStatus status = new NodeApi(node.url(), STATUS_SILENCE_MS).status();
+        if (!status.ready()) {
+          reasons.add(node.id() + " waits for: " + String.join("; ", status.waitingFor()));
+        }
+      } catch (IOException | Refusal e) {
+        reasons.add(node.id() + ": " + e.getMessage());
+      }
+    }
+    return reasons;
+  }
+
+  private LocalNode add(Endpoint self, List<Endpoint> voters, int copies, ClusterSettings settings)
+      throws IOException {
+    Path folder = nextFolder();
+    String toml = NodeConfig.local(self, folder.resolve("data"), voters, copies, settings).toToml();
+    // Relative, so that a copy of the cluster's folder does not write into the original.
+    String movable = toml.replaceFirst("(?m)^data_dir = .*$", "data_dir = \"data\"");
+    Folders.replace(Files.createDirectories(folder).resolve(LocalNode.CONFIG), movable);
+    LocalNode node = new LocalNode(this, folder);
+    nodes.add(node);
+    return node;
+  }
+
+  private static Endpoint endpoint(String id, int port, int step) {
+    return new Endpoint(
+        id,
+        HOST,
+        new Ports(
+            port, port + step, port + 2 * step, port + 3 * step, port + 4 * step, port + 5 * step));
+  }
+
+  private String nextId() {
+    return "n" + (nodes.size() + 1);
+  }
+
+  private Path nextFolder() {
+    return dir.resolve(nextId());
+  }
+}

@@ -1,0 +1,213 @@
+package dev.magpie.lab.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.magpie.lab.http.NodeApi;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.config.Ports;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node of a {@link LocalCluster}: a folder with its configuration, log and data, and at most
+ * one process. The process is known by an argument that names the folder, and never by a stored
+ * number, which another program may have got since.
+ */
+public final class LocalNode {
+  static final String CONFIG = "node.toml";
+  private static final String MAIN_CLASS = "dev.magpie.cli.Magpie";
+  private static final long EXIT_MS = 30_000;
+  private static final long PORT_RELEASE_MS = 3_000;
+  private static final int POLL_MS = 10;
+
+  private final LocalCluster cluster;
+  private final Path folder;
+  private volatile @Nullable ProcessHandle process;
+  private volatile long logStart;
+
+  LocalNode(LocalCluster cluster, Path folder) {
+    this.cluster = cluster;
+    this.folder = folder;
+    process = Processes.withArgument(marker()).orElse(null);
+  }
+
+  public String id() {
+    return folder.getFileName().toString();
+  }
+
+  /** It may be edited while the node is down. */
+  public Path configFile() {
+    return folder.resolve(CONFIG);
+  }
+
+  public NodeConfig config() {
+    try {
+      return NodeConfig.read(configFile());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public URI url() {
+    return URI.create(config().self().url());
+  }
+
+  public NodeApi api() {
+    return new NodeApi(url());
+  }
+
+  public Path dataDir() {
+    return config().dataDir();
+  }
+
+  public Path logFile() {
+    return folder.resolve("node.log");
+  }
+
+  /** Empty while the node is down. A paused node has its process. */
+  public Optional<ProcessHandle> process() {
+    return Optional.ofNullable(process).filter(Processes::isRunning);
+  }
+
+  public boolean isRunning() {
+    return process().isPresent();
+  }
+
+  public boolean isPaused() {
+    return process().filter(Processes::isPaused).isPresent();
+  }
+
+  /** Starts the process if there is none, and does not wait for it to be ready. */
+  public void start() throws IOException, InterruptedException {
+    if (isRunning()) {
+      return;
+    }
+    awaitFreePorts();
+    cluster.change(this::launch);
+  }
+
+  /** Asks the node to shut down and waits for that. Kills it, and returns false, if it does not. */
+  public boolean stop() throws IOException, InterruptedException {
+    askToStop();
+    return awaitStop();
+  }
+
+  /** Ends the process at once, as a crash would, and waits until it is gone. */
+  public void kill() throws IOException, InterruptedException {
+    process().ifPresent(ProcessHandle::destroyForcibly);
+    if (!awaitExit()) {
+      throw new IOException(id() + " still runs after SIGKILL");
+    }
+    cluster.writeListing();
+  }
+
+  public void pause() throws IOException, InterruptedException {
+    signal("STOP");
+  }
+
+  public void resume() throws IOException, InterruptedException {
+    signal("CONT");
+  }
+
+  /** Deletes all the state of a node that is down. */
+  public void wipe() throws IOException {
+    if (isRunning()) {
+      throw new IllegalStateException(id() + " is running");
+    }
+    Folders.delete(dataDir());
+  }
+
+  /** The last lines that the node wrote since this object last started it. */
+  public String logTail(int lines) throws IOException {
+    if (!Files.exists(logFile())) {
+      return "";
+    }
+    try (InputStream in = Files.newInputStream(logFile())) {
+      in.skipNBytes(Math.max(logStart, Files.size(logFile()) - (1 << 16)));
+      List<String> all = new String(in.readAllBytes(), UTF_8).lines().toList();
+      return String.join("\n", all.subList(Math.max(0, all.size() - lines), all.size()));
+    }
+  }
+
+  void askToStop() throws IOException, InterruptedException {
+    process().ifPresent(ProcessHandle::destroy);
+    resume();
+  }
+
+  boolean awaitStop() throws IOException, InterruptedException {
+    boolean clean = awaitExit();
+    kill();
+    return clean;
+  }
+
+  private void launch() throws IOException {
+    // Native libraries are unpacked here, and a killed JVM does not remove them.
+    Path temporary = folder.resolve("tmp");
+    Folders.delete(temporary);
+    Files.createDirectory(temporary);
+    List<String> arguments = new ArrayList<>(List.of(marker(), "-Djava.io.tmpdir=" + temporary));
+    arguments.addAll(cluster.javaOptions());
+    arguments.addAll(List.of(MAIN_CLASS, "node", "--config", configFile().toString()));
+    logStart = logFile().toFile().length();
+    process =
+        Processes.detachedJava(arguments)
+            .directory(folder.toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(Redirect.appendTo(logFile().toFile()))
+            .start()
+            .toHandle();
+  }
+
+  /** A process that was killed a moment ago may still hold them. */
+  private void awaitFreePorts() throws IOException, InterruptedException {
+    NodeConfig config = config();
+    Ports ports = config.ports();
+    List<Integer> needed = new ArrayList<>(List.of(ports.client(), ports.peer()));
+    if (config.has(Role.STORAGE)) {
+      needed.add(ports.storage());
+    }
+    if (config.has(Role.VOTER)) {
+      needed.addAll(List.of(ports.metadata(), ports.quorum(), ports.election()));
+    }
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PORT_RELEASE_MS);
+    for (int port : needed) {
+      while (!PortRange.isFree(port)) {
+        if (System.nanoTime() > deadline) {
+          throw new IOException(id() + " needs port " + port + ", which is in use");
+        }
+        Thread.sleep(POLL_MS);
+      }
+    }
+  }
+
+  private boolean awaitExit() throws InterruptedException {
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(EXIT_MS);
+    while (isRunning() && System.nanoTime() < deadline) {
+      Thread.sleep(POLL_MS);
+    }
+    return !isRunning();
+  }
+
+  private void signal(String name) throws IOException, InterruptedException {
+    Optional<ProcessHandle> running = process();
+    if (running.isPresent()) {
+      Processes.signal(running.get(), name);
+    }
+  }
+
+  private String marker() {
+    return "-Dmagpie.local=" + folder;
+  }
+}

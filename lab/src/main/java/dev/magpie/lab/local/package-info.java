@@ -1,0 +1,2 @@
+/** Clusters of real node processes on one machine. */
+package dev.magpie.lab.local;
