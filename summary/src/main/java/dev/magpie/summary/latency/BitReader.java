@@ -4,6 +4,7 @@ import dev.magpie.summary.wire.WireReader;
 
 /** Reads what {@link BitWriter} wrote, and trusts none of it. A number has one code only. */
 final class BitReader {
+  private static final long MAX_NUMBER = 1L << 58;
   private static final int MAX_WIDTH = 59;
 
   // Followed by a long's worth of zeros, so that a long can be read at any position up to the end.
@@ -34,9 +35,14 @@ final class BitReader {
       shifted = readLongCode(order);
     }
     long value = shifted - (1L << order);
-    WireReader.check(value <= LatencySummary.MAX_COUNT, "a number is too large");
+    WireReader.check(value <= MAX_NUMBER, "a number is too large");
     scale.observe(value);
     return value;
+  }
+
+  long readSigned(Scale scale) {
+    long folded = read(scale);
+    return (folded >>> 1) ^ -(folded & 1);
   }
 
   void finish() {

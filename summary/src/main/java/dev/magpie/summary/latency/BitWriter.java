@@ -42,6 +42,11 @@ final class BitWriter {
     scale.observe(value);
   }
 
+  /** Writes a number within ±2^57, as 0, −1, 1, −2, ... in turn. */
+  void writeSigned(long value, Scale scale) {
+    write((value << 1) ^ (value >> 63), scale);
+  }
+
   /** Writes the number of bytes, then the bytes, the last one filled with zeros. */
   void finish(WireWriter out) {
     int length = fullBytes + Integer.signum(held);

@@ -23,7 +23,8 @@ final class Histogram {
 
   /** The caller has checked that the total fits a long. */
   static Histogram merge(List<Histogram> parts) {
-    long[] dense = Scratch.get().cellCounts;
+    Scratch scratch = Scratch.get();
+    long[] dense = scratch.cellCounts;
     int first = Cells.COUNT;
     int last = -1;
     for (Histogram part : parts) {
@@ -36,28 +37,24 @@ final class Histogram {
         dense[cells[i]] += part.counts[i];
       }
     }
-    return last < 0 ? EMPTY : drain(dense, first, last + 1);
+    return drain(scratch, first, last + 1);
   }
 
-  /** Moves the counts of a range of cells out of {@code dense}, and leaves zeros. */
-  static Histogram drain(long[] dense, int from, int to) {
-    try {
-      int occupied = 0;
-      for (int cell = from; cell < to; cell++) {
-        occupied += Long.signum(dense[cell]);
-      }
-      short[] cells = new short[occupied];
-      long[] counts = new long[occupied];
-      // An empty cell is overwritten by the next: no branch on whether it is occupied.
-      for (int cell = from, i = 0; i < occupied; cell++) {
-        cells[i] = (short) cell;
-        counts[i] = dense[cell];
-        i += Long.signum(dense[cell]);
-      }
-      return new Histogram(cells, counts);
-    } finally {
-      Arrays.fill(dense, from, to, 0);
+  /** Moves the counts of a range of cells out of the thread's dense array, and leaves zeros. */
+  static Histogram drain(Scratch scratch, int from, int to) {
+    long[] dense = scratch.cellCounts;
+    short[] cells = scratch.occupiedCells;
+    long[] counts = scratch.longs(Cells.COUNT);
+    int occupied = 0;
+    // An empty cell is overwritten by the next: no branch on whether it is occupied.
+    for (int cell = from; cell < to; cell++) {
+      long count = dense[cell];
+      dense[cell] = 0;
+      cells[occupied] = (short) cell;
+      counts[occupied] = count;
+      occupied += (int) (-count >>> 63);
     }
+    return new Histogram(Arrays.copyOf(cells, occupied), Arrays.copyOf(counts, occupied));
   }
 
   int size() {
@@ -98,16 +95,20 @@ final class Histogram {
     return true;
   }
 
-  /** Writes, for each cell, how many empty ones precede it, and its count less one. */
+  /**
+   * Writes, for each cell, how many empty ones precede it, and how far its count is from the trend.
+   */
   void writeTo(WireWriter out) {
     out.writeVarint(cells.length);
     BitWriter bits = new BitWriter();
     Scale skipped = new Scale();
     Scale count = new Scale();
     int previous = -1;
+    long trend = 0;
     for (int i = 0; i < cells.length; i++) {
       bits.write(cells[i] - previous - 1L, skipped);
-      bits.write(counts[i] - 1, count);
+      bits.writeSigned(counts[i] - trend / 4, count);
+      trend = nextTrend(trend, counts[i]);
       previous = cells[i];
     }
     bits.finish(out);
@@ -122,17 +123,24 @@ final class Histogram {
     long[] counts = new long[size];
     long cell = -1;
     long left = total;
+    long trend = 0;
     for (int i = 0; i < size; i++) {
       cell += bits.read(skipped) + 1;
       WireReader.check(cell < Cells.COUNT, "a cell is out of range");
       cells[i] = (short) cell;
-      counts[i] = bits.read(count) + 1;
+      counts[i] = bits.readSigned(count) + trend / 4;
+      WireReader.check(counts[i] > 0 && counts[i] <= left, "a cell's count is out of range");
       left -= counts[i];
-      WireReader.check(left >= 0, "the cells hold more than the total");
+      trend = nextTrend(trend, counts[i]);
     }
     WireReader.check(left == 0, "the cells hold less than the total");
     bits.finish();
     return new Histogram(cells, counts);
+  }
+
+  /** Four times a moving average of the counts. */
+  private static long nextTrend(long trend, long count) {
+    return trend + count - trend / 4;
   }
 
   long heapBytes() {

@@ -33,7 +33,8 @@ final class HistogramRecorder {
 
   /** All that was added and one more batch, which may be empty and is not kept. */
   Histogram summarize(long[] sorted, int size) {
-    long[] dense = Scratch.get().cellCounts;
+    Scratch scratch = Scratch.get();
+    long[] dense = scratch.cellCounts;
     int from = Cells.COUNT;
     int to = 0;
     if (counted > 0) {
@@ -50,7 +51,7 @@ final class HistogramRecorder {
         dense[Cells.of(sorted[i])]++;
       }
     }
-    Histogram recent = Histogram.drain(dense, from, to);
+    Histogram recent = Histogram.drain(scratch, from, to);
     return earlier.size() == 0 ? recent : Histogram.merge(List.of(earlier, recent));
   }
 

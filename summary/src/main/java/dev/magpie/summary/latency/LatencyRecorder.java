@@ -9,9 +9,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Adding a value only appends four bytes to a buffer, so hundreds of recorders can take turns on
  * a thread at one cache line each. A full buffer is sorted and enters both summaries at once. The
  * result depends on nothing but the settings and the order of the values.
+ *
+ * <p>It starts at about 250 bytes and holds 20 to 50 KB of ordinary traffic. At the default
+ * settings no order of values takes it past 73 KB plus 2.8 bytes a value, nor past 1.6 MB for a
+ * million values, or 7 MB for 30 million.
  */
 public final class LatencyRecorder {
-  static final int BATCH = 2048;
+  static final int BATCH = 4096;
   private static final int FIRST_CAPACITY = 8;
 
   private final LatencySettings settings;
@@ -66,7 +70,7 @@ public final class LatencyRecorder {
         settings.keepsHistogram() ? histogram.summarize(sorted, pending) : Histogram.EMPTY);
   }
 
-  /** The bytes in this recorder's arrays. Its objects take about 250 more. */
+  /** The bytes in this recorder's arrays. */
   public long heapBytes() {
     long buffer = (long) lowBits.length * Integer.BYTES + (highBits == null ? 0 : highBits.length);
     return buffer + ranks.heapBytes() + histogram.heapBytes();
@@ -100,16 +104,6 @@ public final class LatencyRecorder {
   }
 
   private long[] sortPending() {
-    BatchSorter sorter = Scratch.get().sorter;
-    long[] values = sorter.input();
-    for (int i = 0; i < pending; i++) {
-      values[i] = Integer.toUnsignedLong(lowBits[i]);
-    }
-    if (highBits != null) {
-      for (int i = 0; i < pending; i++) {
-        values[i] |= Byte.toUnsignedLong(highBits[i]) << Integer.SIZE;
-      }
-    }
-    return sorter.sort(pending);
+    return Scratch.get().sorter.sort(lowBits, highBits, pending);
   }
 }

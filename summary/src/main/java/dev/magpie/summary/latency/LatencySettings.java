@@ -4,7 +4,7 @@ package dev.magpie.summary.latency;
  * What a latency summary keeps. Only summaries with equal settings merge.
  *
  * @param rankError ε: both ends of the interval for the r-th smallest of n values lie within ε(n −
- *     r) ranks of it, after any tree of merges. A recorder uses half, and merges the other half.
+ *     r) ranks of it, after any tree of merges. A recorder uses two thirds; merges, the rest.
  * @param parts both summaries, or one alone for comparison
  */
 public record LatencySettings(double rankError, Parts parts) {
@@ -34,11 +34,18 @@ public record LatencySettings(double rankError, Parts parts) {
     return parts != Parts.RANKS_ONLY;
   }
 
-  /**
-   * The error to compress to once a share of the slack is spent: ε/2 at 0, and ε at 1. It is in
-   * units of {@link RankSummary#ERROR_UNIT}, rounded down so that it never passes ε.
-   */
+  /** The error that a recorder's tier compresses to: 1/2, 2/3, 3/4, ... of ε. */
+  int errorOfTier(int tier) {
+    return shareOfError((tier + 1.0) / (tier + 2));
+  }
+
+  /** The error that a merge compresses to: that of an ordinary leaf at 0, and ε at 1. */
   int errorAt(double spent) {
-    return (int) (rankError * ((1 + spent) / 2) / RankSummary.ERROR_UNIT);
+    return shareOfError((2 + spent) / 3);
+  }
+
+  /** In units of {@link RankSummary#ERROR_UNIT}, rounded down so that it never passes ε. */
+  private int shareOfError(double share) {
+    return (int) (rankError * share / RankSummary.ERROR_UNIT);
   }
 }

@@ -23,13 +23,13 @@ import java.util.List;
  *   <li>Value: its width is at most 1/128 (0.78%) of its lower end, and zero below 256.
  * </ul>
  *
- * <p>Up to 1,024 values, every answer is exact. So are the 50 largest values, always.
+ * <p>Up to 1,024 values, every answer is exact. So are the top 1/ε ranks, always.
  */
 public final class LatencySummary {
   public static final long MAX_VALUE = (1L << 40) - 1;
 
-  /** Three centuries at 30 million values a second; it keeps all rank arithmetic inside a long. */
-  public static final long MAX_COUNT = 1L << 58;
+  /** Seventy years at 30 million values a second; it keeps all rank arithmetic inside a long. */
+  public static final long MAX_COUNT = 1L << 56;
 
   private static final Envelope ENVELOPE = new Envelope('L', 1);
   private static final List<Parts> PARTS_ON_WIRE =
@@ -61,7 +61,7 @@ public final class LatencySummary {
   /**
    * Summarises the union of disjoint streams. The order of the list does not matter.
    *
-   * <p>A recorder leaves half of ε as slack, and a merge shrinks only by spending slack that its
+   * <p>A recorder leaves a third of ε as slack, and a merge shrinks only by spending slack that its
    * parts still have. The choice changes sizes; the guarantees hold for any.
    *
    * @param spent how much of that slack is gone after this merge, from 0 to 1. It is a position,
@@ -86,7 +86,7 @@ public final class LatencySummary {
       }
       count += part.count;
       if (count > MAX_COUNT) {
-        throw new IllegalArgumentException("cannot merge more than 2^58 values");
+        throw new IllegalArgumentException("cannot merge more than 2^56 values");
       }
       ranks.add(part.ranks);
       histograms.add(part.histogram);

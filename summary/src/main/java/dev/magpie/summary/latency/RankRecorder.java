@@ -25,12 +25,12 @@ final class RankRecorder {
 
   RankRecorder(LatencySettings settings) {
     this.settings = settings;
-    // About twice what 2^30 values in random order need.
+    // About twice what ten million values in random order need.
     this.maxChainSize = (int) (80 / settings.rankError());
   }
 
   void add(long[] sorted, int size) {
-    chain = chain.plus(sorted, size, errorOfTier(0));
+    chain = chain.plus(sorted, size, settings.errorOfTier(0));
     if (chain.size() > maxChainSize) {
       retire(chain);
       chain = RankSummary.EMPTY;
@@ -39,13 +39,12 @@ final class RankRecorder {
 
   /** All that was added and one more batch, which may be empty and is not kept. */
   RankSummary summarize(long[] sorted, int size) {
-    RankSummary recent = chain.plus(sorted, size, errorOfTier(0));
     if (tiers.isEmpty()) {
-      return recent;
+      return chain.plus(sorted, size, settings.errorOfTier(1));
     }
     List<RankSummary> all = new ArrayList<>(tiers);
-    all.add(recent);
-    return RankSummary.merge(all, errorOfTier(tiers.size() + 1));
+    all.add(chain.plus(sorted, size, 0));
+    return RankSummary.merge(all, settings.errorOfTier(tiers.size() + 1));
   }
 
   long heapBytes() {
@@ -59,16 +58,12 @@ final class RankRecorder {
       if (t == tiers.size()) {
         tiers.add(RankSummary.EMPTY);
       }
-      arrival = tiers.get(t).plus(arrival, errorOfTier(t + 1));
+      arrival = tiers.get(t).plus(arrival, settings.errorOfTier(t + 1));
       if (digits % ARRIVALS_PER_TIER != 0) {
         tiers.set(t, arrival);
         return;
       }
       tiers.set(t, RankSummary.EMPTY);
     }
-  }
-
-  private int errorOfTier(int tier) {
-    return settings.errorAt(tier / (tier + 3.0));
   }
 }

@@ -29,7 +29,7 @@ final class RankSummary {
   /** Up to this many values nothing is compressed, so every answer is exact. */
   static final int EXACT_COUNT = 1024;
 
-  static final int STRIDE = 3;
+  private static final int STRIDE = 3;
   private static final int START = 0;
   private static final int LEAST = 1;
   private static final int MOST = 2;
@@ -58,78 +58,103 @@ final class RankSummary {
     return parts.size() == 1 ? parts.get(0) : merge(parts, 0);
   }
 
-  RankSummary plus(RankSummary other, int target) {
-    return plus(other.steps, other.steps.length, other.error, target);
+  /**
+   * Adds a batch, smallest value first. The result is that of adding the batch's exact staircase,
+   * but this visits only steps: a batch's ranks are its indexes, so it can jump to where one ends.
+   */
+  RankSummary plus(long[] sorted, int size, int target) {
+    long[] a = steps;
+    long count = count() + size;
+    int joinError = count <= EXACT_COUNT ? 0 : target;
+    long[] out = Scratch.get().longs(a.length + size * STRIDE);
+    int last = a.length - STRIDE;
+    int at = 0;
+    // Just below the steps written so far, this summary is at step i, and `next` is the largest
+    // batch value not yet passed.
+    int i = 0;
+    int next = size - 1;
+    while (i < last || next >= 0) {
+      int passed = size - 1 - next;
+      long least = a[i + LEAST] + passed;
+      long ceiling = Math.max(least + allowance(least, joinError), a[i + MOST] + passed);
+      // Below `count`, so that the minimum ends a step.
+      ceiling = Math.min(ceiling, count - 1);
+      while (i < last && isBelow(sorted, size, ceiling - a[i + STRIDE + MOST], a[i + START])) {
+        i += STRIDE;
+      }
+      long start = a[i + START];
+      long most = a[i + MOST];
+      if (isBelow(sorted, size, ceiling - most, start + 1)) {
+        i += STRIDE;
+        while (next >= 0 && sorted[next] > start) {
+          next--;
+        }
+      } else {
+        next = (int) (size - 1 - (ceiling - most));
+        start = sorted[next];
+        while (next + 1 < size && sorted[next + 1] == start) {
+          next++;
+        }
+      }
+      out[at + START] = start;
+      out[at + LEAST] = least;
+      out[at + MOST] = most + (size - 1 - next);
+      at += STRIDE;
+      while (next >= 0 && sorted[next] == start) {
+        next--;
+      }
+    }
+    return finish(out, at, count, Math.max(joinError, error));
   }
 
-  /** Adds a batch, smallest value first. Its own staircase is exact. */
-  RankSummary plus(long[] sorted, int size, int target) {
-    long[] batch = Scratch.get().batchSteps;
-    int at = -STRIDE;
-    long previous = Long.MAX_VALUE;
-    long above = 0;
-    // A value equal to the one before writes its bounds past the end, where the next overwrites.
-    for (int i = size - 1; i >= 0; i--, above++) {
-      long value = sorted[i];
-      batch[at + STRIDE + LEAST] = above;
-      batch[at + STRIDE + MOST] = above;
-      at += strideIfNegative(value - previous);
-      batch[at + START] = value;
-      previous = value;
-    }
-    at += STRIDE;
-    batch[at + START] = BELOW_ALL;
-    batch[at + LEAST] = size;
-    batch[at + MOST] = size;
-    return plus(batch, at + STRIDE, 0, target);
+  /** Whether all batch values but the {@code room} largest are below the limit. */
+  private static boolean isBelow(long[] sorted, int size, long room, long limit) {
+    return room >= size || (room >= 0 && sorted[size - 1 - (int) room] < limit);
   }
 
   /**
    * Adds two staircases and compresses in one pass from the top. A step of the sum joins the step
    * above it unless that would break tightness; being greedy gives the fewest steps possible.
-   *
-   * <p>This loop is most of the cost of recording and of folding. Its choices are as good as
-   * random, so it makes them by arithmetic and not by branching.
    */
-  private RankSummary plus(long[] b, int bLength, int bError, int target) {
+  RankSummary plus(RankSummary other, int target) {
     long[] a = steps;
-    long count = count() + b[bLength - STRIDE + LEAST];
+    long[] b = other.steps;
+    long count = count() + other.count();
     int joinError = count <= EXACT_COUNT ? 0 : target;
-    long[] out = Scratch.get().steps(Math.addExact(a.length, bLength));
+    long[] out = Scratch.get().longs(Math.addExact(a.length, b.length));
     int i = 0;
     int j = 0;
     int at = -STRIDE;
     long ceiling = -1; // The largest `most` that the step at `at` may take on.
     while (true) {
-      long difference = a[i + START] - b[j + START];
-      long start = a[i + START] - (difference & (difference >> 63));
+      long start = Math.max(a[i + START], b[j + START]);
       if (start == BELOW_ALL) {
         break;
       }
-      long least = a[i + LEAST] + b[j + LEAST];
       long most = a[i + MOST] + b[j + MOST];
-      long opens = (ceiling - most) >> 63;
-      out[at + STRIDE + LEAST] = least;
-      at += (int) opens & STRIDE;
+      if (most > ceiling) {
+        long least = a[i + LEAST] + b[j + LEAST];
+        at += STRIDE;
+        out[at + LEAST] = least;
+        ceiling = least + allowance(least, joinError);
+      }
       out[at + START] = start;
       out[at + MOST] = most;
-      ceiling ^= (ceiling ^ (least + allowance(least, joinError))) & opens;
-      i += STRIDE - strideIfNegative(difference);
-      j += STRIDE - strideIfNegative(-difference);
+      i += a[i + START] == start ? STRIDE : 0;
+      j += b[j + START] == start ? STRIDE : 0;
     }
-    at += STRIDE;
+    return finish(out, at + STRIDE, count, Math.max(joinError, Math.max(error, other.error)));
+  }
+
+  /** Closes the staircase with the step below the minimum. */
+  private static RankSummary finish(long[] out, int at, long count, int error) {
     out[at + START] = BELOW_ALL;
     out[at + LEAST] = count;
     out[at + MOST] = count;
-    int worst = Math.max(joinError, Math.max(error, bError));
-    return new RankSummary(Arrays.copyOf(out, at + STRIDE), worst);
+    return new RankSummary(Arrays.copyOf(out, at + STRIDE), error);
   }
 
-  private static int strideIfNegative(long value) {
-    return (int) (value >> 63) & STRIDE;
-  }
-
-  /** Exactly floor(least * error * 2^-30), for least below 2^59 and error below 2^33. */
+  /** Exactly floor(least * error * 2^-30), for any least below 2^59. */
   private static long allowance(long least, int error) {
     return Math.multiplyHigh(least << 4, (long) error << 30);
   }

@@ -8,9 +8,9 @@ final class Scale {
   // Eight times a moving average of the bit lengths; the newest weighs an eighth.
   private int average;
 
-  /** From 0 to 58. */
+  /** From 0 to 59. */
   int order() {
-    return Math.max(0, average - 8) >> 3;
+    return average >> 3;
   }
 
   void observe(long value) {

@@ -6,15 +6,18 @@ package dev.magpie.summary.latency;
  */
 final class Scratch {
   private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
-  private static final int KEPT_STEPS = 8192;
+
+  /** Enough for a full chain and a full batch at the default settings. */
+  private static final int KEPT_LONGS = 3 * 8192;
 
   final BatchSorter sorter = new BatchSorter();
-  final long[] batchSteps = new long[(LatencyRecorder.BATCH + 1) * RankSummary.STRIDE];
 
   /** A count for each histogram cell. Invariant: all zero between calls. */
   final long[] cellCounts = new long[Cells.COUNT];
 
-  private final long[] steps = new long[KEPT_STEPS * RankSummary.STRIDE];
+  final short[] occupiedCells = new short[Cells.COUNT];
+
+  private final long[] longs = new long[KEPT_LONGS];
 
   private Scratch() {}
 
@@ -23,7 +26,7 @@ final class Scratch {
   }
 
   /** An array of at least this length. A rare large one is not kept. */
-  long[] steps(int length) {
-    return length <= steps.length ? steps : new long[length];
+  long[] longs(int length) {
+    return length <= longs.length ? longs : new long[length];
   }
 }

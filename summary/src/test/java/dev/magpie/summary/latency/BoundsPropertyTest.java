@@ -15,7 +15,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every guarantee, against exact answers, over hostile streams and random trees. */
 class BoundsPropertyTest {
-  private static final int[] EDGE_SIZES = {1, 2, 47, 48, 1_024, 1_025, 2_048, 2_049, 4_097, 70_000};
+  private static final int[] EDGE_SIZES = {
+    1, 2, 99, 100, 1_024, 1_025, 4_096, 4_097, 8_193, 140_000
+  };
 
   /** A longer hunt: {@code -Dlatency.seeds=20000}. */
   static IntStream seeds() {

@@ -44,7 +44,7 @@ enum Streams {
       case EXTREMES -> random.nextBoolean() ? random.nextInt(3) : MAX_VALUE - random.nextInt(3);
       case EVERY_MAGNITUDE -> random.nextLong(MAX_VALUE + 1) >> random.nextInt(40);
       case CELL_EDGES -> Cells.lowest(random.nextInt(1, Cells.COUNT)) - random.nextInt(2);
-      case SAWTOOTH -> base + (i % 2_047) * 1_000L + i / 2_047;
+      case SAWTOOTH -> base + (i % 4_095) * 1_000L + i / 4_095;
       case ZOOM_IN -> base + zoom(i, n);
       case ZOOM_OUT -> base + zoom(n - 1 - i, n);
       case REPEATED_ZOOM -> base + zoom(i % 30_011, 30_011) * 1_000 + i / 30_011;
