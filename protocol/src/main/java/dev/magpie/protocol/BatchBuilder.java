@@ -40,6 +40,18 @@ public final class BatchBuilder {
     return events.size();
   }
 
+  public int regionCount() {
+    return regionIndexes.size();
+  }
+
+  /** Starts another batch in the same memory. */
+  public void clear() {
+    events.clear();
+    regionIndexes.clear();
+    size = 0;
+    previousTimeMs = 0;
+  }
+
   /** See {@link Batch#settledBelow}. */
   public byte[] toBytes(BatchId id, long settledBelow) {
     ByteSink out = new ByteSink(events.size() + 128);

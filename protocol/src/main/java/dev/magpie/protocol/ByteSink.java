@@ -54,6 +54,11 @@ public final class ByteSink {
     return size;
   }
 
+  /** Starts again, in the same array. */
+  public void clear() {
+    size = 0;
+  }
+
   public byte[] toBytes() {
     return Arrays.copyOf(bytes, size);
   }

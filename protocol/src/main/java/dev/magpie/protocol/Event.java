@@ -14,7 +14,7 @@ public record Event(long timeMs, String merchant, String region, long latencyUs)
     Names.check("region", region);
   }
 
-  static void checkNumbers(long timeMs, long latencyUs) {
+  public static void checkNumbers(long timeMs, long latencyUs) {
     if (timeMs <= -TIME_LIMIT_MS || timeMs >= TIME_LIMIT_MS) {
       throw Refusal.invalid("time_ms", "must lie between -2^53 and 2^53");
     }

@@ -1,0 +1,59 @@
+package dev.magpie.client;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** The nodes that a client knows, and which of them failed it lately. */
+final class NodeBook {
+  private static final long FIRST_SHUN_MS = 4_000;
+  private static final long MAX_SHUN_MS = 64_000;
+
+  private record Failure(long atMs, long shunMs) {}
+
+  private final List<String> given;
+  private final RandomGenerator random;
+  private final Map<String, Failure> failures = new HashMap<>();
+  private List<String> known;
+
+  NodeBook(List<String> given, RandomGenerator random) {
+    this.given = given;
+    this.random = random;
+    known = given;
+  }
+
+  /** Replaces what was learnt before. The given nodes are never forgotten. */
+  void learn(List<String> urls) {
+    known = Stream.concat(given.stream(), urls.stream()).distinct().toList();
+  }
+
+  void failed(String url, long nowMs) {
+    failures.values().removeIf(failure -> nowMs - failure.atMs > 2 * MAX_SHUN_MS);
+    Failure last = failures.get(url);
+    // Failing again while shunned is the same outage, which proves nothing new.
+    long shunMs = last == null ? FIRST_SHUN_MS : last.shunMs * (shuns(url, nowMs) ? 1 : 2);
+    failures.put(url, new Failure(nowMs, Math.min(shunMs, MAX_SHUN_MS)));
+  }
+
+  boolean shuns(String url, long nowMs) {
+    Failure failure = failures.get(url);
+    return failure != null && nowMs < failure.atMs + failure.shunMs;
+  }
+
+  /** Any node in good standing, so that a dead node's clients spread out; else each in turn. */
+  String pick(long nowMs) {
+    List<String> trusted = known.stream().filter(url -> !shuns(url, nowMs)).toList();
+    if (!trusted.isEmpty()) {
+      return trusted.get(random.nextInt(trusted.size()));
+    }
+    return known.stream().min(Comparator.comparingLong(this::failedAtMs)).orElseThrow();
+  }
+
+  private long failedAtMs(String url) {
+    Failure failure = failures.get(url);
+    return failure == null ? 0 : failure.atMs;
+  }
+}

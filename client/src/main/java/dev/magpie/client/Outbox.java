@@ -1,0 +1,242 @@
+package dev.magpie.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Names;
+import dev.magpie.protocol.Refusal;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds events from the threads that record them until the sender takes them, and accounts for each
+ * until it is settled. The lock is held for one event's encoding at most, and never over I/O.
+ */
+final class Outbox {
+  enum Admission {
+    ACCEPTED,
+    /** Accepted, and a batch is now full. */
+    FILLED,
+    DROPPED
+  }
+
+  private static final int FULL_EVENTS = 10_000;
+  private static final int FULL_BYTES = 256 << 10;
+
+  /** Events that will form one batch. */
+  private static final class Draft {
+    final BatchBuilder events = new BatchBuilder();
+    long position;
+    long earliestMs;
+    int bytes;
+
+    Draft start(long atPosition) {
+      position = atPosition;
+      earliestMs = Long.MAX_VALUE;
+      bytes = 0;
+      return this;
+    }
+
+    /** Returns the bytes that the event added. */
+    int add(long timeMs, byte[] merchant, int offset, int length, String region, long latencyUs) {
+      int eventBytes = events.eventBytes();
+      int regions = events.regionCount();
+      events.add(timeMs, merchant, offset, length, region, latencyUs);
+      earliestMs = Math.min(earliestMs, timeMs);
+      int added = events.eventBytes() - eventBytes;
+      if (events.regionCount() > regions) {
+        added += region.length() + 1;
+      }
+      bytes += added;
+      return added;
+    }
+  }
+
+  private final long limitBytes;
+  private final byte[] asciiName = new byte[Names.MAX_BYTES];
+  private final Deque<Draft> ready = new ArrayDeque<>();
+  private @Nullable Draft open;
+  private @Nullable Draft spare;
+  private @Nullable String checkedRegion;
+  private boolean closed;
+
+  private long accepted;
+  // The drafts' bytes, plus those of the batches that were taken and are not settled.
+  private long bufferedBytes;
+  private long pending;
+  private long saved;
+  private long redated;
+  private long dropped;
+  private long invalid;
+  private long refused;
+  private long unknown;
+
+  Outbox(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** Throws a {@link Refusal} for a bad field, after counting the event as invalid. */
+  synchronized Admission add(
+      long timeMs, @Nullable String merchant, @Nullable String region, long latencyUs) {
+    byte[] name = asciiName;
+    int length;
+    try {
+      if (merchant == null || region == null) {
+        throw Refusal.invalid(merchant == null ? "merchant" : "region", "must not be null");
+      }
+      Event.checkNumbers(timeMs, latencyUs);
+      if (!region.equals(checkedRegion)) {
+        checkedRegion = Names.check("region", region);
+      }
+      length = merchant.length();
+      if (!copyAscii(merchant)) {
+        name = Names.check("merchant", merchant).getBytes(UTF_8);
+        length = name.length;
+      }
+    } catch (Refusal bad) {
+      invalid++;
+      throw bad;
+    }
+    if (closed || bufferedBytes >= limitBytes) {
+      dropped++;
+      return Admission.DROPPED;
+    }
+    if (open == null) {
+      open = (spare == null ? new Draft() : spare).start(accepted);
+      spare = null;
+    }
+    bufferedBytes += open.add(timeMs, name, 0, length, region, latencyUs);
+    accepted++;
+    pending++;
+    if (open.events.size() < FULL_EVENTS && open.bytes < FULL_BYTES) {
+      return Admission.ACCEPTED;
+    }
+    cut();
+    return Admission.FILLED;
+  }
+
+  /** The usual name needs no allocation. False if this one is not valid ASCII. */
+  private boolean copyAscii(String name) {
+    if (name.isEmpty() || name.length() > asciiName.length) {
+      return false;
+    }
+    int allBits = 0;
+    for (int i = 0; i < name.length(); i++) {
+      char letter = name.charAt(i);
+      asciiName[i] = (byte) letter;
+      allBits |= letter;
+    }
+    return allBits < 0x80;
+  }
+
+  /** Makes everything that was accepted so far ready to be taken. */
+  synchronized void cut() {
+    if (open != null) {
+      ready.add(open);
+      open = null;
+    }
+  }
+
+  synchronized boolean hasReady() {
+    return !ready.isEmpty();
+  }
+
+  /** Numbers and encodes the next batch that is ready. */
+  SentBatch take(BatchId id, long settledBelow) {
+    Draft draft;
+    synchronized (this) {
+      draft = ready.remove();
+    }
+    byte[] bytes = draft.events.toBytes(id, settledBelow);
+    SentBatch batch =
+        new SentBatch(id, bytes, draft.events.size(), draft.earliestMs, draft.position);
+    draft.events.clear();
+    synchronized (this) {
+      bufferedBytes += bytes.length - draft.bytes;
+      spare = draft;
+    }
+    return batch;
+  }
+
+  void settle(SentBatch batch, Outcome outcome) {
+    List<Draft> parts = outcome instanceof Outcome.Split ? byRegion(batch) : List.of();
+    synchronized (this) {
+      bufferedBytes -= batch.bytes().length;
+      pending -= batch.size();
+      if (outcome instanceof Outcome.Saved answer) {
+        saved += batch.size();
+        redated += answer.receipt().redated().size();
+      } else if (outcome instanceof Outcome.Refused) {
+        refused += batch.size();
+      } else if (outcome instanceof Outcome.Unknown) {
+        unknown += batch.size();
+      }
+      for (Draft part : parts) {
+        ready.addFirst(part);
+        bufferedBytes += part.bytes;
+        pending += part.events.size();
+      }
+    }
+  }
+
+  private static List<Draft> byRegion(SentBatch sent) {
+    Batch batch = sent.decode();
+    List<Draft> parts =
+        batch.regions().stream().map(r -> new Draft().start(sent.position)).toList();
+    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      parts
+          .get(event.regionIndex())
+          .add(
+              event.timeMs(),
+              batch.bytes(),
+              event.merchantOffset(),
+              event.merchantLength(),
+              event.region(),
+              event.latencyUs());
+    }
+    return parts;
+  }
+
+  /** How many events were accepted so far: the position of the next. */
+  synchronized long accepted() {
+    return accepted;
+  }
+
+  /** Every event before this position has been taken. */
+  synchronized long takenBelow() {
+    long position = open == null ? accepted : open.position;
+    for (Draft draft : ready) {
+      position = Math.min(position, draft.position);
+    }
+    return position;
+  }
+
+  /** From now on, events are dropped. */
+  synchronized void close() {
+    closed = true;
+  }
+
+  /** Drops what was never taken, and returns how many events that is. */
+  synchronized long dropRest() {
+    cut();
+    long events = 0;
+    for (Draft draft : ready) {
+      events += draft.events.size();
+      bufferedBytes -= draft.bytes;
+    }
+    ready.clear();
+    pending -= events;
+    dropped += events;
+    return events;
+  }
+
+  synchronized ClientStats stats(long retries, long moves) {
+    return new ClientStats(
+        saved, redated, pending, dropped, invalid, refused, unknown, bufferedBytes, retries, moves);
+  }
+}

@@ -1,0 +1,19 @@
+package dev.magpie.client;
+
+import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Refusal;
+
+/** How a batch ended. */
+public sealed interface Outcome {
+  /** Every event is saved, in the window that the receipt gives it. */
+  record Saved(Receipt receipt) implements Outcome {}
+
+  /** No event is saved. */
+  record Refused(Refusal refusal) implements Outcome {}
+
+  /** No event is saved, and all are sent again in new batches, one for each region. */
+  record Split(Refusal refusal) implements Outcome {}
+
+  /** Each event is saved once or not at all; a replay settles which. */
+  record Unknown(String reason) implements Outcome {}
+}

@@ -1,0 +1,59 @@
+package dev.magpie.client;
+
+import java.util.random.RandomGenerator;
+
+/** Decides how long to wait for a node, and how long between tries. */
+final class Patience {
+  private static final long MAX_TIMEOUT_MS = 10_000;
+  private static final int MAX_DOUBLINGS = 3;
+  private static final long MIN_PAUSE_MS = 40;
+  private static final long MAX_PAUSE_MS = 2_000;
+  private static final int TROUBLE_PER_PAUSE = 6;
+  private static final long NO_TROUBLE = -1;
+
+  private final long minTimeoutMs;
+  private final RandomGenerator random;
+  private double meanMs;
+  private double deviationMs;
+  private int doublings;
+  private long troubleSinceMs = NO_TROUBLE;
+
+  Patience(long minTimeoutMs, RandomGenerator random) {
+    this.minTimeoutMs = minTimeoutMs;
+    this.random = random;
+  }
+
+  /** As TCP's (RFC 6298), with room for a steady delay to grow by half. */
+  long timeoutMs() {
+    long usualMs = Math.max(minTimeoutMs, (long) (1.5 * meanMs + 4 * deviationMs));
+    return Math.min(usualMs << doublings, Math.max(minTimeoutMs, MAX_TIMEOUT_MS));
+  }
+
+  void answeredAfter(long delayMs) {
+    deviationMs += (Math.abs(delayMs - meanMs) - deviationMs) / 4;
+    meanMs += (delayMs - meanMs) / 8;
+    calm();
+  }
+
+  void timedOut() {
+    doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
+  }
+
+  void calm() {
+    doublings = 0;
+    troubleSinceMs = NO_TROUBLE;
+  }
+
+  /**
+   * A pause in proportion to how long the trouble has lasted. It grows geometrically, yet for the
+   * first three seconds stays within the half second of grace that a new owner allows.
+   */
+  long pauseMs(long nowMs) {
+    if (troubleSinceMs == NO_TROUBLE) {
+      troubleSinceMs = nowMs;
+    }
+    long shareMs = (nowMs - troubleSinceMs) / TROUBLE_PER_PAUSE;
+    long longestMs = Math.max(MIN_PAUSE_MS, Math.min(shareMs, MAX_PAUSE_MS));
+    return random.nextLong(longestMs / 2, longestMs);
+  }
+}

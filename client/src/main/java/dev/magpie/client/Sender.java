@@ -1,0 +1,330 @@
+package dev.magpie.client;
+
+import dev.magpie.client.Host.Link;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Frames;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Reply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+
+/**
+ * Sends one session's batches until each is settled. It runs on its {@link Host}'s thread, and has
+ * no clock or socket of its own.
+ *
+ * <p>Retries are paid for by receipts. A cluster that refuses gets one retry in each pause, however
+ * many batches wait; once it saves again, each receipt releases several more.
+ */
+final class Sender implements Host.Guest {
+  /** A node repeats receipts for this many of a session's sequences. */
+  static final int MAX_UNSETTLED = 1024;
+
+  private static final int RETRIES_PER_LINK = 16;
+  private static final int RETRIES_PER_RECEIPT = 4;
+  // A node that leaves one batch unsettled for this long is left, even if it saves others.
+  private static final long STUCK_MS = 20_000;
+  // A wake-up that is later than this shows that the process stood still.
+  private static final long LATE_MS = 50;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private record Flush(long position, CompletableFuture<ClientStats> done) {}
+
+  private final Settings settings;
+  private final Host host;
+  private final Outbox outbox;
+  private final Patience patience;
+  private final Rhythm rhythm;
+  private final Route route;
+  private final TreeMap<Long, SentBatch> unsettled = new TreeMap<>();
+  // The unsettled batches for which the current link owes no reply.
+  private final Deque<SentBatch> waiting = new ArrayDeque<>();
+  private final List<Flush> flushes = new ArrayList<>();
+  private final AtomicLong retries = new AtomicLong();
+  private final AtomicLong links = new AtomicLong();
+
+  private long nextSequence;
+  private long linkedAtMs;
+  private long progressAtMs;
+  private long cutAtMs;
+  private long retryAtMs = NEVER;
+  private long wakeAtMs = NEVER;
+  // While no batch can be sent, events gather in fewer and larger ones.
+  private boolean cutDue;
+  private boolean overloaded;
+  private boolean stopped;
+
+  Sender(Settings settings, Host host, Outbox outbox, RandomGenerator random) {
+    this.settings = settings;
+    this.host = host;
+    this.outbox = outbox;
+    patience = new Patience(settings.minTimeoutMs(), random);
+    rhythm = new Rhythm(settings.batchIntervalMs(), random);
+    NodeBook nodes = new NodeBook(settings.urls(), random);
+    route = new Route(url -> host.connect(url, this), nodes, patience, settings.discover());
+  }
+
+  /** Safe from any thread. */
+  ClientStats stats() {
+    return outbox.stats(retries.get(), Math.max(0, links.get() - 1));
+  }
+
+  /** Safe from any thread. */
+  Optional<String> node() {
+    return Optional.ofNullable(route.current()).map(Link::url);
+  }
+
+  /** Completes the future once every event before this position is settled. */
+  void flush(long position, CompletableFuture<ClientStats> done) {
+    flushes.add(new Flush(position, done));
+    cutDue = true;
+    advance();
+    completeFlushes();
+  }
+
+  /** Gives up on whatever is not settled. */
+  void stop() {
+    stopped = true;
+    route.close();
+    for (SentBatch batch : List.copyOf(unsettled.values())) {
+      settle(batch, new Outcome.Unknown("the client closed before an answer came"));
+    }
+    long unsent = outbox.dropRest();
+    if (unsent > 0) {
+      Warnings.DROPPED.warn("{} closed with {} events unsent", settings.source(), unsent);
+    }
+    completeFlushes();
+  }
+
+  @Override
+  public void wake() {
+    long nowMs = host.nowMs();
+    long lateMs = nowMs - wakeAtMs;
+    if (lateMs > LATE_MS) {
+      // Replies may lie unread in the socket.
+      progressAtMs = Math.max(progressAtMs, Math.min(nowMs, progressAtMs + lateMs));
+      route.excuse(lateMs);
+    }
+    wakeAtMs = NEVER;
+    advance();
+  }
+
+  @Override
+  public void replied(Link link, Reply reply) {
+    if (stopped) {
+      return;
+    }
+    long nowMs = host.nowMs();
+    if (reply instanceof Reply.Saved saved) {
+      saved(link, saved, nowMs);
+    } else if (reply instanceof Reply.Refused refused) {
+      refused(link, refused, nowMs);
+    } else if (reply instanceof Reply.Greeting greeting && route.greeted(link, greeting)) {
+      moved(greeting, nowMs);
+    }
+    advance();
+  }
+
+  @Override
+  public void broke(Link link, String reason) {
+    route.broke(link, reason, host.nowMs());
+    advance();
+  }
+
+  /** Does whatever is due, and sets the timer. */
+  void advance() {
+    long nowMs = host.nowMs();
+    // A timer that is overdue fires next, and must first excuse the delay.
+    if (stopped || nowMs - wakeAtMs > LATE_MS) {
+      return;
+    }
+    if (nowMs >= cutAtMs) {
+      cutDue = true;
+      cutAtMs = rhythm.nextCutMs(nowMs, host.wallClockMs());
+    }
+    if (nowMs >= retryAtMs) {
+      retryAtMs = NEVER;
+      retry(1, nowMs);
+    }
+    sendNew(nowMs);
+    if (nowMs >= stallAtMs()) {
+      route.stalled(nowMs);
+    }
+    long dueMs =
+        Math.min(Math.min(cutAtMs, retryAtMs), Math.min(stallAtMs(), route.advance(nowMs)));
+    if (dueMs < wakeAtMs) {
+      wakeAtMs = dueMs;
+      host.wakeAt(dueMs, this);
+    }
+  }
+
+  private long stallAtMs() {
+    if (unsettled.isEmpty() || route.searching()) {
+      return NEVER;
+    }
+    long oldestMs = Math.max(linkedAtMs, unsettled.firstEntry().getValue().firstSentMs);
+    return Math.min(progressAtMs + patience.timeoutMs(), oldestMs + STUCK_MS);
+  }
+
+  private void moved(Reply.Greeting greeting, long nowMs) {
+    links.incrementAndGet();
+    rhythm.learnWindow(greeting.windowMs());
+    cutAtMs = Math.min(cutAtMs, rhythm.nextCutMs(nowMs, host.wallClockMs()));
+    linkedAtMs = nowMs;
+    progressAtMs = nowMs;
+    overloaded = false;
+    if (unsettled.isEmpty()) {
+      patience.calm();
+    }
+    waiting.clear();
+    waiting.addAll(unsettled.values());
+    retry(RETRIES_PER_LINK, nowMs);
+  }
+
+  private void saved(Link link, Reply.Saved reply, long nowMs) {
+    SentBatch batch = unsettled.get(reply.sequence());
+    boolean current = link.equals(route.current());
+    if (batch != null) {
+      if (reply.receipt().saved() != batch.size()) {
+        route.broke(link, "a receipt does not fit its batch", nowMs);
+        return;
+      }
+      patience.answeredAfter(nowMs - (current ? batch.lastSentMs : batch.firstSentMs));
+      settle(batch, new Outcome.Saved(reply.receipt()));
+    }
+    progressAtMs = nowMs;
+    if (current) {
+      route.closePrevious();
+      route.hinted(reply.betterNode(), nowMs);
+      retry(RETRIES_PER_RECEIPT, nowMs);
+    }
+  }
+
+  private void refused(Link link, Reply.Refused reply, long nowMs) {
+    Refusal refusal = reply.refusal();
+    if (reply.sequence() == Frames.NO_SEQUENCE) {
+      route.broke(link, refusal.detail(), nowMs);
+      return;
+    }
+    SentBatch batch = unsettled.get(reply.sequence());
+    if (batch == null || !link.equals(route.current())) {
+      return;
+    }
+    route.hinted(reply.betterNode(), nowMs);
+    if (!refusal.retryable()) {
+      progressAtMs = nowMs;
+      settle(batch, outcomeOf(batch, refusal));
+      return;
+    }
+    waiting.add(batch);
+    scheduleRetry(nowMs);
+    if (refusal.status() == Refusal.OVERLOADED) {
+      // The node works, and moving would only add to the load.
+      overloaded = true;
+      progressAtMs = retryAtMs;
+    }
+  }
+
+  private static Outcome outcomeOf(SentBatch batch, Refusal refusal) {
+    // A refusal speaks for one attempt. Another may have been saved, so to send those events under
+    // a new sequence could count them twice.
+    if (refusal.status() == Refusal.TOO_OLD || batch.attempts > 1) {
+      return new Outcome.Unknown(refusal.detail());
+    }
+    boolean oneRegionMayBeBad =
+        refusal.status() == Refusal.INVALID && batch.decode().regions().size() > 1;
+    return oneRegionMayBeBad ? new Outcome.Split(refusal) : new Outcome.Refused(refusal);
+  }
+
+  private void sendNew(long nowMs) {
+    Link link = route.current();
+    while (link != null && !overloaded && nextSequence - settledBelow() < MAX_UNSETTLED) {
+      if (cutDue) {
+        cutDue = false;
+        outbox.cut();
+      }
+      if (!outbox.hasReady()) {
+        return;
+      }
+      BatchId id = new BatchId(settings.source(), settings.session(), nextSequence);
+      SentBatch batch = outbox.take(id, settledBelow());
+      if (unsettled.isEmpty()) {
+        progressAtMs = nowMs;
+      }
+      unsettled.put(nextSequence++, batch);
+      batch.firstSentMs = nowMs;
+      tell(() -> settings.listener().sending(batch));
+      send(link, batch, nowMs);
+    }
+  }
+
+  private long settledBelow() {
+    return unsettled.isEmpty() ? nextSequence : unsettled.firstKey();
+  }
+
+  private void retry(int most, long nowMs) {
+    Link link = route.current();
+    if (link != null) {
+      for (int i = 0; i < most && !waiting.isEmpty(); i++) {
+        retries.incrementAndGet();
+        send(link, waiting.remove(), nowMs);
+      }
+      scheduleRetry(nowMs);
+    }
+  }
+
+  private void scheduleRetry(long nowMs) {
+    if (retryAtMs == NEVER && !waiting.isEmpty()) {
+      retryAtMs = nowMs + patience.pauseMs(nowMs);
+    }
+  }
+
+  private static void send(Link link, SentBatch batch, long nowMs) {
+    batch.attempts++;
+    batch.lastSentMs = nowMs;
+    link.send(batch.bytes());
+  }
+
+  private void settle(SentBatch batch, Outcome outcome) {
+    unsettled.remove(batch.id().sequence());
+    batch.settledMs = host.nowMs();
+    waiting.remove(batch);
+    overloaded &= !waiting.isEmpty();
+    outbox.settle(batch, outcome);
+    if (outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown) {
+      Warnings.UNSAVED.warn("{} events of {}: {}", batch.size(), settings.source(), outcome);
+    }
+    tell(() -> settings.listener().settled(batch, outcome));
+    completeFlushes();
+  }
+
+  private void completeFlushes() {
+    if (flushes.isEmpty()) {
+      return;
+    }
+    long settledBelow = outbox.takenBelow();
+    for (SentBatch batch : unsettled.values()) {
+      settledBelow = Math.min(settledBelow, batch.position);
+    }
+    for (Flush flush : List.copyOf(flushes)) {
+      if (flush.position <= settledBelow) {
+        flushes.remove(flush);
+        flush.done.complete(stats());
+      }
+    }
+  }
+
+  private void tell(Runnable listener) {
+    try {
+      listener.run();
+    } catch (RuntimeException failure) {
+      Warnings.LISTENER.warn("the batch listener of {} failed", settings.source(), failure);
+    }
+  }
+}

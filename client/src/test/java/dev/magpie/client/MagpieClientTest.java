@@ -1,0 +1,153 @@
+package dev.magpie.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Reply;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The client on real sockets and threads. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MagpieClientTest {
+  private final Map<BatchId, Batch> stored = new ConcurrentHashMap<>();
+
+  private byte[] save(Batch batch, @Nullable String hint) {
+    stored.putIfAbsent(batch.id(), batch);
+    return new Reply.Saved(batch.id().sequence(), new Receipt(batch.size(), List.of()), hint)
+        .toBytes();
+  }
+
+  private List<Event> storedEvents() {
+    return stored.values().stream().flatMap(batch -> batch.events().stream()).toList();
+  }
+
+  @Test
+  void eventsFromManyThreadsArriveOnce() throws IOException {
+    try (ScriptedNode node = new ScriptedNode(batch -> save(batch, null));
+        MagpieClient client = MagpieClient.builder("s", node.url()).build()) {
+      IntStream.range(0, 200_000).parallel().forEach(i -> client.record("m" + i, "r" + i % 3, i));
+      assertThat(client.flush().join().saved()).isEqualTo(200_000);
+    }
+    assertThat(storedEvents()).allMatch(e -> e.merchant().equals("m" + e.latencyUs()));
+    assertThat(storedEvents().stream().mapToLong(Event::latencyUs).sorted().toArray())
+        .isEqualTo(LongStream.range(0, 200_000).toArray());
+  }
+
+  @Test
+  void badEventsAreCountedAndSpoilNoOthers() throws IOException {
+    Event good = new Event(-5, "caf\u00e9 \ud83d\udc26", "\u6771", Event.LATENCY_LIMIT_US - 1);
+    try (ScriptedNode node = new ScriptedNode(batch -> save(batch, null));
+        MagpieClient client = MagpieClient.builder("s", node.url()).build()) {
+      assertThat(client.record("", "r", 1)).isFalse();
+      assertThat(client.record("m".repeat(129), "r", 1)).isFalse();
+      assertThat(client.record("\ud83d", "r", 1)).isFalse();
+      assertThat(client.record("m", "", 1)).isFalse();
+      assertThat(client.record("m", "r", -1)).isFalse();
+      assertThat(client.record(good)).isTrue();
+      assertThat(client.stats().invalid()).isEqualTo(5);
+    }
+    assertThat(storedEvents()).containsExactly(good);
+  }
+
+  @Test
+  void itPassesOverSilentDeadAndBabblingNodes() throws IOException {
+    try (ClientThreads threads = new ClientThreads(2);
+        ScriptedNode good = new ScriptedNode(batch -> save(batch, "not a URL"));
+        ScriptedNode silent = new ScriptedNode(batch -> null);
+        ScriptedNode babbling = new ScriptedNode(batch -> new byte[] {99})) {
+      List<String> urls = List.of(good.url(), silent.url(), babbling.url(), "http://127.0.0.1:1");
+      List<MagpieClient> clients =
+          IntStream.range(0, 40)
+              .mapToObj(i -> MagpieClient.builder("s" + i, urls).threads(threads).build())
+              .toList();
+      clients.forEach(client -> client.record("m", "r", 1));
+      for (MagpieClient client : clients) {
+        assertThat(client.closeAsync(Duration.ofMinutes(1)).join().saved()).isEqualTo(1);
+      }
+    }
+    assertThat(storedEvents()).hasSize(40);
+  }
+
+  @Test
+  void itFollowsAHint() throws IOException {
+    CountDownLatch arrived = new CountDownLatch(1);
+    try (ScriptedNode owner =
+            new ScriptedNode(
+                batch -> {
+                  arrived.countDown();
+                  return save(batch, null);
+                });
+        ScriptedNode other = new ScriptedNode(batch -> save(batch, owner.url()));
+        MagpieClient client = MagpieClient.builder("s", other.url()).build()) {
+      for (int sent = 1; arrived.getCount() > 0; sent++) {
+        client.record("m", "r", 1);
+        assertThat(client.flush().join().saved()).isEqualTo(sent);
+      }
+    }
+  }
+
+  @Test
+  void aFullBufferDropsNewEventsAndClosingAccountsForTheRest() throws Exception {
+    List<Outcome> outcomes = new CopyOnWriteArrayList<>();
+    CountDownLatch sent = new CountDownLatch(1);
+    try (ScriptedNode silent =
+        new ScriptedNode(
+            batch -> {
+              sent.countDown();
+              return null;
+            })) {
+      MagpieClient client =
+          MagpieClient.builder("s", silent.url())
+              .bufferBytes(1000)
+              .listener((batch, outcome) -> outcomes.add(outcome))
+              .build();
+      long accepted = IntStream.range(0, 1000).filter(i -> client.record("m", "r", 1)).count();
+      assertThat(accepted).isBetween(100L, 200L);
+      assertThat(client.stats().dropped()).isEqualTo(1000 - accepted);
+      sent.await();
+
+      ClientStats last = client.closeAsync(Duration.ofMillis(50)).join();
+      assertThat(last.unknown()).isPositive();
+      assertThat(last.lost()).isEqualTo(1000);
+      assertThat(last.pending() + last.bufferedBytes()).isZero();
+      assertThat(outcomes).isNotEmpty().allMatch(Outcome.Unknown.class::isInstance);
+      assertThat(client.record("m", "r", 1)).isFalse();
+      client.close();
+    }
+  }
+
+  @Test
+  void aListenerThatThrowsStopsNothing() throws IOException {
+    BatchListener broken =
+        (batch, outcome) -> {
+          throw new IllegalStateException("on purpose");
+        };
+    try (ScriptedNode node = new ScriptedNode(batch -> save(batch, null));
+        MagpieClient client = MagpieClient.builder("s", node.url()).listener(broken).build()) {
+      client.record("m", "r", 1);
+      assertThat(client.flush().join().saved()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void badSettingsAreRefusedAtOnce() {
+    assertThatIllegalArgumentException().isThrownBy(() -> MagpieClient.builder("s"));
+    assertThatIllegalArgumentException().isThrownBy(() -> MagpieClient.builder("s", "host:1"));
+    assertThatIllegalArgumentException().isThrownBy(() -> MagpieClient.builder("", "http://h:1"));
+  }
+}

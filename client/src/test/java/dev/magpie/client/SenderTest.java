@@ -1,0 +1,297 @@
+package dev.magpie.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.client.SimulatedHost.Node;
+import dev.magpie.client.SimulatedHost.State;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The timing of batches, retries and moves, in simulated time. */
+class SenderTest {
+  private static Refusal unavailable() {
+    return Refusal.unavailable("no owner");
+  }
+
+  /** A client that is given node a, of three, and an event every 10 ms. */
+  private static final class World {
+    final SimulatedHost host = new SimulatedHost();
+    final Node a = host.node("a");
+    final Node b = host.node("b");
+    final Node c = host.node("c");
+    final Outbox outbox = new Outbox(1 << 20);
+    final List<Outcome> outcomes = new ArrayList<>();
+    final Sender sender;
+    long recorded;
+
+    World(long seed, long intervalMs) {
+      BatchListener listener = (batch, outcome) -> outcomes.add(outcome);
+      Settings settings = new Settings("s", "x", List.of("a"), true, intervalMs, 600, listener);
+      sender = new Sender(settings, host, outbox, new SplittableRandom(seed));
+      sender.advance();
+    }
+
+    World() {
+      this(1, 100);
+    }
+
+    void record(String region) {
+      outbox.add(host.nowMs(), "m", region, recorded++);
+    }
+
+    void load(long durationMs) {
+      for (long ms = 0; ms < durationMs; ms += 10) {
+        record("r");
+        host.run(10);
+      }
+    }
+
+    void refuseAll(Refusal refusal) {
+      host.nodes.values().forEach(node -> node.refuse = batch -> refusal);
+    }
+
+    void heal() {
+      for (Node node : host.nodes.values()) {
+        node.state = State.UP;
+        node.refuse = batch -> null;
+      }
+    }
+
+    int batches() {
+      return a.batches + b.batches + c.batches;
+    }
+
+    List<Event> storedEvents() {
+      return host.stored.values().stream().flatMap(s -> s.batch().events().stream()).toList();
+    }
+
+    long longestWaitMs() {
+      return host.stored.values().stream()
+          .mapToLong(stored -> stored.atMs() - stored.batch().earliestMs())
+          .max()
+          .orElseThrow();
+    }
+
+    void assertAllSavedOnce() {
+      host.run(30_000);
+      assertThat(storedEvents().stream().map(Event::latencyUs).sorted().toList())
+          .isEqualTo(LongStream.range(0, recorded).boxed().toList());
+      assertThat(sender.stats().saved()).isEqualTo(recorded);
+      assertThat(sender.stats().bufferedBytes()).isZero();
+      assertThat(host.openLinks()).isLessThanOrEqualTo(2);
+    }
+  }
+
+  @Test
+  void aHealthyClusterGetsTenBatchesASecondAndNoRetry() {
+    World world = new World();
+    world.a.roundTripMs = 80;
+    world.load(9_000);
+    world.assertAllSavedOnce();
+    assertThat(world.a.batches).isBetween(87, 92);
+    assertThat(world.sender.stats().retries() + world.sender.stats().moves()).isZero();
+    assertThat(world.host.stored.values())
+        .allMatch(s -> s.batch().id().sequence() - s.batch().settledBelow() <= 1);
+  }
+
+  @Test
+  void aWindowsEndCutsABatch() {
+    World world = new World(1, 3_600_000);
+    world.load(25_000);
+    assertThat(world.host.stored.values())
+        .filteredOn(stored -> stored.atMs() > 9_000)
+        .extracting(stored -> stored.atMs() / 25 * 25)
+        .containsExactly(10_000L, 20_000L);
+  }
+
+  @Test
+  void aPausedNodeIsLeftAndAHintBackToItIgnored() {
+    World world = new World();
+    world.b.hint = "a";
+    world.c.hint = "a";
+    world.load(1_000);
+    world.a.state = State.PAUSED;
+    world.load(4_000);
+    assertThat(world.a.connections).isEqualTo(1);
+    assertThat(world.longestWaitMs()).isBetween(600L, 720L);
+
+    world.load(20_000);
+    assertThat(world.sender.stats().moves()).isEqualTo(1);
+    assertThat(world.longestWaitMs()).isLessThanOrEqualTo(720);
+    world.heal();
+    world.load(20_000);
+    assertThat(world.sender.stats().moves()).isEqualTo(2);
+    world.assertAllSavedOnce();
+  }
+
+  @Test
+  void aKilledNodeIsLeftAtOnce() {
+    World world = new World();
+    world.load(1_000);
+    world.host.kill("a");
+    world.load(1_000);
+    world.assertAllSavedOnce();
+    assertThat(world.longestWaitMs()).isLessThan(160);
+  }
+
+  @Test
+  void eventsReachANewOwnerWithinItsGrace() {
+    for (int seed = 0; seed < 300; seed++) {
+      World world = new World(seed, 100);
+      long roundTripMs = seed % 3 == 0 ? 80 : 2;
+      world.host.nodes.values().forEach(node -> node.roundTripMs = roundTripMs);
+      world.load(2_000);
+      world.refuseAll(unavailable());
+      world.a.state = State.PAUSED;
+      if (seed % 2 == 0) {
+        world.host.kill("a");
+      }
+      world.load(700 + seed * 2L);
+      world.b.refuse = batch -> null;
+      world.c.refuse = batch -> null;
+      long beforeTakeover = world.recorded;
+      world.load(500);
+      assertThat(world.storedEvents())
+          .as("seed %d", seed)
+          .filteredOn(event -> event.latencyUs() < beforeTakeover)
+          .hasSize((int) beforeTakeover);
+    }
+  }
+
+  @Test
+  void aNodeThatKeepsRefusingIsLeft() {
+    World world = new World();
+    world.a.refuse = batch -> unavailable();
+    world.load(3_000);
+    world.assertAllSavedOnce();
+    assertThat(world.longestWaitMs()).isLessThan(750);
+  }
+
+  @Test
+  void aLongOutageCausesNoStorm() {
+    World world = new World();
+    world.refuseAll(unavailable());
+    world.load(60_000);
+    assertThat(world.batches()).isLessThan(1_000);
+    world.heal();
+    world.assertAllSavedOnce();
+  }
+
+  @Test
+  void anOverloadedNodeGetsLessAndIsNotLeft() {
+    World world = new World();
+    world.refuseAll(Refusal.overloaded("busy"));
+    world.load(15_000);
+    assertThat(world.batches()).isLessThan(50);
+    assertThat(world.sender.stats().moves()).isZero();
+    world.heal();
+    world.assertAllSavedOnce();
+  }
+
+  @Test
+  void theTimeoutAdaptsToASlowCluster() {
+    World world = new World();
+    world.host.nodes.values().forEach(node -> node.saveMs = 3_000);
+    for (int i = 0; i < 50; i++) {
+      world.record("r");
+      world.host.run(4_000);
+    }
+    world.assertAllSavedOnce();
+    assertThat(world.sender.stats().moves()).isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void theClientsOwnPauseIsNotBlamedOnTheNode() {
+    for (int offsetMs = 0; offsetMs < 100; offsetMs += 10) {
+      World world = new World();
+      world.a.saveMs = 250;
+      world.load(1_000 + offsetMs);
+      world.host.freeze(5_000);
+      world.load(1_000);
+      assertThat(world.b.connections + world.c.connections).isZero();
+    }
+  }
+
+  @Test
+  void hintsThatDisagreeDoNotMakeItFlap() {
+    World world = new World();
+    world.a.hint = "b";
+    world.b.hint = "a";
+    world.host.nodes.values().forEach(node -> node.saveMs = 250);
+    world.load(10_000);
+    world.assertAllSavedOnce();
+    assertThat(world.sender.stats().moves()).isBetween(1L, 6L);
+  }
+
+  @Test
+  void oneStuckBatchHoldsTheSequencesBack() {
+    World world = new World(1, 10);
+    world
+        .host
+        .nodes
+        .values()
+        .forEach(n -> n.refuse = b -> b.id().sequence() == 3 ? unavailable() : null);
+    world.load(15_000);
+    assertThat(world.host.stored).hasSize(3 + Sender.MAX_UNSETTLED - 1);
+    world.heal();
+    world.assertAllSavedOnce();
+  }
+
+  @Test
+  void aBadRegionLosesOnlyItsOwnEvents() {
+    World world = new World();
+    world.a.refuse = b -> b.regions().contains("bad") ? Refusal.invalid("region", "is new") : null;
+    List.of("r", "bad", "q", "r", "bad").forEach(world::record);
+    CompletableFuture<ClientStats> flushed = new CompletableFuture<>();
+    world.sender.flush(world.outbox.accepted(), flushed);
+    world.host.run(1_000);
+    assertThat(flushed).isCompletedWithValue(new ClientStats(3, 0, 0, 0, 0, 2, 0, 0, 0, 0));
+    assertThat(world.storedEvents())
+        .extracting(Event::latencyUs)
+        .containsExactlyInAnyOrder(0L, 2L, 3L);
+  }
+
+  @Test
+  void aRefusedRetryIsNotSentAgainUnderANewSequence() {
+    World world = new World();
+    world.a.saveMs = 60_000;
+    world.b.refuse = batch -> Refusal.invalid("region", "was retired meanwhile");
+    world.c.refuse = world.b.refuse;
+    List.of("r", "q").forEach(world::record);
+    world.host.run(5_000);
+    assertThat(world.outcomes).singleElement().isInstanceOf(Outcome.Unknown.class);
+    assertThat(world.sender.stats().unknown()).isEqualTo(2);
+  }
+
+  @Test
+  void everyEventIsSavedOnceThroughRandomFaults() {
+    for (int seed = 0; seed < 300; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      World world = new World(seed, 100);
+      List<String> urls = List.of("a", "b", "c");
+      for (int step = 0; step < 30; step++) {
+        String url = urls.get(random.nextInt(3));
+        Node node = world.host.node(url);
+        switch (random.nextInt(8)) {
+          case 0 -> world.host.kill(url);
+          case 1 -> node.state = State.PAUSED;
+          case 2 -> node.refuse = batch -> random.nextBoolean() ? unavailable() : null;
+          case 3 -> node.refuse = batch -> random.nextBoolean() ? Refusal.overloaded("") : null;
+          case 4 -> node.saveMs = random.nextInt(2_000);
+          case 5 -> node.hint = urls.get(random.nextInt(3));
+          case 6 -> world.host.freeze(random.nextInt(2_000));
+          default -> world.heal();
+        }
+        world.load(random.nextInt(1_500));
+      }
+      world.heal();
+      world.assertAllSavedOnce();
+    }
+  }
+}

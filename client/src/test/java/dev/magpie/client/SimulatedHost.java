@@ -1,0 +1,176 @@
+package dev.magpie.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Reply;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Simulated time, and scripted nodes that share one store. It checks every batch that is sent. */
+final class SimulatedHost implements Host {
+  static final long WINDOW_MS = 10_000;
+
+  /** A paused node accepts connections and says nothing; a dead one refuses them. */
+  enum State {
+    UP,
+    PAUSED,
+    DEAD
+  }
+
+  static final class Node {
+    State state = State.UP;
+    long roundTripMs = 2;
+    long saveMs = 15;
+    @Nullable String hint;
+    Function<Batch, @Nullable Refusal> refuse = batch -> null;
+    int connections;
+    int batches;
+  }
+
+  record Stored(Batch batch, long atMs) {}
+
+  private record Task(long atMs, long order, Runnable action) {}
+
+  final Map<String, Node> nodes = new TreeMap<>();
+  final Map<Long, Stored> stored = new TreeMap<>();
+  private final Map<Long, byte[]> sent = new HashMap<>();
+  private final List<Pipe> pipes = new ArrayList<>();
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::atMs).thenComparingLong(Task::order));
+  private long nowMs;
+  private long order;
+  private long timer;
+
+  Node node(String url) {
+    return nodes.computeIfAbsent(url, absent -> new Node());
+  }
+
+  void kill(String url) {
+    node(url).state = State.DEAD;
+    pipes.stream().filter(pipe -> pipe.url.equals(url)).forEach(Pipe::reset);
+  }
+
+  long openLinks() {
+    return pipes.stream().filter(pipe -> pipe.open).count();
+  }
+
+  /** Time passes, and nothing runs. */
+  void freeze(long durationMs) {
+    nowMs += durationMs;
+  }
+
+  void run(long durationMs) {
+    long endMs = nowMs + durationMs;
+    while (!tasks.isEmpty() && tasks.element().atMs <= endMs) {
+      Task task = tasks.remove();
+      nowMs = Math.max(nowMs, task.atMs);
+      task.action.run();
+    }
+    nowMs = endMs;
+  }
+
+  private void after(long delayMs, Runnable action) {
+    tasks.add(new Task(nowMs + delayMs, order++, action));
+  }
+
+  @Override
+  public long nowMs() {
+    return nowMs;
+  }
+
+  @Override
+  public long wallClockMs() {
+    return nowMs;
+  }
+
+  @Override
+  public void wakeAt(long timeMs, Guest guest) {
+    long mine = ++timer;
+    after(
+        timeMs - nowMs,
+        () -> {
+          if (mine == timer) {
+            guest.wake();
+          }
+        });
+  }
+
+  @Override
+  public Link connect(String url, Guest guest) {
+    Pipe pipe = new Pipe(url, guest);
+    pipes.add(pipe);
+    Node node = node(url);
+    node.connections++;
+    if (node.state == State.DEAD) {
+      pipe.reset();
+    }
+    pipe.reply(2 * node.roundTripMs, new Reply.Greeting(WINDOW_MS, List.copyOf(nodes.keySet())));
+    return pipe;
+  }
+
+  private final class Pipe implements Link {
+    final String url;
+    final Guest guest;
+    boolean open = true;
+
+    Pipe(String url, Guest guest) {
+      this.url = url;
+      this.guest = guest;
+    }
+
+    @Override
+    public String url() {
+      return url;
+    }
+
+    @Override
+    public void send(byte[] bytes) {
+      Batch batch = Batch.parse(bytes);
+      long sequence = batch.id().sequence();
+      assertThat(sent.computeIfAbsent(sequence, first -> bytes.clone())).isEqualTo(bytes);
+      assertThat(sequence - batch.settledBelow()).isLessThan(Sender.MAX_UNSETTLED);
+      Node node = node(url);
+      node.batches++;
+      if (node.state != State.UP) {
+        return;
+      }
+      Refusal refusal = node.refuse.apply(batch);
+      if (refusal != null) {
+        reply(node.roundTripMs, new Reply.Refused(sequence, refusal, node.hint));
+        return;
+      }
+      stored.putIfAbsent(sequence, new Stored(batch, nowMs + node.roundTripMs / 2));
+      Receipt receipt = new Receipt(batch.size(), List.of());
+      reply(node.roundTripMs + node.saveMs, new Reply.Saved(sequence, receipt, node.hint));
+    }
+
+    @Override
+    public void close() {
+      open = false;
+    }
+
+    void reset() {
+      after(node(url).roundTripMs, () -> guest.broke(this, "reset"));
+    }
+
+    void reply(long delayMs, Reply reply) {
+      after(
+          delayMs,
+          () -> {
+            if (open && node(url).state == State.UP) {
+              guest.replied(this, reply);
+            }
+          });
+    }
+  }
+}
