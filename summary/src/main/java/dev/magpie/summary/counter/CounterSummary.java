@@ -20,6 +20,12 @@ import java.util.TreeMap;
  * its column's floor. Any other key's true count is at most its column's floor.
  */
 public final class CounterSummary {
+  /**
+   * How many entries a merge should keep. It is more than a shard ships, because several columns
+   * share them, and a key that is light in one part may be heavy in the whole.
+   */
+  public static final int DEFAULT_MERGE_KEEP = 4096;
+
   private static final Envelope ENVELOPE = new Envelope('C', 1);
 
   private final int columnCount;

@@ -18,12 +18,12 @@ public final class CounterTable {
   public static final int MAX_KEY_BYTES = 128;
 
   /** Sized for a shard that sees some hundred thousand events in a window. */
-  public static final int DEFAULT_CAPACITY = 4096;
+  public static final int DEFAULT_CAPACITY = 6144;
 
   /** How many entries a shard should ship: about 20 KB of 21-byte names. */
   public static final int DEFAULT_KEEP = 1024;
 
-  private static final int CELLS_PER_ENTRY = 8;
+  private static final int CELLS_PER_ENTRY = 4;
   // Memory is budgeted for keys of 48 bytes on average. Longer ones leave room for fewer entries,
   // though never for fewer than this.
   private static final int LONGEST_KEYS_HELD = 1024;
@@ -34,7 +34,7 @@ public final class CounterTable {
   // Its counts are the upper counts.
   private final KeyStore store;
   private final Floors floors;
-  // By entry: the key's floor when it was admitted. Empty while the table is exact.
+  // By entry: the highest floor when the key arrived. Empty while the table is exact.
   private long[] missed = {};
   private int survivors;
   private long total;
@@ -45,27 +45,23 @@ public final class CounterTable {
    * @param capacity the most keys held at once, from 2 to 2^20
    */
   public CounterTable(int capacity) {
-    this(capacity, KeyHash.SECRET);
-  }
-
-  CounterTable(int capacity, KeyHash indexHash) {
     if (capacity < 2 || capacity > KeyStore.MAX_CAPACITY) {
       throw new IllegalArgumentException("capacity must be from 2 to 2^20, not " + capacity);
     }
     int tailCapacity =
         Math.max(
             capacity * TAIL_WORDS_PER_ENTRY,
-            Math.min(capacity, LONGEST_KEYS_HELD) * KeyStore.MAX_TAIL_WORDS);
+            Math.min(capacity, LONGEST_KEYS_HELD) * KeyWords.MAX_TAIL_WORDS);
     this.capacity = capacity;
-    this.guaranteedCapacity = tailCapacity / KeyStore.MAX_TAIL_WORDS;
-    this.store = new KeyStore(capacity, tailCapacity, indexHash);
+    this.guaranteedCapacity = tailCapacity / KeyWords.MAX_TAIL_WORDS;
+    this.store = new KeyStore(capacity, tailCapacity);
     this.floors = new Floors(capacity * CELLS_PER_ENTRY);
   }
 
   /** Counts one event. The key has 1 to 128 bytes, and is copied if it is new. */
   public void add(byte[] key, int offset, int length) {
     if (!store.increment(key, offset, length)) {
-      admit(key, offset, length);
+      addAbsent(key, offset, length);
     }
     total++;
   }
@@ -114,17 +110,19 @@ public final class CounterTable {
     return floors.highest() == 0;
   }
 
-  private void admit(byte[] key, int offset, int length) {
+  private void addAbsent(byte[] key, int offset, int length) {
+    long floor = floors.highest();
+    if (!isExact() && floors.absorb(KeyHash.PUBLIC.of(key, offset, length))) {
+      return;
+    }
     while (!store.hasRoomFor(length)) {
       evictLighterHalf();
     }
     int entry = store.append(key, offset, length);
-    long floor = 0;
+    store.setCount(entry, floor + 1);
     if (!isExact()) {
-      floor = floors.of(store.hash(entry, KeyHash.PUBLIC));
       missed[entry] = floor;
     }
-    store.setCount(entry, floor + 1);
   }
 
   private void evictLighterHalf() {

@@ -3,15 +3,16 @@ package dev.magpie.summary.counter;
 /**
  * Remembers how often a key that is not in the table can have been seen.
  *
- * <p>Space-Saving has one such floor for all keys. Here keys are also hashed to cells of one byte,
- * and an eviction raises only its own cell (Homem and Carvalho's filter), so floors rise several
- * times more slowly. If all keys share a cell, or a cell overflows, the single floor is left.
+ * <p>Space-Saving has one such floor for all keys. Here keys are also hashed to cells of one byte
+ * (Homem and Carvalho's filter). While a key's cell is below the highest floor, its events only
+ * raise the cell, so most rare keys never enter the table. If all keys share a cell, or the cells
+ * fill up, what is left is the single floor.
  *
- * <p>Invariant: {@code of(hash)} is at most {@link #highest}, and at least every count that was
- * raised under that hash.
+ * <p>Invariant: an absent key was seen at most {@link #highest} times, and no more often than its
+ * cell says, unless that is full.
  */
 final class Floors {
-  private static final int OVERFLOWED = 0xFF;
+  private static final int FULL = 0xFF;
 
   private final int cellCount;
   // Empty until the first eviction, which most tables never see.
@@ -22,19 +23,28 @@ final class Floors {
     this.cellCount = cellCount;
   }
 
+  /** Notes that a key leaves the table with this upper count. */
   void raise(int hash, long count) {
     if (cells.length == 0) {
       cells = new byte[cellCount];
     }
     int cell = cell(hash);
-    cells[cell] = (byte) Math.max(cells[cell] & 0xFF, (int) Math.min(count, OVERFLOWED));
+    cells[cell] = (byte) Math.max(cells[cell] & 0xFF, (int) Math.min(count, FULL));
     highest = Math.max(highest, count);
   }
 
-  /** Needs a {@link #highest} above zero. */
-  long of(int hash) {
-    int floor = cells[cell(hash)] & 0xFF;
-    return floor == OVERFLOWED ? highest : floor;
+  /**
+   * Notes one event of an absent key, if that needs no higher floor. Only after a {@link #raise}.
+   *
+   * @return whether it did
+   */
+  boolean absorb(int hash) {
+    int cell = cell(hash);
+    if ((cells[cell] & 0xFF) >= Math.min(highest, FULL)) {
+      return false;
+    }
+    cells[cell]++;
+    return true;
   }
 
   long highest() {

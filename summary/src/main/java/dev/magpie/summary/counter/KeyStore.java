@@ -1,10 +1,6 @@
 package dev.magpie.summary.counter;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 
 /**
@@ -13,39 +9,32 @@ import java.util.function.IntPredicate;
  * <p>Entries are numbered in order of arrival. Only the index depends on the hash, and it compares
  * whole keys, so a collision changes neither a count nor that order.
  *
- * <p>An entry is four words: {@code count << 8 | length}, then the key's bytes 0-7, 8-15 and its
- * last eight. These overlap in a shorter key, so every length from 8 to 24 takes the same
- * straight-line code. What a longer key has in between is its <i>tail</i>, and is stored apart.
+ * <p>An entry is half a cache line: {@code count << 8 | length}, then the three words of {@link
+ * KeyWords}. Tails are stored apart.
  */
 final class KeyStore {
   static final int MAX_CAPACITY = 1 << 20;
 
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int STRIDE = 4;
-  private static final int HEAD_WORDS = 3;
-  private static final int TAIL_OFFSET = 16;
   private static final int LENGTH_BITS = 8;
   private static final int LENGTH_MASK = 0xFF;
+  private static final int ENTRY_MASK = 2 * MAX_CAPACITY - 1;
   private static final int FIRST_ROOM = 8;
-  static final int MAX_TAIL_WORDS = tailWords(CounterTable.MAX_KEY_BYTES);
 
   private final int capacity;
   private final int tailCapacity;
-  private final KeyHash hash;
   private long[] entries = {};
   private int size;
-  // Linear probing, at most half full. A slot is 0, or holds the hash's bits above the mask and
-  // entry + 1 below them, so that a search for an absent key seldom touches an entry.
+  // Linear probing, at most half full. A slot is 0, or holds entry + 1 under ENTRY_MASK and the
+  // hash's own bits above it, so that a search for an absent key seldom touches an entry.
   private int[] index = new int[1];
   private long[] tails = {};
   private int[] tailStarts = {};
   private int tailsUsed;
 
-  KeyStore(int capacity, int tailCapacity, KeyHash hash) {
+  KeyStore(int capacity, int tailCapacity) {
     this.capacity = capacity;
     this.tailCapacity = tailCapacity;
-    this.hash = hash;
   }
 
   /**
@@ -54,39 +43,31 @@ final class KeyStore {
    * @return whether it is
    */
   boolean increment(byte[] key, int offset, int length) {
-    if (length < 1 || length > CounterTable.MAX_KEY_BYTES) {
-      throw new IllegalArgumentException("a key has 1 to 128 bytes, not " + length);
-    }
-    long first = firstWord(key, offset, length);
-    long second = secondWord(key, offset, length);
-    long last = lastWord(key, offset, length);
-    long sum = hash.head(length, first, second, last);
-    int tailWords = tailWords(length);
-    for (int i = 0; i < tailWords; i++) {
-      sum += hash.word(HEAD_WORDS + i, tailWord(key, offset, i));
-    }
-    int code = KeyHash.finish(sum);
+    int hash = KeyHash.SECRET.of(key, offset, length);
     int mask = index.length - 1;
-    for (int probe = code; index[probe & mask] != 0; probe++) {
-      int entry = (index[probe & mask] ^ (code & ~mask)) - 1;
-      if (Integer.compareUnsigned(entry, mask) < 0) {
-        int at = entry * STRIDE;
-        long difference =
-            ((entries[at] & LENGTH_MASK) ^ length)
-                | (entries[at + 1] ^ first)
-                | (entries[at + 2] ^ second)
-                | (entries[at + 3] ^ last);
-        if (difference == 0 && (tailWords == 0 || hasTail(entry, key, offset, tailWords))) {
-          entries[at] += 1 << LENGTH_BITS;
-          return true;
-        }
+    for (int probe = hash; index[probe & mask] != 0; probe++) {
+      int slot = index[probe & mask];
+      int entry = (slot & ENTRY_MASK) - 1;
+      if (((slot ^ hash) & ~ENTRY_MASK) == 0 && holds(entry, key, offset, length)) {
+        entries[entry * STRIDE] += 1 << LENGTH_BITS;
+        return true;
       }
     }
     return false;
   }
 
+  boolean holds(int entry, byte[] key, int offset, int length) {
+    int at = entry * STRIDE;
+    long difference =
+        ((entries[at] & LENGTH_MASK) ^ length)
+            | (entries[at + 1] ^ KeyWords.first(key, offset, length))
+            | (entries[at + 2] ^ KeyWords.second(key, offset, length))
+            | (entries[at + 3] ^ KeyWords.last(key, offset, length));
+    return difference == 0 && (!KeyWords.hasTail(length) || holdsTail(entry, key, offset, length));
+  }
+
   boolean hasRoomFor(int length) {
-    return size < capacity && tailsUsed + tailWords(length) <= tailCapacity;
+    return size < capacity && tailsUsed + KeyWords.tailWords(length) <= tailCapacity;
   }
 
   /** Adds a key that is absent and has room, with a count of zero, and returns its entry. */
@@ -97,11 +78,11 @@ final class KeyStore {
     int entry = size;
     int at = entry * STRIDE;
     entries[at] = length;
-    entries[at + 1] = firstWord(key, offset, length);
-    entries[at + 2] = secondWord(key, offset, length);
-    entries[at + 3] = lastWord(key, offset, length);
-    if (tailWords(length) > 0) {
-      appendTail(entry, key, offset, tailWords(length));
+    entries[at + 1] = KeyWords.first(key, offset, length);
+    entries[at + 2] = KeyWords.second(key, offset, length);
+    entries[at + 3] = KeyWords.last(key, offset, length);
+    if (KeyWords.hasTail(length)) {
+      appendTail(entry, key, offset, KeyWords.tailWords(length));
     }
     size++;
     link(entry);
@@ -115,7 +96,7 @@ final class KeyStore {
     Arrays.fill(index, 0);
     for (int entry = 0; entry < size; entry++) {
       if (stays.test(entry)) {
-        int tailWords = tailWords(length(entry));
+        int tailWords = KeyWords.tailWords(length(entry));
         if (tailWords > 0) {
           System.arraycopy(tails, tailStarts[entry], tails, tailsUsed, tailWords);
           tailStarts[kept] = tailsUsed;
@@ -151,25 +132,18 @@ final class KeyStore {
   byte[] key(int entry) {
     int at = entry * STRIDE;
     int length = length(entry);
-    byte[] key = new byte[Math.max(length, Long.BYTES)];
-    WORDS.set(key, 0, entries[at + 1]);
-    if (length < Long.BYTES) {
-      return Arrays.copyOf(key, length);
-    }
-    WORDS.set(key, secondOffset(length), entries[at + 2]);
-    WORDS.set(key, length - Long.BYTES, entries[at + 3]);
-    for (int i = 0; i < tailWords(length); i++) {
-      WORDS.set(key, TAIL_OFFSET + i * Long.BYTES, tails[tailStarts[entry] + i]);
-    }
-    return key;
+    int tailStart = KeyWords.hasTail(length) ? tailStarts[entry] : 0;
+    return KeyWords.toKey(
+        length, entries[at + 1], entries[at + 2], entries[at + 3], tails, tailStart);
   }
 
+  /** Equals {@code function.of} the entry's key. */
   int hash(int entry, KeyHash function) {
     int at = entry * STRIDE;
     int length = length(entry);
     long sum = function.head(length, entries[at + 1], entries[at + 2], entries[at + 3]);
-    for (int i = 0; i < tailWords(length); i++) {
-      sum += function.word(HEAD_WORDS + i, tails[tailStarts[entry] + i]);
+    for (int i = 0; i < KeyWords.tailWords(length); i++) {
+      sum += function.tail()[i].share(tails[tailStarts[entry] + i]);
     }
     return KeyHash.finish(sum);
   }
@@ -186,13 +160,13 @@ final class KeyStore {
   }
 
   private void link(int entry) {
-    int code = hash(entry, hash);
+    int hash = hash(entry, KeyHash.SECRET);
     int mask = index.length - 1;
-    int probe = code;
+    int probe = hash;
     while (index[probe & mask] != 0) {
       probe++;
     }
-    index[probe & mask] = (code & ~mask) | (entry + 1);
+    index[probe & mask] = (hash & ~ENTRY_MASK) | (entry + 1);
   }
 
   private void grow() {
@@ -213,13 +187,13 @@ final class KeyStore {
     }
     tailStarts[entry] = tailsUsed;
     for (int i = 0; i < words; i++) {
-      tails[tailsUsed++] = tailWord(key, offset, i);
+      tails[tailsUsed++] = KeyWords.tail(key, offset, i);
     }
   }
 
-  private boolean hasTail(int entry, byte[] key, int offset, int words) {
-    for (int i = 0; i < words; i++) {
-      if (tails[tailStarts[entry] + i] != tailWord(key, offset, i)) {
+  private boolean holdsTail(int entry, byte[] key, int offset, int length) {
+    for (int i = 0; i < KeyWords.tailWords(length); i++) {
+      if (tails[tailStarts[entry] + i] != KeyWords.tail(key, offset, i)) {
         return false;
       }
     }
@@ -233,37 +207,5 @@ final class KeyStore {
   /** The least power of two that is at least twice the room. */
   private static int slotsFor(int room) {
     return 2 * Integer.highestOneBit(2 * room - 1);
-  }
-
-  private static long firstWord(byte[] key, int offset, int length) {
-    if (length >= Long.BYTES) {
-      return (long) WORDS.get(key, offset);
-    }
-    Objects.checkFromIndexSize(offset, length, key.length);
-    long word = 0;
-    for (int i = 0; i < length; i++) {
-      word |= (key[offset + i] & 0xFFL) << (i * Byte.SIZE);
-    }
-    return word;
-  }
-
-  private static long secondWord(byte[] key, int offset, int length) {
-    return length < Long.BYTES ? 0 : (long) WORDS.get(key, offset + secondOffset(length));
-  }
-
-  private static long lastWord(byte[] key, int offset, int length) {
-    return length < Long.BYTES ? 0 : (long) WORDS.get(key, offset + length - Long.BYTES);
-  }
-
-  private static long tailWord(byte[] key, int offset, int i) {
-    return (long) WORDS.get(key, offset + TAIL_OFFSET + i * Long.BYTES);
-  }
-
-  private static int secondOffset(int length) {
-    return Math.min(Long.BYTES, length - Long.BYTES);
-  }
-
-  private static int tailWords(int length) {
-    return Math.max(0, (length - TAIL_OFFSET - 1) >> 3);
   }
 }

@@ -23,7 +23,7 @@ public final class MisraGriesTable {
       throw new IllegalArgumentException("capacity must be from 1 to 2^20, not " + capacity);
     }
     this.capacity = capacity;
-    this.store = new KeyStore(capacity, capacity * KeyStore.MAX_TAIL_WORDS, KeyHash.SECRET);
+    this.store = new KeyStore(capacity, capacity * KeyWords.MAX_TAIL_WORDS);
   }
 
   /** Counts one event. The key has 1 to 128 bytes. */
