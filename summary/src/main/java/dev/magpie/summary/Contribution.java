@@ -1,7 +1,6 @@
 package dev.magpie.summary;
 
 import dev.magpie.summary.counter.CounterSummary;
-import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.counter.TopKeys;
 import dev.magpie.summary.tree.MergePlan;
 import dev.magpie.summary.wire.Envelope;
@@ -18,7 +17,7 @@ import java.util.List;
  */
 public final class Contribution {
   /** How many merchants a merge keeps. */
-  public static final int MERGE_KEEP = CounterTable.DEFAULT_KEEP;
+  public static final int MERGE_KEEP = CounterSummary.DEFAULT_MERGE_KEEP;
 
   private static final Envelope ENVELOPE = new Envelope('W', 1);
 

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The accuracy targets, at full size and with the default settings. Other seeds: -Dcounter.seed. */
+/**
+ * The accuracy targets, at full size and with the default settings. Other seeds: -Dcounter.seed.
+ */
 @Tag("full-size")
 class CounterAccuracyTest {
   private static final long SEED = Long.getLong("counter.seed", 1);
@@ -57,7 +59,8 @@ class CounterAccuracyTest {
     "25000, 0, 0, 256, NONE",
     "1000000, 0, 0, 16, NONE"
   })
-  void boundsHoldOnHarderTraffic(int merchants, double zipf, double flood, int spread, Twist twist) {
+  void boundsHoldOnHarderTraffic(
+      int merchants, double zipf, double flood, int spread, Twist twist) {
     run(new Traffic(merchants, zipf, flood, spread, twist));
   }
 
@@ -78,7 +81,10 @@ class CounterAccuracyTest {
         new Outcome(
             top,
             truth.descending().get(99),
-            top.entries().stream().mapToLong(line -> line.upper() - line.lower()).max().orElseThrow(),
+            top.entries().stream()
+                .mapToLong(line -> line.upper() - line.lower())
+                .max()
+                .orElseThrow(),
             window.leaves.stream().mapToInt(leaf -> leaf.toBytes().length).max().orElseThrow());
     System.out.printf(
         Locale.ROOT,

@@ -30,7 +30,7 @@ class CounterPropertiesTest {
       List<List<String>> shards = new ArrayList<>();
       IntStream.range(0, columns * spread).forEach(shard -> shards.add(new ArrayList<>()));
       List<HostileStream> kinds = List.of(HostileStream.values());
- HostileStream kind = kinds.get(random.nextInt(kinds.size()));
+      HostileStream kind = kinds.get(random.nextInt(kinds.size()));
       boolean keysStickToRows = random.nextInt(4) == 0;
       int events = random.nextInt(4) == 0 ? upTo(100, random) - 1 : random.nextInt(10_000);
       for (String key : kind.draw(events, upTo(3000, random), random)) {

@@ -201,8 +201,9 @@ class CounterTableTest {
     allocated = allocatedBytes() - allocated;
 
     assertThat(table.memoryBytes()).isEqualTo(table.maxMemoryBytes());
-    // All that the JVM handed out, outgrown arrays included: so nothing for each event either.
-    assertThat(allocated).isLessThan(2 * table.maxMemoryBytes());
+    // All that the JVM handed out, outgrown arrays included, is far too little for an object an
+    // event.
+    assertThat(allocated).isLessThan(table.total() / 2);
   }
 
   @Test

@@ -54,8 +54,9 @@ final class Truth {
     Map<String, Long> unlisted = new HashMap<>(counts);
     long previous = Long.MAX_VALUE;
     for (KeyCount line : top.entries()) {
-      Long count = unlisted.remove(text(line.key()));
-      assertTrue(count != null, () -> line + " is invented or repeated");
+      String key = text(line.key());
+      long count = counts.getOrDefault(key, 0L);
+      assertTrue(unlisted.remove(key, count), () -> line + " is invented or repeated");
       assertTrue(line.lower() <= count && count <= line.upper(), () -> line + " misses " + count);
       assertTrue(line.upper() - line.lower() <= maxError, () -> line + " is too wide");
       assertTrue(!line.certain() || count >= kth, () -> line + " is below " + kth);
