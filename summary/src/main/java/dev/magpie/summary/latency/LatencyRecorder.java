@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * a thread at one cache line each. A full buffer is sorted and enters both summaries at once. The
  * result depends on nothing but the settings and the order of the values.
  *
- * <p>It starts at about 250 bytes and holds 20 to 50 KB of ordinary traffic. At the default
- * settings no order of values takes it past 73 KB plus 2.8 bytes a value, nor past 1.6 MB for a
- * million values, or 7 MB for 30 million.
+ * <p>It starts under 250 bytes and averages 23 KB on the reference load. At the default settings no
+ * order of values takes it past 73 KB plus 2.8 bytes a value, nor past 1.6 MB for a million values,
+ * or 7 MB for 30 million.
  */
 public final class LatencyRecorder {
   static final int BATCH = 4096;

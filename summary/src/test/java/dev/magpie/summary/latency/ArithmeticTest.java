@@ -36,7 +36,8 @@ class ArithmeticTest {
     BatchSorter sorter = new BatchSorter();
     for (int bits = 1; bits <= 32; bits++) {
       for (int size : new int[] {0, 1, 99, 100, 777, BATCH}) {
-        long[] values = random.longs(size, 0, 1L << bits).toArray();
+        long mask = -1L << (size == 777 ? bits / 2 : 0); // Some with no low bits set.
+        long[] values = random.longs(size, 0, 1L << bits).map(value -> value & mask).toArray();
         int[] lowBits = Arrays.stream(values).mapToInt(value -> (int) value).toArray();
         Arrays.sort(values);
         assertThat(Arrays.copyOf(sorter.sort(lowBits, null, size), size)).isEqualTo(values);

@@ -1,5 +1,7 @@
 package dev.magpie.summary.latency;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -8,8 +10,11 @@ import dev.magpie.summary.wire.DamagedBytesException;
 import dev.magpie.summary.wire.Forgery;
 import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -67,6 +72,31 @@ class BinaryFormTest {
       assertThat(bits.read(scale)).isEqualTo(number);
     }
     bits.finish();
+  }
+
+  @Test
+  void overlongCodesAndPaddingAreRefused() {
+    byte[] widthOf63 = new byte[17];
+    widthOf63[0] = 16;
+    widthOf63[8] = (byte) 0x80;
+    widthOf63[9] = 1;
+    refused("too large", () -> new BitReader(new WireReader(widthOf63), 1).read(new Scale()));
+    byte[] widthOf64 = widthOf63.clone();
+    widthOf64[8] = 0;
+    refused("too large", () -> new BitReader(new WireReader(widthOf64), 1).read(new Scale()));
+    refused("bits follow", () -> new BitReader(new WireReader(new byte[] {1, 0}), 0).finish());
+  }
+
+  /** What a run of the fuzzer found worth keeping, in Base64, one input a line. */
+  @Test
+  void theFuzzersCorpusStillPasses() throws IOException {
+    try (InputStream in = requireNonNull(getClass().getResourceAsStream("fuzz-corpus.txt"))) {
+      List<String> lines = new String(in.readAllBytes(), US_ASCII).lines().toList();
+      assertThat(lines).hasSizeGreaterThan(100);
+      lines.stream()
+          .map(Base64.getDecoder()::decode)
+          .forEach(LatencyDecoderFuzzer::fuzzerTestOneInput);
+    }
   }
 
   @Test

@@ -79,6 +79,20 @@ class SizeBoundTest {
     assertThat(recorder.summarize().heapBytes()).isEqualTo(3 * 24 + 2 * 10);
   }
 
+  /** The caps are checked through heapBytes, so it must miss nothing. */
+  @Test
+  void heapBytesCountsEveryArray() {
+    LatencyRecorder recorder = new LatencyRecorder();
+    for (int i = 0; i < 17 * BATCH; i++) {
+      recorder.add(1_000);
+    }
+    recorder.add(LatencySummary.MAX_VALUE);
+
+    long buffer = 4L * BATCH + BATCH;
+    long oneOctaveAndOneWideCell = 2 * 128 + 10;
+    assertThat(recorder.heapBytes()).isEqualTo(buffer + oneOctaveAndOneWideCell + 2 * TUPLE_BYTES);
+  }
+
   private static void checkCaps(Streams stream, double epsilon, int n) {
     long[] values = stream.generate(n, new SplittableRandom(n));
     LatencyRecorder recorder = new LatencyRecorder(new LatencySettings(epsilon, Parts.BOTH));
