@@ -9,6 +9,10 @@ public final class Refusal extends RuntimeException {
   public static final int TOO_OLD = 409;
   public static final int EXPIRED = 410;
   public static final int TOO_LARGE = 413;
+
+  /** Only between nodes: ask the log's next owner. */
+  public static final int MOVED = 421;
+
   public static final int OVERLOADED = 429;
   public static final int UNAVAILABLE = 503;
 
@@ -49,6 +53,6 @@ public final class Refusal extends RuntimeException {
 
   /** True if the outcome is unknown, so that the same request should be sent again. */
   public boolean retryable() {
-    return status == OVERLOADED || status == UNAVAILABLE;
+    return status == MOVED || status == OVERLOADED || status == UNAVAILABLE;
   }
 }

@@ -1,0 +1,67 @@
+package dev.magpie.server;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.log.LogStore;
+import dev.magpie.server.runtime.Peers;
+import dev.magpie.summary.FoldSettings;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/**
+ * The world as the protocol logic of one node sees it. A simulation supplies its own.
+ *
+ * @param self this node's id
+ * @param firstWindow the cluster's first window, whose result is the first entry of its log
+ * @param clock the cluster's time of day. It decides when things happen, never whether they may
+ * @param compute for sealing and merging, which would hold up a loop for too long
+ */
+public record Context(
+    String self,
+    ClusterSettings settings,
+    long firstWindow,
+    Directory directory,
+    LogStore logs,
+    Peers peers,
+    LongSupplier clock,
+    Executor compute) {
+  public static final String RESULTS_LOG = "results";
+
+  public static String groupLog(int group) {
+    return "group-" + group;
+  }
+
+  public static FoldSettings foldSettings(ClusterSettings settings) {
+    Layout layout = settings.layout();
+    return new FoldSettings(
+        layout.shards(), layout.spread(), settings.counterTree(), settings.latencyTree());
+  }
+
+  public FoldSettings foldSettings() {
+    return foldSettings(settings);
+  }
+
+  public Layout layout() {
+    return settings.layout();
+  }
+
+  public long timeMs() {
+    return clock.getAsLong();
+  }
+
+  public long currentWindow() {
+    return layout().windowOf(timeMs());
+  }
+
+  /** Asks the node that this one believes to own the log. */
+  public <R> CompletableFuture<R> askOwner(String log, Peers.Request<R> request, long timeoutMs) {
+    Member owner = directory.view().ownerOf(log);
+    return owner == null
+        ? CompletableFuture.failedFuture(Refusal.unavailable(log + " has no owner yet"))
+        : peers.ask(owner.peerAddress(), request, timeoutMs);
+  }
+}

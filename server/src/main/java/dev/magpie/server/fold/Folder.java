@@ -1,0 +1,145 @@
+package dev.magpie.server.fold;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.shard.Groups;
+import dev.magpie.server.shard.WindowPart;
+import dev.magpie.summary.Contribution;
+import dev.magpie.summary.Stage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One inner node of the merge trees. Asked for some groups' part of a window, it takes those that
+ * it owns, passes the rest on, and replies with the fold of whatever is ready in time. It keeps
+ * nothing, so any node can stand in for another, and a request can be repeated at will: the shard
+ * sets inside the parts are what keeps a shard from counting twice.
+ */
+public final class Folder {
+  /** No node has more requests than this under way for one request of its own. */
+  static final int FAN_IN = 16;
+
+  /** A request with less time than this is not passed on, which also ends any cycle. */
+  private static final long MIN_RELAY_WAIT_MS = 60;
+
+  /** Asks for as many of these groups as are ready within the wait. */
+  record Fetch(long window, List<Integer> groups, long waitMs) implements Peers.Request<Fetched> {
+    @Override
+    public Class<Fetched> replyType() {
+      return Fetched.class;
+    }
+
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  /** There are no summaries if no group was ready. */
+  record Fetched(byte @Nullable [] summaries, long redated) {}
+
+  /** Some groups, and the node to ask for them. */
+  record Errand(Member node, List<Integer> groups) {}
+
+  private final Context context;
+  private final Loop loop;
+  private final Groups groups;
+
+  private Folder(Context context, Loop loop, Groups groups) {
+    this.context = context;
+    this.loop = loop;
+    this.groups = groups;
+  }
+
+  public static void serve(Context context, Loop loop, Groups groups) {
+    context.peers().serve(Fetch.class, new Folder(context, loop, groups)::answer);
+  }
+
+  /** One errand for each owner; if they are too many, some owners also fetch from the others. */
+  static List<Errand> errandsFor(Collection<Integer> groups, ClusterView view) {
+    Map<String, Errand> byOwner = new TreeMap<>();
+    for (int group : groups) {
+      Member owner = view.ownerOf(Context.groupLog(group));
+      if (owner != null) {
+        byOwner
+            .computeIfAbsent(owner.id(), id -> new Errand(owner, new ArrayList<>()))
+            .groups()
+            .add(group);
+      }
+    }
+    List<Errand> errands = new ArrayList<>();
+    int position = 0;
+    for (Errand errand : byOwner.values()) {
+      if (position < FAN_IN) {
+        errands.add(errand);
+      } else {
+        errands.get(position % FAN_IN).groups().addAll(errand.groups());
+      }
+      position++;
+    }
+    return errands;
+  }
+
+  static CompletableFuture<Optional<WindowPart>> fetch(
+      Context context, Errand errand, long window, long waitMs, long timeoutMs) {
+    return context
+        .peers()
+        .ask(errand.node().peerAddress(), new Fetch(window, errand.groups(), waitMs), timeoutMs)
+        .thenApplyAsync(
+            reply ->
+                Optional.ofNullable(reply.summaries())
+                    .map(bytes -> new WindowPart(Contribution.fromBytes(bytes), reply.redated())),
+            context.compute());
+  }
+
+  private CompletableFuture<Fetched> answer(Fetch request) {
+    List<CompletableFuture<Optional<WindowPart>>> parts = new ArrayList<>();
+    List<Integer> elsewhere = new ArrayList<>();
+    for (int group : request.groups()) {
+      if (groups.runs(group)) {
+        parts.add(groups.partOf(group, request.window()).thenApply(Optional::of));
+      } else {
+        elsewhere.add(group);
+      }
+    }
+    // Leaves time for the replies to come back before this node's own wait is over.
+    long relayWaitMs = request.waitMs() / 2;
+    if (request.waitMs() >= MIN_RELAY_WAIT_MS) {
+      for (Errand errand : errandsFor(elsewhere, context.directory().view())) {
+        if (!errand.node().id().equals(context.self())) {
+          parts.add(fetch(context, errand, request.window(), relayWaitMs, request.waitMs()));
+        }
+      }
+    }
+    CompletableFuture<Boolean> enough =
+        CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+            .handle((all, failed) -> true);
+    loop.schedule(request.waitMs(), () -> enough.complete(true));
+    return enough.thenApplyAsync(waited -> foldReady(parts), context.compute());
+  }
+
+  private Fetched foldReady(List<CompletableFuture<Optional<WindowPart>>> parts) {
+    List<WindowPart> ready =
+        parts.stream()
+            .filter(part -> part.isDone() && !part.isCompletedExceptionally())
+            .flatMap(part -> part.join().stream())
+            .toList();
+    if (ready.isEmpty()) {
+      return new Fetched(null, 0);
+    }
+    WindowPart folded =
+        ready.size() == 1
+            ? ready.get(0)
+            : WindowPart.fold(ready, context.foldSettings(), Stage.NODE);
+    return new Fetched(folded.summaries().toBytes(), folded.redated());
+  }
+}

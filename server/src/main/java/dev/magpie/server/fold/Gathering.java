@@ -1,0 +1,149 @@
+package dev.magpie.server.fold;
+
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.fold.Folder.Errand;
+import dev.magpie.server.placement.Placement;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.shard.WindowPart;
+import dev.magpie.summary.ShardSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Collects the parts of one window for the root of the merge trees. It asks again for whatever is
+ * missing, so a slow group joins last and holds up no other. Belongs to its loop.
+ *
+ * <p>Invariant: the parts are disjoint, and cover exactly the groups that are not missing.
+ */
+public final class Gathering {
+  /** How long a node may hold a request before it replies with what it has. */
+  private static final long WAIT_MS = 300;
+
+  /** After this a request is repeated, by another way every other time. Its reply still counts. */
+  private static final long OVERDUE_MS = WAIT_MS + 500;
+
+  private static final long TIMEOUT_MS = 10_000;
+  private static final long RETRY_PAUSE_MS = 30;
+
+  /** The search for one missing group. */
+  private static final class Search {
+    long epoch = -1;
+    long nextAskMs;
+    int asks;
+    // Requests in a row that got no reply in time.
+    int unanswered;
+  }
+
+  private final Context context;
+  private final Loop loop;
+  private final long window;
+  private final Consumer<List<Integer>> onArrival;
+  private final Map<Integer, Search> missing = new TreeMap<>();
+  private final List<WindowPart> parts = new ArrayList<>();
+  private ShardSet covered = ShardSet.of();
+
+  /** {@code onArrival} is told the groups of each part that is accepted. */
+  public Gathering(Context context, Loop loop, long window, Consumer<List<Integer>> onArrival) {
+    this.context = context;
+    this.loop = loop;
+    this.window = window;
+    this.onArrival = onArrival;
+    for (int group = 0; group < context.layout().groups(); group++) {
+      missing.put(group, new Search());
+    }
+  }
+
+  public long window() {
+    return window;
+  }
+
+  public Set<Integer> missingGroups() {
+    return missing.keySet();
+  }
+
+  /** A copy, which later arrivals do not change. */
+  public List<WindowPart> parts() {
+    return List.copyOf(parts);
+  }
+
+  /** Asks for the missing groups that have no request under way. To be called often. */
+  public void pursue() {
+    ClusterView view = context.directory().view();
+    List<Integer> direct = new ArrayList<>();
+    List<Integer> roundabout = new ArrayList<>();
+    missing.forEach(
+        (group, search) -> {
+          long epoch = view.epochOf(Context.groupLog(group));
+          if (epoch != search.epoch) {
+            search.unanswered = 0;
+          } else if (loop.nowMs() < search.nextAskMs) {
+            return;
+          }
+          (search.unanswered++ % 2 == 0 ? direct : roundabout).add(group);
+          search.epoch = epoch;
+          search.nextAskMs = loop.nowMs() + OVERDUE_MS;
+          search.asks++;
+        });
+    Folder.errandsFor(direct, view).forEach(this::send);
+    Folder.errandsFor(roundabout, view).forEach(errand -> send(detour(errand, view)));
+  }
+
+  /** The fault may lie in the link to that node, or in the node that was to relay. */
+  private Errand detour(Errand errand, ClusterView view) {
+    List<Member> others =
+        Placement.candidates(view).stream()
+            .filter(node -> !node.id().equals(context.self()) && !node.equals(errand.node()))
+            .toList();
+    Search search = missing.get(errand.groups().get(0));
+    return others.isEmpty() || search == null
+        ? errand
+        : new Errand(
+            others.get(Math.floorMod(window + search.asks / 2, others.size())), errand.groups());
+  }
+
+  private void send(Errand errand) {
+    long sentMs = loop.nowMs();
+    loop.after(
+        Folder.fetch(context, errand, window, WAIT_MS, TIMEOUT_MS),
+        part -> {
+          askAgainSoon(errand, sentMs, true);
+          part.ifPresent(this::accept);
+        },
+        failure -> askAgainSoon(errand, sentMs, false));
+  }
+
+  private void askAgainSoon(Errand errand, long sentMs, boolean answered) {
+    for (int group : errand.groups()) {
+      Search search = missing.get(group);
+      if (search != null && search.nextAskMs <= sentMs + OVERDUE_MS) {
+        search.nextAskMs = sentMs + RETRY_PAUSE_MS;
+        if (answered) {
+          search.unanswered = 0;
+        }
+      }
+    }
+  }
+
+  /** A part that overlaps is dropped whole; what else it held is still missing, and asked for. */
+  private void accept(WindowPart part) {
+    ShardSet shards = part.summaries().shards();
+    if (!covered.overlaps(shards)) {
+      covered = covered.plus(shards);
+      parts.add(part);
+      Layout layout = context.layout();
+      List<Integer> arrived =
+          missing.keySet().stream()
+              .filter(group -> shards.contains(layout.firstShardOf(group)))
+              .toList();
+      arrived.forEach(missing::remove);
+      onArrival.accept(arrived);
+    }
+  }
+}

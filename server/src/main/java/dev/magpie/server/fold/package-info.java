@@ -1,0 +1,2 @@
+/** Gathers and merges the groups' parts of a window. */
+package dev.magpie.server.fold;

@@ -1,0 +1,166 @@
+package dev.magpie.server.ingest;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Retry;
+import dev.magpie.server.shard.Groups;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Saves clients' batches. It keeps nothing, so a retry may come through any node. Thread-safe. */
+public final class Ingest {
+  private static final long MAX_UNANSWERED_BYTES = 96 << 20;
+
+  /** Roughly what a piece takes on its way, beside its bytes. */
+  private static final int PIECE_OVERHEAD_BYTES = 400;
+
+  private static final long ASK_TIMEOUT_MS = 2000;
+
+  private final Context context;
+  private final Layout layout;
+  private final Groups groups;
+  private final RegionRegistry regions;
+  private final List<Courier> couriers;
+  private final AtomicLong unansweredBytes = new AtomicLong();
+
+  public Ingest(Context context, Loop loop, Groups groups, RegionRegistry regions) {
+    this.context = context;
+    this.layout = context.layout();
+    this.groups = groups;
+    this.regions = regions;
+    this.couriers =
+        IntStream.range(0, layout.groups())
+            .mapToObj(group -> new Courier(context, loop, group))
+            .toList();
+    context.peers().serve(Forward.class, forward -> forward.saveIn(groups));
+  }
+
+  /** Gives the receipt once every event is durable, or fails with a {@link Refusal}. */
+  public CompletableFuture<Receipt> save(Batch batch) {
+    if (unansweredBytes.get() >= MAX_UNANSWERED_BYTES) {
+      return CompletableFuture.failedFuture(Refusal.overloaded("this node has too much to save"));
+    }
+    List<Piece> pieces = Piece.split(batch, layout);
+    long weight = batch.bytes().length + (long) PIECE_OVERHEAD_BYTES * pieces.size();
+    unansweredBytes.addAndGet(weight);
+    CompletableFuture<Receipt> saved =
+        regions.knowsAll(batch.regions())
+            ? savePieces(batch, pieces)
+            : registerRegions(batch, pieces).thenCompose(registered -> savePieces(batch, pieces));
+    CompletableFuture<Receipt> answer = new CompletableFuture<>();
+    saved.whenComplete(
+        (receipt, failure) -> {
+          unansweredBytes.addAndGet(-weight);
+          if (failure == null) {
+            answer.complete(receipt);
+          } else {
+            answer.completeExceptionally(Retry.asRefusal(failure));
+          }
+        });
+    return answer;
+  }
+
+  /** The URL of the node that owns all of the source's shards, if that is one other node. */
+  public @Nullable String betterNodeFor(String source) {
+    int rowStart = layout.rowStartOf(source);
+    int group = layout.groupOf(rowStart);
+    Member owner = context.directory().view().ownerOf(Context.groupLog(group));
+    boolean better =
+        group == layout.groupOf(rowStart + layout.columns() - 1)
+            && owner != null
+            && !owner.id().equals(context.self())
+            && owner.has(Role.INGEST)
+            && !owner.leaving();
+    return owner != null && better ? owner.url() : null;
+  }
+
+  /**
+   * A refusal says that nothing is saved. So a retry is let through if its first try got in before
+   * its region was retired.
+   */
+  private CompletableFuture<Void> registerRegions(Batch batch, List<Piece> pieces) {
+    return regions
+        .register(batch.regions())
+        .exceptionallyCompose(
+            failure -> {
+              Refusal refusal = Retry.asRefusal(failure);
+              if (refusal.retryable()) {
+                throw refusal;
+              }
+              List<CompletableFuture<Groups.Saved>> answers =
+                  pieces.stream().map(this::askIfSaved).toList();
+              return allOf(answers)
+                  .thenRun(
+                      () -> {
+                        if (answers.stream().noneMatch(answer -> answer.join().saved())) {
+                          throw refusal;
+                        }
+                      });
+            });
+  }
+
+  private CompletableFuture<Groups.Saved> askIfSaved(Piece piece) {
+    Groups.SavedQuery query = new Groups.SavedQuery(piece.group(), piece.batch().id());
+    return context.askOwner(Context.groupLog(piece.group()), query, ASK_TIMEOUT_MS);
+  }
+
+  private CompletableFuture<Receipt> savePieces(Batch batch, List<Piece> pieces) {
+    List<CompletableFuture<OpenWindows>> datings = new ArrayList<>(pieces.size());
+    pieces.forEach(piece -> datings.add(savePiece(piece)));
+    return allOf(datings).thenApply(done -> receiptOf(batch, pieces, datings));
+  }
+
+  private CompletableFuture<OpenWindows> savePiece(Piece piece) {
+    Courier courier = couriers.get(piece.group());
+    if (!groups.runs(piece.group())) {
+      return courier.deliver(piece.batch());
+    }
+    return groups
+        .save(piece.group(), piece.batch())
+        .exceptionallyCompose(
+            failure ->
+                Loop.cause(failure) instanceof Refusal refusal && refusal.status() == Refusal.MOVED
+                    ? courier.deliver(piece.batch())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private Receipt receiptOf(
+      Batch batch, List<Piece> pieces, List<CompletableFuture<OpenWindows>> datings) {
+    Map<Integer, OpenWindows> redating = new HashMap<>();
+    for (int i = 0; i < pieces.size(); i++) {
+      OpenWindows dating = datings.get(i).join();
+      if (!dating.equals(OpenWindows.ALL)) {
+        redating.put(pieces.get(i).group(), dating);
+      }
+    }
+    List<Receipt.Redated> redated = new ArrayList<>();
+    if (!redating.isEmpty()) {
+      int rowStart = layout.rowStartOf(batch.id().source());
+      for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+        OpenWindows open = redating.get(Piece.groupOf(batch, event, rowStart, layout));
+        if (open != null && !open.contains(layout.windowOf(event.timeMs()))) {
+          redated.add(new Receipt.Redated(event.index(), open.oldest()));
+        }
+      }
+    }
+    return new Receipt(batch.size(), redated);
+  }
+
+  private static CompletableFuture<Void> allOf(List<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+}

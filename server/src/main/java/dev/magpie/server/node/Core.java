@@ -1,0 +1,104 @@
+package dev.magpie.server.node;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.fold.Folder;
+import dev.magpie.server.ingest.Ingest;
+import dev.magpie.server.placement.Keeper;
+import dev.magpie.server.placement.Tenure;
+import dev.magpie.server.publish.Publisher;
+import dev.magpie.server.publish.ResultFeed;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.shard.Groups;
+import dev.magpie.server.shard.Replays;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** All of a node's protocol logic, wired up and running. It does no I/O of its own. */
+public final class Core {
+  /** For this long after a result, little has been logged since the last checkpoint. */
+  private static final long CHEAP_MOVE_MS = 400;
+
+  private final Context context;
+  private final Loop control;
+  private final List<Loop> groupLoops;
+  private final List<String> logs = new ArrayList<>();
+  private final List<Tenure> groupTenures = new ArrayList<>();
+  private final ResultFeed feed;
+  private final Groups groups;
+  private final Ingest ingest;
+  private final Replays replays;
+  private final @Nullable Keeper keeper;
+
+  /**
+   * Starts at once.
+   *
+   * @param control for short tasks only, since other nodes take its silence for death
+   * @param groupLoops shared out among the groups that this node comes to own
+   */
+  public Core(
+      Context context,
+      Loop control,
+      List<Loop> groupLoops,
+      RegionRegistry regions,
+      boolean ownsShards,
+      long resultsRetentionMs) {
+    this.context = context;
+    this.control = control;
+    this.groupLoops = groupLoops;
+    IntStream.range(0, context.layout().groups()).mapToObj(Context::groupLog).forEach(logs::add);
+    logs.add(Context.RESULTS_LOG);
+    feed = new ResultFeed(context, control, resultsRetentionMs);
+    groups = new Groups(context, feed::latest);
+    ingest = new Ingest(context, control, groups, regions);
+    replays = new Replays(context, control);
+    Folder.serve(context, control, groups);
+    keeper =
+        ownsShards
+            ? new Keeper(
+                context, control, logs, this::beginTenure, () -> feed.hasNewsWithin(CHEAP_MOVE_MS))
+            : null;
+  }
+
+  public Context context() {
+    return context;
+  }
+
+  public Ingest ingest() {
+    return ingest;
+  }
+
+  public ResultFeed feed() {
+    return feed;
+  }
+
+  public Replays replays() {
+    return replays;
+  }
+
+  /** Absent on a node that owns no shards. */
+  public @Nullable Keeper keeper() {
+    return keeper;
+  }
+
+  private Tenure beginTenure(String log, long epoch) {
+    if (log.equals(Context.RESULTS_LOG)) {
+      Tenure tenure = new Tenure(log, epoch, control);
+      Publisher.start(context, tenure, feed);
+      return tenure;
+    }
+    groupTenures.removeIf(Tenure::hasEnded);
+    Loop leastBusy = groupLoops.stream().min(Comparator.comparing(this::groupsOn)).orElseThrow();
+    Tenure tenure = new Tenure(log, epoch, leastBusy);
+    groupTenures.add(tenure);
+    groups.start(logs.indexOf(log), tenure);
+    return tenure;
+  }
+
+  private long groupsOn(Loop loop) {
+    return groupTenures.stream().filter(tenure -> tenure.loop().equals(loop)).count();
+  }
+}

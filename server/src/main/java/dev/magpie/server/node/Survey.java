@@ -1,0 +1,146 @@
+package dev.magpie.server.node;
+
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.placement.LogState;
+import dev.magpie.server.runtime.Peers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Asks every member how it is doing, and puts the answers together as the cluster's status. */
+final class Survey {
+  record ReportQuery() implements Peers.Request<Report> {
+    @Override
+    public Class<Report> replyType() {
+      return Report.class;
+    }
+  }
+
+  /** One node's account of itself. */
+  record Report(
+      long cpuMs,
+      long storedBytes,
+      int shortSegments,
+      List<String> waitingFor,
+      List<LogState> logs) {}
+
+  private static final long TIMEOUT_MS = 700;
+  private static final Report SILENCE = new Report(0, 0, 0, List.of(), List.of());
+
+  private final Context context;
+  private final ClusterView view;
+  private final Map<String, Report> reports = new ConcurrentHashMap<>();
+  // The logs that share a trouble are named together.
+  private final Map<String, List<String>> troubledLogs = new TreeMap<>();
+
+  private Survey(Context context) {
+    this.context = context;
+    this.view = context.directory().view();
+  }
+
+  static CompletableFuture<ClusterStatus> take(Core core, int copies) {
+    Survey survey = new Survey(core.context());
+    return CompletableFuture.allOf(
+            survey.view.members().values().stream()
+                .map(survey::ask)
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((all, someFailed) -> survey.status(core.feed().latest(), copies));
+  }
+
+  private CompletableFuture<?> ask(Member node) {
+    return context
+        .peers()
+        .ask(node.peerAddress(), new ReportQuery(), TIMEOUT_MS)
+        .thenAccept(report -> reports.put(node.id(), report));
+  }
+
+  private ClusterStatus status(long latest, int copies) {
+    Layout layout = context.layout();
+    int possibleCopies = (int) Math.min(copies, storageMachinesUp());
+    List<ClusterStatus.Group> groups = new ArrayList<>();
+    for (int group = 0; group < layout.groups(); group++) {
+      String log = Context.groupLog(group);
+      Member owner = view.ownerOf(log);
+      LogState state = examine(log, possibleCopies);
+      groups.add(
+          new ClusterStatus.Group(
+              group,
+              layout.firstShardOf(group),
+              layout.firstShardOf(group + 1) - 1,
+              owner == null ? null : owner.id(),
+              view.epochOf(log),
+              state != null && state.trouble() == null,
+              state == null ? 0 : state.copies()));
+    }
+    examine(Context.RESULTS_LOG, possibleCopies);
+
+    List<String> waitingFor = new ArrayList<>();
+    troubledLogs.forEach(
+        (trouble, logs) -> waitingFor.add(String.join(", ", logs) + ": " + trouble));
+    new TreeMap<>(reports)
+        .forEach(
+            (id, report) -> report.waitingFor().forEach(what -> waitingFor.add(id + ": " + what)));
+    Member publisher = view.ownerOf(Context.RESULTS_LOG);
+    return new ClusterStatus(
+        context.self(),
+        troubledLogs.isEmpty(),
+        waitingFor,
+        context.settings(),
+        publisher == null ? null : publisher.id(),
+        latest < context.firstWindow() ? null : latest,
+        Math.max(0, context.timeMs() - layout.endOf(latest + 1)),
+        view.members().values().stream().map(this::describe).toList(),
+        groups);
+  }
+
+  /** Notes the log's trouble, if it has one, and returns what its owner says of it. */
+  private @Nullable LogState examine(String log, int possibleCopies) {
+    Member owner = view.ownerOf(log);
+    Report report = owner == null ? SILENCE : reports.getOrDefault(owner.id(), SILENCE);
+    LogState state =
+        report.logs().stream().filter(held -> held.log().equals(log)).findAny().orElse(null);
+    String trouble;
+    if (state == null) {
+      trouble = owner == null ? "no owner yet" : "not served by " + owner.id() + ", its owner";
+    } else if (state.trouble() == null && state.copies() < possibleCopies) {
+      trouble = "moving back to " + possibleCopies + " copies";
+    } else {
+      trouble = state.trouble();
+    }
+    if (trouble != null) {
+      troubledLogs.computeIfAbsent(trouble, unused -> new ArrayList<>()).add(log);
+    }
+    return state;
+  }
+
+  private long storageMachinesUp() {
+    return view.members().values().stream()
+        .filter(node -> node.has(Role.STORAGE) && reports.containsKey(node.id()))
+        .map(Member::machine)
+        .distinct()
+        .count();
+  }
+
+  private ClusterStatus.Node describe(Member node) {
+    Report report = reports.getOrDefault(node.id(), SILENCE);
+    return new ClusterStatus.Node(
+        node.id(),
+        node.url(),
+        node.machine(),
+        node.roles().stream().sorted().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
+        reports.containsKey(node.id()),
+        report.cpuMs(),
+        report.storedBytes(),
+        report.shortSegments());
+  }
+}

@@ -1,0 +1,2 @@
+/** Puts the parts together into one process. */
+package dev.magpie.server.node;

@@ -1,0 +1,155 @@
+package dev.magpie.server.placement;
+
+import dev.magpie.server.cluster.Ownership;
+import dev.magpie.server.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a tenure going for each log that this node owns, and judges how well it is doing. Belongs
+ * to the keeper's loop.
+ */
+final class Holdings {
+  private static final Logger LOG = LoggerFactory.getLogger(Holdings.class);
+
+  private static final long RESTART_PAUSE_MS = 200;
+  private static final long SLOW_MS = 700;
+  private static final long STUCK_MS = 1500;
+  private static final long FAILING_MS = 3000;
+  private static final long OFFER_STANDS_MS = 3000;
+  private static final long FIRST_PENALTY_MS = 10_000;
+  private static final long MAX_PENALTY_MS = 160_000;
+
+  private static final class Holding {
+    Tenure tenure;
+    long offeredMs = Long.MIN_VALUE;
+    boolean restartDue;
+    // Of the current run of failures, in which each follows the last within FAILING_MS.
+    long firstFailureMs;
+    long lastFailureMs;
+    @Nullable String lastFailure;
+
+    Holding(Tenure tenure) {
+      this.tenure = tenure;
+    }
+  }
+
+  private final String self;
+  private final Loop loop;
+  private final BiFunction<String, Long, Tenure> starter;
+  private final Map<String, Holding> holdings = new TreeMap<>();
+  private long penaltyMs;
+  private long penaltyEndMs;
+
+  Holdings(String self, Loop loop, BiFunction<String, Long, Tenure> starter) {
+    this.self = self;
+    this.loop = loop;
+    this.starter = starter;
+    this.penaltyEndMs = loop.nowMs();
+  }
+
+  /** Starts, restarts or ends the log's tenure, so that it matches the ownership. */
+  void follow(String log, Ownership ownership) {
+    Holding holding = holdings.get(log);
+    if (holding != null && holding.tenure.epoch() != ownership.epoch()) {
+      holding.tenure.end(ownership.owner() + " took over " + log);
+      holdings.remove(log);
+      if (!offeredLately(holding) && !ownership.owner().equals(self)) {
+        LOG.warn("{} took {} from this node", ownership.owner(), log);
+        penalise();
+      }
+      holding = null;
+    }
+    if (holding == null) {
+      if (ownership.owner().equals(self)) {
+        holdings.put(log, new Holding(starter.apply(log, ownership.epoch())));
+      }
+    } else if (holding.tenure.hasEnded()) {
+      restartAfterPause(holding);
+    }
+  }
+
+  private void restartAfterPause(Holding holding) {
+    Tenure ended = holding.tenure;
+    if (!holding.restartDue) {
+      if (!failedLately(holding)) {
+        holding.firstFailureMs = loop.nowMs();
+        if (!offeredLately(holding)) {
+          LOG.warn("Stopped writing {}: {}", ended.log(), ended.endReason());
+        }
+      }
+      holding.lastFailureMs = loop.nowMs();
+      holding.lastFailure = ended.endReason();
+      holding.restartDue = true;
+    } else if (loop.nowMs() - holding.lastFailureMs >= RESTART_PAUSE_MS) {
+      holding.restartDue = false;
+      holding.tenure = starter.apply(ended.log(), ended.epoch());
+    }
+  }
+
+  private boolean offeredLately(Holding holding) {
+    return holding.offeredMs > loop.nowMs() - OFFER_STANDS_MS;
+  }
+
+  private boolean failedLately(Holding holding) {
+    return holding.lastFailure != null && loop.nowMs() - holding.lastFailureMs < FAILING_MS;
+  }
+
+  /** A node that keeps losing its logs waits longer each time before it asks for more. */
+  private void penalise() {
+    long sinceEndMs = loop.nowMs() - penaltyEndMs;
+    if (sinceEndMs >= 0) {
+      boolean relapse = sinceEndMs < 2 * penaltyMs;
+      penaltyMs = relapse ? Math.min(2 * penaltyMs, MAX_PENALTY_MS) : FIRST_PENALTY_MS;
+      penaltyEndMs = loop.nowMs() + penaltyMs;
+    }
+  }
+
+  /** Losing this log is now no sign of trouble. */
+  void markOffered(String log) {
+    Holding holding = holdings.get(log);
+    if (holding != null) {
+      holding.offeredMs = loop.nowMs();
+    }
+  }
+
+  /** Whether a log would be better off here than with an owner that is alive but struggling. */
+  boolean isFit() {
+    return loop.nowMs() >= penaltyEndMs
+        && holdings.values().stream()
+            .allMatch(
+                holding ->
+                    !failedLately(holding)
+                        && !(holding.tenure.isServing() && holding.tenure.stalledMs() > SLOW_MS));
+  }
+
+  List<LogState> states() {
+    List<LogState> states = new ArrayList<>();
+    holdings.forEach(
+        (log, holding) -> {
+          Tenure tenure = holding.tenure;
+          boolean failing =
+              failedLately(holding) && holding.lastFailureMs - holding.firstFailureMs > FAILING_MS;
+          boolean stuck = failing || tenure.stalledMs() > STUCK_MS;
+          String trouble = null;
+          if (!tenure.isServing()) {
+            trouble = holding.lastFailure == null ? "recovering" : holding.lastFailure;
+          } else if (stuck) {
+            trouble = "its entries are slow to become durable";
+          }
+          states.add(new LogState(log, tenure.epoch(), stuck, tenure.copies(), trouble));
+        });
+    return states;
+  }
+
+  void endAll() {
+    holdings.values().forEach(holding -> holding.tenure.end("the node is shutting down"));
+    holdings.clear();
+  }
+}

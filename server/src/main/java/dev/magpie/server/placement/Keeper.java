@@ -1,0 +1,195 @@
+package dev.magpie.server.placement;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sees to it that every log has a working owner, as far as this node can help. A log only ever
+ * moves one way: the new owner claims it and fences the old. It does so when the log has no owner,
+ * when its {@link Standby} gives the owner up, or when the owner offers it.
+ */
+public final class Keeper {
+  /**
+   * An owner asks another node to take one of its logs. An urgent offer suits even an unfit one.
+   */
+  public record Offer(String log, long epoch, boolean urgent) implements Peers.Request<Considered> {
+    @Override
+    public Class<Considered> replyType() {
+      return Considered.class;
+    }
+  }
+
+  /** The owner learns the outcome from its view. */
+  public record Considered() {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+
+  /** Nodes that start together should see each other before they share out new logs. */
+  private static final long SETTLE_MS = 1000;
+
+  /** After this, any node takes a log that has never had an owner. */
+  private static final long UNOWNED_PATIENCE_MS = 5000;
+
+  private static final long OFFER_TIMEOUT_MS = 1000;
+
+  private final Context context;
+  private final Loop loop;
+  private final List<String> logs;
+  private final BooleanSupplier cheapToMove;
+  private final Holdings holdings;
+  private final Standby standby;
+  private final long startMs;
+  private final Set<String> claiming = new HashSet<>();
+  private final CompletableFuture<Void> emptied = new CompletableFuture<>();
+  private Placement placement;
+  private boolean leaving;
+  private boolean stopped;
+  private volatile List<LogState> states = List.of();
+
+  /**
+   * Starts at once.
+   *
+   * @param starter begins a tenure of a log at an epoch
+   * @param cheapToMove true just after a result, when a new owner has the least to replay
+   */
+  public Keeper(
+      Context context,
+      Loop loop,
+      List<String> logs,
+      BiFunction<String, Long, Tenure> starter,
+      BooleanSupplier cheapToMove) {
+    this.context = context;
+    this.loop = loop;
+    this.logs = logs;
+    this.cheapToMove = cheapToMove;
+    this.holdings = new Holdings(context.self(), loop, starter);
+    this.standby = new Standby(context, loop);
+    this.startMs = loop.nowMs();
+    this.placement = new Placement(context.directory().view(), logs);
+    context
+        .peers()
+        .serve(
+            Standby.Ping.class,
+            ping -> CompletableFuture.supplyAsync(() -> new Standby.Pulse(states), loop));
+    context
+        .peers()
+        .serve(
+            Offer.class,
+            offer -> {
+              loop.execute(() -> consider(offer));
+              return CompletableFuture.completedFuture(new Considered());
+            });
+    loop.repeat(Standby.PING_MS, this::tick);
+  }
+
+  /** The logs that this node owns. Thread-safe. */
+  public List<LogState> states() {
+    return states;
+  }
+
+  /**
+   * Hands all logs to other nodes, once this one has announced that it is leaving. Completes when
+   * none is left, or there is no one to take them. Thread-safe.
+   */
+  public CompletableFuture<Void> handOver() {
+    loop.execute(() -> leaving = true);
+    return emptied;
+  }
+
+  /** Thread-safe. */
+  public void stop() {
+    loop.execute(
+        () -> {
+          stopped = true;
+          holdings.endAll();
+          states = List.of();
+        });
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    }
+    followView();
+    if (!leaving) {
+      standby.tick(placement, logs, holdings.isFit()).forEach(log -> claim(log, "its owner fails"));
+      claimUnowned();
+    }
+    if (leaving || cheapToMove.getAsBoolean()) {
+      states.forEach(this::offerIfMisplaced);
+    }
+    if (leaving && (states.isEmpty() || Placement.candidates(placement.view()).isEmpty())) {
+      emptied.complete(null);
+    }
+  }
+
+  private void followView() {
+    ClusterView view = context.directory().view();
+    if (!view.equals(placement.view())) {
+      placement = new Placement(view, logs);
+    }
+    view.owners().forEach(holdings::follow);
+    states = holdings.states();
+  }
+
+  private void claimUnowned() {
+    long upMs = loop.nowMs() - startMs;
+    for (String log : logs) {
+      if (placement.view().epochOf(log) == 0) {
+        boolean mine = placement.targetOf(log).filter(this::isSelf).isPresent();
+        if (upMs >= (mine ? SETTLE_MS : UNOWNED_PATIENCE_MS)) {
+          claim(log, "it is new");
+        }
+      }
+    }
+  }
+
+  private void offerIfMisplaced(LogState state) {
+    placement
+        .targetOf(state.log())
+        .filter(target -> !isSelf(target))
+        .ifPresent(
+            target -> {
+              holdings.markOffered(state.log());
+              Offer offer = new Offer(state.log(), state.epoch(), leaving);
+              context.peers().ask(target.peerAddress(), offer, OFFER_TIMEOUT_MS);
+            });
+  }
+
+  private void consider(Offer offer) {
+    boolean current = placement.view().epochOf(offer.log()) == offer.epoch();
+    if (current && !leaving && !stopped && (offer.urgent() || holdings.isFit())) {
+      claim(offer.log(), "its owner offers it");
+    }
+  }
+
+  private void claim(String log, String reason) {
+    if (claiming.add(log)) {
+      loop.after(
+          context.directory().claim(log, placement.view().epochOf(log)),
+          won -> {
+            claiming.remove(log);
+            if (won && !stopped) {
+              LOG.info("Taking over {}, because {}", log, reason);
+              followView();
+            }
+          },
+          unreachable -> claiming.remove(log));
+    }
+  }
+
+  private boolean isSelf(Member node) {
+    return node.id().equals(context.self());
+  }
+}

@@ -1,0 +1,207 @@
+package dev.magpie.server.placement;
+
+import dev.magpie.server.log.LogStore;
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Retry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One unbroken spell as a log's writer. The first failure ends it, and nothing that was started
+ * through it runs afterwards. So its holder never repairs state: the next tenure rebuilds it from
+ * the log. Belongs to its loop, apart from the methods that say otherwise.
+ */
+public final class Tenure {
+  /** An append that takes longer than this is a sign of trouble. */
+  private static final long PROMPT_MS = 500;
+
+  private static final long CHECK_MS = 100;
+
+  private record Append(long index, long sentMs, Runnable whenDurable) {}
+
+  private final String log;
+  private final long epoch;
+  private final Loop loop;
+  private final Deque<Append> appends = new ArrayDeque<>();
+  private final List<Runnable> endActions = new ArrayList<>();
+  private volatile @Nullable LogWriter writer;
+  private long nextIndex;
+  private volatile boolean serving;
+  private volatile long progressMs;
+  private volatile int copies;
+  private volatile @Nullable String endReason;
+
+  public Tenure(String log, long epoch, Loop loop) {
+    this.log = log;
+    this.epoch = epoch;
+    this.loop = loop;
+    this.progressMs = loop.nowMs();
+  }
+
+  /** Fences earlier writers, then runs the task with {@link #nextIndex} at the log's end. */
+  public void takeOver(LogStore logs, Runnable then) {
+    loop.after(
+        logs.takeOver(log, epoch),
+        taken -> {
+          if (hasEnded()) {
+            taken.close();
+            return;
+          }
+          writer = taken;
+          nextIndex = taken.start();
+          copies = taken.copies();
+          noteProgress();
+          then.run();
+        },
+        this::fail);
+  }
+
+  /** Says that recovery is over. From now on, progress means that appends are prompt. */
+  public void beginServing() {
+    serving = true;
+    repeat(
+        CHECK_MS,
+        () -> {
+          copies = writer().copies();
+          if (appends.isEmpty() || loop.nowMs() - appends.getFirst().sentMs() <= PROMPT_MS) {
+            noteProgress();
+          }
+        });
+  }
+
+  public void noteProgress() {
+    progressMs = loop.nowMs();
+  }
+
+  public long nextIndex() {
+    return nextIndex;
+  }
+
+  public boolean hasRoom() {
+    return writer().hasRoom();
+  }
+
+  /** The tasks run in the order of their entries. */
+  public void append(byte[] entry, Runnable whenDurable) {
+    long index = nextIndex++;
+    appends.addLast(new Append(index, loop.nowMs(), whenDurable));
+    after(
+        writer().append(entry),
+        durable -> {
+          while (!hasEnded() && !appends.isEmpty() && appends.getFirst().index() <= index) {
+            appends.removeFirst().whenDurable().run();
+          }
+        });
+  }
+
+  /** Runs the task once everything appended so far is durable. */
+  public void afterAppends(Runnable task) {
+    if (appends.isEmpty()) {
+      task.run();
+    } else {
+      appends.addLast(new Append(nextIndex - 1, loop.nowMs(), task));
+    }
+  }
+
+  /** Continues on the loop, or ends the tenure if the future fails. */
+  public <T> void after(CompletableFuture<T> future, Consumer<T> then) {
+    loop.after(
+        future,
+        value -> {
+          if (!hasEnded()) {
+            then.accept(value);
+          }
+        },
+        this::fail);
+  }
+
+  /** Thread-safe. */
+  public void schedule(long delayMs, Runnable task) {
+    loop.schedule(
+        delayMs,
+        () -> {
+          if (!hasEnded()) {
+            task.run();
+          }
+        });
+  }
+
+  public void repeat(long pauseMs, Runnable task) {
+    task.run();
+    schedule(pauseMs, () -> repeat(pauseMs, task));
+  }
+
+  public void atEnd(Runnable action) {
+    if (hasEnded()) {
+      action.run();
+    } else {
+      endActions.add(action);
+    }
+  }
+
+  /** Thread-safe. */
+  public void end(String reason) {
+    loop.execute(() -> endNow(reason));
+  }
+
+  private void fail(Throwable failure) {
+    endNow(Retry.reasonOf(failure));
+  }
+
+  private void endNow(String reason) {
+    if (!hasEnded()) {
+      endReason = reason;
+      if (writer != null) {
+        writer.close();
+      }
+      appends.clear();
+      endActions.forEach(Runnable::run);
+    }
+  }
+
+  private LogWriter writer() {
+    return Objects.requireNonNull(writer, "the log is not taken over yet");
+  }
+
+  // All that follows is thread-safe.
+
+  public String log() {
+    return log;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  public boolean hasEnded() {
+    return endReason != null;
+  }
+
+  public boolean isServing() {
+    return serving && !hasEnded();
+  }
+
+  @Nullable String endReason() {
+    return endReason;
+  }
+
+  /** How long ago this tenure was last seen to get on with its work. */
+  long stalledMs() {
+    return loop.nowMs() - progressMs;
+  }
+
+  int copies() {
+    return copies;
+  }
+}

@@ -1,0 +1,2 @@
+/** Who writes which log: standbys, takeover and rebalancing. */
+package dev.magpie.server.placement;

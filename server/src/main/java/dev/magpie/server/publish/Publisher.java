@@ -1,0 +1,142 @@
+package dev.magpie.server.publish;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.Context;
+import dev.magpie.server.fold.Gathering;
+import dev.magpie.server.placement.Tenure;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.shard.WindowPart;
+import dev.magpie.summary.Stage;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes each window once, in order, for one tenure of the results log. Belongs to its loop.
+ *
+ * <p>Invariant: the result of window {@code firstWindow + i} is entry {@code i} of the log. A log
+ * has one entry at an index for ever, so a window has one result for ever, whoever wrote it. No
+ * reader sees a result before it is durable.
+ */
+public final class Publisher {
+  private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
+
+  private static final long TICK_MS = 20;
+  private static final int WINDOWS_AT_ONCE = 8;
+
+  /** Requests go out this long before the seal, so that they are waiting when it comes. */
+  private static final long HEAD_START_MS = 40;
+
+  /** A gap this long between ticks means that the publisher was away, not the shards. */
+  private static final long PAUSED_MS = 1000;
+
+  private static final long TRIM_PAUSE_MS = 600_000;
+
+  private final Context context;
+  private final Layout layout;
+  private final Tenure tenure;
+  private final Loop loop;
+  private final ResultFeed feed;
+  // Consecutive windows, of which the first is the next to publish.
+  private final Deque<Gathering> gatherings = new ArrayDeque<>();
+  // For each group, since when it could have been delivering the next window to publish.
+  private final long[] awaitedSinceMs;
+  private long nextToGather;
+  private long lastTickMs;
+  private boolean folding;
+
+  private Publisher(Context context, Tenure tenure, ResultFeed feed) {
+    this.context = context;
+    this.layout = context.layout();
+    this.tenure = tenure;
+    this.loop = tenure.loop();
+    this.feed = feed;
+    this.awaitedSinceMs = new long[layout.groups()];
+  }
+
+  public static void start(Context context, Tenure tenure, ResultFeed feed) {
+    Publisher publisher = new Publisher(context, tenure, feed);
+    tenure.loop().execute(() -> tenure.takeOver(context.logs(), publisher::begin));
+  }
+
+  private void begin() {
+    nextToGather = context.firstWindow() + tenure.nextIndex();
+    feed.publishFrom(tenure, nextToGather - 1);
+    lastTickMs = loop.nowMs();
+    Arrays.fill(awaitedSinceMs, lastTickMs);
+    tenure.beginServing();
+    tenure.repeat(TICK_MS, this::tick);
+    tenure.repeat(
+        TRIM_PAUSE_MS,
+        () -> context.logs().trim(Context.RESULTS_LOG, feed.oldestKept() - context.firstWindow()));
+  }
+
+  private void tick() {
+    if (loop.nowMs() - lastTickMs > PAUSED_MS) {
+      Arrays.fill(awaitedSinceMs, loop.nowMs());
+    }
+    lastTickMs = loop.nowMs();
+    advance();
+  }
+
+  private void advance() {
+    long due = layout.windowOf(context.timeMs() + HEAD_START_MS - context.settings().graceMs());
+    while (nextToGather < due && gatherings.size() < WINDOWS_AT_ONCE) {
+      long window = nextToGather++;
+      gatherings.addLast(new Gathering(context, loop, window, this::arrived));
+    }
+    Gathering next = gatherings.peekFirst();
+    if (next != null
+        && !folding
+        && next.missingGroups().stream().allMatch(group -> isOverdue(group, next.window()))) {
+      publish(gatherings.removeFirst());
+    }
+    gatherings.forEach(Gathering::pursue);
+  }
+
+  private void arrived(List<Integer> groups) {
+    // A group that is working through a backlog is reachable, and must not make a window partial.
+    groups.forEach(group -> awaitedSinceMs[group] = loop.nowMs());
+    tenure.schedule(0, this::tick);
+  }
+
+  private boolean isOverdue(int group, long window) {
+    long partialAfterMs = context.settings().partialAfterMs();
+    return context.timeMs() - layout.endOf(window) >= partialAfterMs
+        && loop.nowMs() - awaitedSinceMs[group] >= partialAfterMs;
+  }
+
+  private void publish(Gathering gathering) {
+    long window = gathering.window();
+    List<WindowPart> parts = gathering.parts();
+    if (!gathering.missingGroups().isEmpty()) {
+      LOG.warn("Publishing window {} without groups {}", window, gathering.missingGroups());
+    }
+    folding = true;
+    tenure.after(
+        CompletableFuture.supplyAsync(
+            () -> Json.toBytes(resultOf(window, parts)), context.compute()),
+        json -> {
+          if (window != context.firstWindow() + tenure.nextIndex()) {
+            throw new IllegalStateException("window " + window + " is out of order");
+          }
+          tenure.append(ResultFeed.entryOf(window, json), () -> feed.learn(window, json));
+          folding = false;
+          tick();
+        });
+  }
+
+  private WindowResult resultOf(long window, List<WindowPart> parts) {
+    if (parts.isEmpty()) {
+      return Results.withoutShards(layout, context.foldSettings(), window);
+    }
+    WindowPart root = WindowPart.fold(parts, context.foldSettings(), Stage.ROOT);
+    return Results.of(layout, root.summaries(), root.redated());
+  }
+}

@@ -1,0 +1,288 @@
+package dev.magpie.server.publish;
+
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.placement.Placement;
+import dev.magpie.server.placement.Tenure;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.runtime.Retry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The published results, as one node knows them. It follows the publisher and reads the rest from
+ * the results log. Nothing is kept on the node's disk, so nothing can come back stale. Thread-safe.
+ *
+ * <p>Invariant: every window up to {@link #latest} has a durable result.
+ */
+public final class ResultFeed {
+  /** Asks for the latest result, waiting a while for one after this window. */
+  record Follow(long after) implements Peers.Request<Latest> {
+    @Override
+    public Class<Latest> replyType() {
+      return Latest.class;
+    }
+  }
+
+  /** Asks the publisher to prove that it still is, and then to name its latest window. */
+  record Confirm() implements Peers.Request<Latest> {
+    @Override
+    public Class<Latest> replyType() {
+      return Latest.class;
+    }
+  }
+
+  /** The result itself comes along if it is news and at hand. */
+  record Latest(long window, byte @Nullable [] json) {}
+
+  private record Waiter(long window, CompletableFuture<Void> published) {}
+
+  private static final int ENTRY_VERSION = 1;
+  private static final int CACHED = 64;
+  private static final long FOLLOW_WAIT_MS = 400;
+  private static final long FOLLOW_TIMEOUT_MS = FOLLOW_WAIT_MS + 400;
+  private static final long TICK_MS = 25;
+  private static final long CONFIRM_TIMEOUT_MS = 700;
+  private static final long PATIENCE_MS = 2500;
+
+  private final Context context;
+  private final Loop loop;
+  private final long keptWindows;
+  private final AtomicLong latest;
+  private final NavigableMap<Long, byte[]> cache = new ConcurrentSkipListMap<>();
+  private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+  private volatile long learnedMs = Long.MIN_VALUE;
+  private volatile @Nullable Tenure publisher;
+
+  // These belong to the loop.
+  private @Nullable CompletableFuture<Latest> following;
+  private long followedEpoch;
+  private int followFailures;
+  private final List<CompletableFuture<Long>> unconfirmed = new ArrayList<>();
+  private boolean confirming;
+
+  public ResultFeed(Context context, Loop loop, long retentionMs) {
+    this.context = context;
+    this.loop = loop;
+    this.keptWindows = retentionMs / context.layout().windowMs() + 1;
+    this.latest = new AtomicLong(context.firstWindow() - 1);
+    context.peers().serve(Follow.class, this::answer);
+    context.peers().serve(Confirm.class, confirm -> confirmAsPublisher());
+    loop.repeat(TICK_MS, this::follow);
+  }
+
+  /** The latest window that this node knows to be published; before the first if none. */
+  public long latest() {
+    return latest.get();
+  }
+
+  public long oldestKept() {
+    return Math.max(context.firstWindow(), latest() - keptWindows);
+  }
+
+  public boolean hasNewsWithin(long ms) {
+    return learnedMs > loop.nowMs() - ms;
+  }
+
+  /** Like {@link #latest}, but never behind what any node showed before the call. */
+  public CompletableFuture<Long> confirmedLatest() {
+    long known = latest();
+    if (context.timeMs() < context.layout().endOf(known + 1)) {
+      // The next window has not even ended.
+      return CompletableFuture.completedFuture(known);
+    }
+    CompletableFuture<Long> confirmed = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          unconfirmed.add(confirmed);
+          confirmWaiting();
+        });
+    return confirmed;
+  }
+
+  public CompletableFuture<Void> whenPublished(long window) {
+    Waiter waiter = new Waiter(window, new CompletableFuture<>());
+    waiters.add(waiter);
+    if (window <= latest()) {
+      waiter.published().complete(null);
+    }
+    return waiter.published();
+  }
+
+  /**
+   * The results from {@code from} on, which must be published: at least one, none after {@code to}.
+   */
+  public CompletableFuture<List<byte[]>> read(long from, long to) {
+    if (from < context.firstWindow() || from > latest()) {
+      throw new Refusal(Refusal.NOT_FOUND, null, "window " + from + " is not published");
+    }
+    if (from < oldestKept()) {
+      throw new Refusal(Refusal.EXPIRED, null, "the result of window " + from + " has expired");
+    }
+    byte[] cached = cache.get(from);
+    if (cached != null) {
+      return CompletableFuture.completedFuture(List.of(cached));
+    }
+    long first = context.firstWindow();
+    long end = Math.min(to, latest()) + 1;
+    return Retry.within(
+        PATIENCE_MS,
+        loop,
+        () ->
+            context
+                .logs()
+                .read(Context.RESULTS_LOG, from - first, end - first)
+                .thenApply(entries -> resultsOf(entries, from)));
+  }
+
+  static byte[] entryOf(long window, byte[] json) {
+    return new ByteSink(json.length + 32)
+        .unsigned(ENTRY_VERSION)
+        .signed(window)
+        .sized(json)
+        .toBytes();
+  }
+
+  private List<byte[]> resultsOf(List<byte[]> entries, long from) {
+    List<byte[]> results = new ArrayList<>();
+    for (byte[] entry : entries) {
+      long window = from + results.size();
+      ByteSource in = new ByteSource(entry);
+      if (in.unsigned() != ENTRY_VERSION || in.signed() != window) {
+        throw new IllegalStateException(
+            "the results log does not hold window " + window + " in its place");
+      }
+      byte[] json = in.sized();
+      results.add(json);
+      remember(window, json);
+    }
+    return results;
+  }
+
+  /** This node has become the publisher, and found the log to end with this window. */
+  void publishFrom(Tenure tenure, long window) {
+    learn(window, null);
+    publisher = tenure;
+  }
+
+  void learn(long window, byte @Nullable [] json) {
+    if (json != null) {
+      remember(window, json);
+    }
+    if (latest.getAndAccumulate(window, Math::max) < window) {
+      learnedMs = loop.nowMs();
+      waiters.stream()
+          .filter(waiter -> waiter.window() <= window)
+          .forEach(waiter -> waiter.published().complete(null));
+    }
+  }
+
+  private void remember(long window, byte[] json) {
+    cache.put(window, json);
+    cache.headMap(latest() - CACHED).clear();
+  }
+
+  private CompletableFuture<Latest> answer(Follow request) {
+    CompletableFuture<Void> news = whenPublished(request.after() + 1);
+    loop.schedule(FOLLOW_WAIT_MS, () -> news.complete(null));
+    return news.thenApply(
+        waited -> {
+          long window = latest();
+          return new Latest(window, window > request.after() ? cache.get(window) : null);
+        });
+  }
+
+  private void follow() {
+    waiters.removeIf(waiter -> waiter.published().isDone());
+    ClusterView view = context.directory().view();
+    long epoch = view.epochOf(Context.RESULTS_LOG);
+    if (epoch != followedEpoch) {
+      followFailures = 0;
+    } else if (following != null && !following.isDone()) {
+      return;
+    }
+    followedEpoch = epoch;
+    Member source = sourceOf(view);
+    if (source != null) {
+      following =
+          context.peers().ask(source.peerAddress(), new Follow(latest()), FOLLOW_TIMEOUT_MS);
+      boolean direct = source.equals(view.ownerOf(Context.RESULTS_LOG));
+      loop.after(
+          following,
+          reply -> {
+            followFailures = direct ? 0 : followFailures + 1;
+            learn(reply.window(), reply.json());
+          },
+          failure -> followFailures++);
+    }
+  }
+
+  /** The publisher; but while it does not answer, every other time a node that may hear it. */
+  private @Nullable Member sourceOf(ClusterView view) {
+    List<Member> others = followFailures % 2 == 0 ? List.of() : Placement.candidates(view);
+    return others.isEmpty()
+        ? view.ownerOf(Context.RESULTS_LOG)
+        : others.get(followFailures / 2 % others.size());
+  }
+
+  /** A round serves all who asked before it began, so many readers cost no more than one. */
+  private void confirmWaiting() {
+    if (confirming || unconfirmed.isEmpty()) {
+      return;
+    }
+    confirming = true;
+    List<CompletableFuture<Long>> readers = List.copyOf(unconfirmed);
+    unconfirmed.clear();
+    CompletableFuture<Latest> round =
+        Retry.within(
+            PATIENCE_MS,
+            loop,
+            () -> context.askOwner(Context.RESULTS_LOG, new Confirm(), CONFIRM_TIMEOUT_MS));
+    loop.after(
+        round,
+        reply -> {
+          learn(reply.window(), null);
+          readers.forEach(reader -> reader.complete(latest()));
+          confirming = false;
+          confirmWaiting();
+        },
+        failure -> {
+          Refusal refusal =
+              Refusal.unavailable(
+                  "cannot tell which result is the latest: " + Retry.reasonOf(failure));
+          readers.forEach(reader -> reader.completeExceptionally(refusal));
+          confirming = false;
+          confirmWaiting();
+        });
+  }
+
+  private CompletableFuture<Latest> confirmAsPublisher() {
+    Tenure tenure = publisher;
+    Refusal deposed = Refusal.unavailable("the publisher is changing");
+    if (tenure == null || tenure.hasEnded()) {
+      return CompletableFuture.failedFuture(deposed);
+    }
+    return context
+        .directory()
+        .isCurrent(tenure.log(), tenure.epoch())
+        .thenApply(
+            current -> {
+              if (!current) {
+                throw deposed;
+              }
+              return new Latest(latest(), null);
+            });
+  }
+}

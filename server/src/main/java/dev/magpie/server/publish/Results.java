@@ -1,0 +1,72 @@
+package dev.magpie.server.publish;
+
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.summary.Answer;
+import dev.magpie.summary.Contribution;
+import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.ShardSet;
+import dev.magpie.summary.latency.Percentile;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns the root of a fold into what readers see. */
+public final class Results {
+  private static final double[] QUANTILES =
+      WindowResult.QUANTILES.stream().mapToDouble(q -> q).toArray();
+
+  private Results() {}
+
+  /** The missing shards come from the root's own set, so they cannot disagree with its counts. */
+  public static WindowResult of(Layout layout, Contribution root, long redated) {
+    return of(
+        layout, root.window(), root.shards(), root.answer(WindowResult.TOP, QUANTILES), redated);
+  }
+
+  static WindowResult withoutShards(Layout layout, FoldSettings settings, long window) {
+    Answer.Tree counters = new Answer.Tree(settings.counterShape().name(), 0);
+    Answer.Tree latency = new Answer.Tree(settings.latencyShape().name(), 0);
+    return of(
+        layout,
+        window,
+        ShardSet.of(),
+        new Answer(0, List.of(), 0, List.of(), counters, latency),
+        0);
+  }
+
+  private static WindowResult of(
+      Layout layout, long window, ShardSet shards, Answer answer, long redated) {
+    List<Integer> missing = shards.missing(layout.shards());
+    return new WindowResult(
+        window,
+        layout.startOf(window),
+        layout.endOf(window),
+        missing.isEmpty() ? WindowResult.COMPLETE : WindowResult.PARTIAL,
+        missing,
+        answer.events(),
+        redated,
+        answer.top().stream()
+            .map(
+                key ->
+                    new WindowResult.Merchant(
+                        key.name(), key.count(), key.lower(), key.upper(), key.certain()))
+            .toList(),
+        answer.unlistedUpper(),
+        answer.regions().stream().map(Results::regionOf).toList(),
+        new WindowResult.Fold(treeOf(answer.counterTree()), treeOf(answer.latencyTree())));
+  }
+
+  private static WindowResult.Region regionOf(Answer.Region region) {
+    List<WindowResult.Percentile> percentiles = new ArrayList<>();
+    for (int i = 0; i < QUANTILES.length; i++) {
+      Percentile found = region.percentiles().get(i);
+      percentiles.add(
+          new WindowResult.Percentile(QUANTILES[i], found.value(), found.lower(), found.upper()));
+    }
+    return new WindowResult.Region(region.name(), region.events(), percentiles);
+  }
+
+  private static WindowResult.Tree treeOf(Answer.Tree tree) {
+    return new WindowResult.Tree(tree.shape(), tree.depth());
+  }
+}

@@ -1,0 +1,148 @@
+package dev.magpie.server.shard;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.log.LogStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Finds and reads the entries of one group's log. Every {@code end} must be known to be durable.
+ */
+final class GroupLog {
+  private final LogStore logs;
+  private final String name;
+  private final Executor compute;
+
+  GroupLog(Context context, int group) {
+    this.logs = context.logs();
+    this.name = Context.groupLog(group);
+    this.compute = context.compute();
+  }
+
+  CompletableFuture<Entry> entryAt(long index) {
+    return logs.read(name, index, index + 1)
+        .thenApplyAsync(read -> Entry.parse(read.get(0)), compute);
+  }
+
+  /**
+   * The first entry that can hold an event of this window or a later one; {@code end} if none can.
+   * Refused if such an entry may have been trimmed.
+   */
+  CompletableFuture<Long> startOf(long window, long end) {
+    return logs.firstIndex(name)
+        .thenCompose(
+            first ->
+                searchBack(window, first, end, 1)
+                    .thenApply(
+                        start -> {
+                          // Trimming always keeps one entry from before the windows that it spares.
+                          if (first > 0 && start <= first) {
+                            throw new Refusal(
+                                Refusal.EXPIRED,
+                                null,
+                                "the events of window " + window + " have expired");
+                          }
+                          return start;
+                        }));
+  }
+
+  /** Deletes what only windows below this one need, but nothing from the checkpoint on. */
+  CompletableFuture<Void> trim(long window, long checkpoint) {
+    return startOf(window, checkpoint).thenCompose(start -> logs.trim(name, start - 1));
+  }
+
+  /** Starts to read at an index. */
+  Scan scan(long from, long end) {
+    return new Scan(from, end, Long.MAX_VALUE);
+  }
+
+  /** Reads all entries that can hold events of these windows, both ends included. */
+  CompletableFuture<Scan> scanWindows(long from, long to, long end) {
+    return startOf(from, end).thenApply(start -> new Scan(start, end, to));
+  }
+
+  /**
+   * Invariant: the answer lies in {@code [low, high]}. The strides grow from the log's end until
+   * they are halves, since the window sought is nearly always a recent one.
+   */
+  private CompletableFuture<Long> searchBack(long window, long low, long high, long stride) {
+    if (low >= high) {
+      return CompletableFuture.completedFuture(low);
+    }
+    long probe = Math.max(high - stride, (low + high) >>> 1);
+    long nextStride = Math.min(stride * 32, high);
+    return entryAt(probe)
+        .thenCompose(
+            entry ->
+                entry.reached() >= window
+                    ? searchBack(window, low, probe, nextStride)
+                    : searchBack(window, probe + 1, high, nextStride));
+  }
+
+  /** Reads on in steps, one call at a time. */
+  final class Scan {
+    private long next;
+    private long end;
+    private final long lastWindow;
+
+    private Scan(long next, long end, long lastWindow) {
+      this.next = next;
+      this.end = end;
+      this.lastWindow = lastWindow;
+    }
+
+    /** The next entries, or none at the end. */
+    CompletableFuture<List<Entry>> next() {
+      if (next >= end) {
+        return CompletableFuture.completedFuture(List.of());
+      }
+      return logs.read(name, next, end)
+          .thenApplyAsync(
+              read -> {
+                List<Entry> entries =
+                    read.stream()
+                        .map(Entry::parse)
+                        .takeWhile(entry -> entry.open().oldest() <= lastWindow)
+                        .toList();
+                next += entries.size();
+                if (entries.size() < read.size()) {
+                  end = next;
+                }
+                return entries;
+              },
+              compute);
+    }
+
+    /** Visits the rest in order, off any loop, reading the next step meanwhile. */
+    CompletableFuture<Void> forEach(Consumer<Entry> visitor) {
+      CompletableFuture<Void> done = new CompletableFuture<>();
+      visit(next(), visitor, done);
+      return done;
+    }
+
+    private void visit(
+        CompletableFuture<List<Entry>> step,
+        Consumer<Entry> visitor,
+        CompletableFuture<Void> done) {
+      step.thenAcceptAsync(
+              entries -> {
+                if (entries.isEmpty()) {
+                  done.complete(null);
+                } else {
+                  CompletableFuture<List<Entry>> following = next();
+                  entries.forEach(visitor);
+                  visit(following, visitor, done);
+                }
+              },
+              compute)
+          .exceptionally(
+              failure -> {
+                done.completeExceptionally(failure);
+                return null;
+              });
+    }
+  }
+}

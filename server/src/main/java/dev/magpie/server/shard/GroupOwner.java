@@ -1,0 +1,271 @@
+package dev.magpie.server.shard;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.placement.Tenure;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.shard.Inbox.Letter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * Runs one group of shards for one tenure: saves its batches, and seals its windows on time. The
+ * methods that other classes call are thread-safe; the rest runs on the tenure's loop.
+ */
+final class GroupOwner {
+  /** Batches that arrive within this time share an entry, and so an fsync. */
+  private static final long LINGER_MS = 10;
+
+  private static final long TICK_MS = 100;
+
+  /**
+   * After an outage, no more overdue windows than this get their grace again. Each costs memory.
+   */
+  private static final long MAX_OVERDUE_WINDOWS = 6;
+
+  private static final long MIN_TRIM_PAUSE_MS = 1000;
+  private static final long MAX_TRIM_PAUSE_MS = 30_000;
+
+  private final Context context;
+  private final Layout layout;
+  private final Tenure tenure;
+  private final Loop loop;
+  private final GroupLog log;
+  private final LongSupplier published;
+  private final Inbox inbox;
+  // Completes on the loop, once the log is replayed.
+  private final CompletableFuture<Serving> serving = new CompletableFuture<>();
+  private volatile long lastAppendMs;
+
+  /** {@code published} gives the latest window that this node knows to have a result. */
+  GroupOwner(Context context, int group, Tenure tenure, LongSupplier published) {
+    this.context = context;
+    this.layout = context.layout();
+    this.tenure = tenure;
+    this.loop = tenure.loop();
+    this.log = new GroupLog(context, group);
+    this.published = published;
+    this.inbox = new Inbox(this::scheduleSave);
+    this.lastAppendMs = loop.nowMs();
+    loop.execute(() -> start(group));
+  }
+
+  /**
+   * Completes with the batch's dating once it is durable, be it from this call or an earlier one.
+   */
+  CompletableFuture<OpenWindows> save(Batch batch) {
+    return inbox.post(batch);
+  }
+
+  CompletableFuture<WindowPart> partOf(long window) {
+    return whenServing(group -> group.parts.partOf(window));
+  }
+
+  CompletableFuture<Groups.Sealed> sealed() {
+    return whenServing(
+        group ->
+            CompletableFuture.completedFuture(
+                new Groups.Sealed(group.parts.sealedBelow(), group.parts.sealEnd())));
+  }
+
+  /** Fails if the batch is too old to tell. */
+  CompletableFuture<Boolean> hasSaved(BatchId id) {
+    return whenServing(
+        group -> CompletableFuture.completedFuture(group.state.sessions().datingOf(id) != null));
+  }
+
+  private <T> CompletableFuture<T> whenServing(Function<Serving, CompletableFuture<T>> question) {
+    return serving.thenComposeAsync(
+        group ->
+            tenure.hasEnded() ? CompletableFuture.failedFuture(moved()) : question.apply(group),
+        loop);
+  }
+
+  private void start(int group) {
+    tenure.atEnd(
+        () -> {
+          serving.completeExceptionally(moved());
+          refuse(inbox.close(moved()));
+        });
+    tenure.takeOver(
+        context.logs(),
+        () -> {
+          long graceEndMs = loop.nowMs() + context.settings().graceMs();
+          tenure.after(
+              GroupState.recover(context, group, log, tenure),
+              state -> new Serving(state, graceEndMs).begin());
+        });
+  }
+
+  private void scheduleSave() {
+    long waitMs = Math.max(0, lastAppendMs + LINGER_MS - loop.nowMs());
+    tenure.schedule(
+        waitMs,
+        () -> {
+          if (serving.isDone()) {
+            serving.join().saveWaiting();
+          }
+        });
+  }
+
+  private Refusal moved() {
+    return Groups.moved(tenure.log());
+  }
+
+  private void refuse(List<Letter> letters) {
+    Refusal moved = moved();
+    letters.forEach(letter -> letter.answer().completeExceptionally(moved));
+  }
+
+  private final class Serving {
+    private final GroupState state;
+    private final SealedParts parts;
+    // Senders may have been unable to reach the group, so its overdue windows get a new grace.
+    private final long graceEndMs;
+    private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
+    private long durableCheckpoint;
+
+    Serving(GroupState state, long graceEndMs) {
+      this.state = state;
+      this.parts = new SealedParts(context, tenure, log, state);
+      this.graceEndMs = graceEndMs;
+    }
+
+    void begin() {
+      tenure.atEnd(() -> unanswered.forEach(GroupOwner.this::refuse));
+      // Every log begins with a checkpoint, and a new one spares the next owner this replay.
+      sealBelow(oldestAllowed());
+      tenure.beginServing();
+      serving.complete(this);
+      saveWaiting();
+      tick();
+      trimLater();
+    }
+
+    private void tick() {
+      parts.dropThrough(published.getAsLong());
+      long graceMs = context.settings().graceMs();
+      long due =
+          loop.nowMs() < graceEndMs ? Long.MIN_VALUE : layout.windowOf(context.timeMs() - graceMs);
+      long window = Math.max(due, oldestAllowed());
+      if (window > state.oldestOpen()) {
+        saveWaiting();
+        sealBelow(window);
+      }
+      long untilDueMs =
+          Math.max(
+              layout.endOf(state.oldestOpen()) + graceMs - context.timeMs(),
+              graceEndMs - loop.nowMs());
+      tenure.schedule(Math.max(1, Math.min(TICK_MS, untilDueMs)), this::tick);
+    }
+
+    /** Events must not be put in a window that is already published without this group. */
+    private long oldestAllowed() {
+      long due = layout.windowOf(context.timeMs() - context.settings().graceMs());
+      return Math.max(published.getAsLong() + 1, due - MAX_OVERDUE_WINDOWS);
+    }
+
+    void saveWaiting() {
+      if (oldestAllowed() > state.oldestOpen()) {
+        sealBelow(oldestAllowed());
+      }
+      List<Letter> letters = inbox.takeAll();
+      if (letters.isEmpty()) {
+        return;
+      }
+      lastAppendMs = loop.nowMs();
+      unanswered.addLast(letters);
+      OpenWindows open = state.openWindows();
+      boolean hasRoom = tenure.hasRoom();
+      List<Runnable> answers = new ArrayList<>(letters.size());
+      List<Batch> fresh = new ArrayList<>();
+      int freshBytes = 0;
+      for (Letter letter : letters) {
+        Batch batch = letter.batch();
+        try {
+          OpenWindows earlier = state.sessions().datingOf(batch.id());
+          OpenWindows dating = earlier != null ? earlier : admit(batch, open, hasRoom);
+          answers.add(() -> letter.answer().complete(dating));
+          if (earlier == null) {
+            fresh.add(batch);
+            freshBytes += batch.bytes().length;
+          }
+        } catch (Refusal refusal) {
+          answers.add(() -> letter.answer().completeExceptionally(refusal));
+        }
+        if (freshBytes >= Entry.FULL_BYTES) {
+          append(fresh, open);
+          fresh = new ArrayList<>();
+          freshBytes = 0;
+        }
+      }
+      if (!fresh.isEmpty()) {
+        append(fresh, open);
+      }
+      // Retries wait too: the entry that holds their first try may not be durable yet.
+      tenure.afterAppends(
+          () -> {
+            inbox.answered(unanswered.removeFirst());
+            answers.forEach(Runnable::run);
+          });
+    }
+
+    private OpenWindows admit(Batch batch, OpenWindows open, boolean hasRoom) {
+      if (!hasRoom) {
+        throw Refusal.unavailable("storage is full");
+      }
+      state.sessions().checkRoom(batch, open);
+      return state.sessions().add(batch, open);
+    }
+
+    private void append(List<Batch> batches, OpenWindows open) {
+      Entry entry = state.entryOf(batches, open);
+      tenure.append(
+          entry.toBytes(),
+          () -> batches.forEach(batch -> state.summarise(batch, entry, open.oldest())));
+    }
+
+    private void sealBelow(long window) {
+      long reached = state.reached();
+      long checkpoint = tenure.nextIndex();
+      state
+          .sealBelow(window, checkpoint)
+          .forEach(entry -> tenure.append(entry.toBytes(), () -> {}));
+      long sealedBelow = state.oldestOpen();
+      long end = tenure.nextIndex();
+      tenure.afterAppends(
+          () -> {
+            durableCheckpoint = checkpoint;
+            parts.sealBelow(sealedBelow, reached, end);
+          });
+    }
+
+    private void trimLater() {
+      long retentionMs = context.settings().retentionMs();
+      long pauseMs = Math.max(MIN_TRIM_PAUSE_MS, Math.min(MAX_TRIM_PAUSE_MS, retentionMs / 8));
+      tenure.schedule(
+          pauseMs,
+          () -> {
+            long retained = layout.windowOf(context.timeMs() - retentionMs);
+            long needed =
+                Math.min(retained, Math.min(published.getAsLong() + 1, parts.sealedBelow()));
+            if (needed <= context.firstWindow()) {
+              trimLater();
+            } else {
+              // A trim that fails is simply part of the next one.
+              loop.after(
+                  log.trim(needed, durableCheckpoint), done -> trimLater(), failed -> trimLater());
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.magpie.server.shard;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.placement.Tenure;
+import dev.magpie.server.runtime.Peers;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/** The groups that this node runs, which may be none. Thread-safe. */
+public final class Groups {
+  /** Asks an owner how far its group is sealed. */
+  public record SealedQuery(int group) implements Peers.Request<Sealed> {
+    @Override
+    public Class<Sealed> replyType() {
+      return Sealed.class;
+    }
+  }
+
+  /** All events of the windows below {@code below} are durable at indexes below {@code end}. */
+  public record Sealed(long below, long end) {}
+
+  /** Asks an owner whether its group has taken a batch. */
+  public record SavedQuery(int group, BatchId id) implements Peers.Request<Saved> {
+    @Override
+    public Class<Saved> replyType() {
+      return Saved.class;
+    }
+  }
+
+  public record Saved(boolean saved) {}
+
+  private final Context context;
+  private final LongSupplier published;
+  private final AtomicReferenceArray<GroupOwner> owners;
+
+  /** {@code published} gives the latest window that this node knows to have a result. */
+  public Groups(Context context, LongSupplier published) {
+    this.context = context;
+    this.published = published;
+    this.owners = new AtomicReferenceArray<>(context.layout().groups());
+    Peers peers = context.peers();
+    peers.serve(SealedQuery.class, query -> ask(query.group(), GroupOwner::sealed));
+    peers.serve(
+        SavedQuery.class,
+        query -> ask(query.group(), owner -> owner.hasSaved(query.id())).thenApply(Saved::new));
+  }
+
+  /** Runs the group until the tenure ends. */
+  public void start(int group, Tenure tenure) {
+    GroupOwner owner = new GroupOwner(context, group, tenure, published);
+    owners.set(group, owner);
+    tenure.loop().execute(() -> tenure.atEnd(() -> owners.compareAndSet(group, owner, null)));
+  }
+
+  public boolean runs(int group) {
+    return owners.get(group) != null;
+  }
+
+  /** Saves a batch whose events all belong to the group, and says how they were dated. */
+  public CompletableFuture<OpenWindows> save(int group, Batch batch) {
+    return ask(group, owner -> owner.save(batch));
+  }
+
+  /** Completes once the group has sealed the window. */
+  public CompletableFuture<WindowPart> partOf(int group, long window) {
+    return window <= published.getAsLong()
+        ? CompletableFuture.failedFuture(Refusal.unavailable("window " + window + " is published"))
+        : ask(group, owner -> owner.partOf(window));
+  }
+
+  static Refusal moved(String log) {
+    return new Refusal(Refusal.MOVED, null, log + " is changing hands");
+  }
+
+  private <T> CompletableFuture<T> ask(
+      int group, Function<GroupOwner, CompletableFuture<T>> question) {
+    GroupOwner owner = owners.get(group);
+    return owner == null
+        ? CompletableFuture.failedFuture(moved(Context.groupLog(group)))
+        : question.apply(owner);
+  }
+}

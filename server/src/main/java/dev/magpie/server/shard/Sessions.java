@@ -1,0 +1,129 @@
+package dev.magpie.server.shard;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Refusal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognises retries in one group. Its size is bounded by refusing what does not fit, never by
+ * forgetting early. Not thread-safe.
+ */
+final class Sessions {
+  static final int MAX_SESSIONS = 100_000;
+  static final int MAX_REDATED_RUNS = 100_000;
+  static final long IDLE_MS = 15 * 60_000;
+
+  /** Comparable, so that names chosen to collide cost a tree's depth and no more. */
+  private record Key(String source, String session) implements Comparable<Key> {
+    Key(BatchId id) {
+      this(id.source(), id.session());
+    }
+
+    @Override
+    public int compareTo(Key other) {
+      int bySource = source.compareTo(other.source);
+      return bySource != 0 ? bySource : session.compareTo(other.session);
+    }
+  }
+
+  private final Layout layout;
+  // Age is counted in seals, so neither an outage nor a leap of the clock makes a session old.
+  private final long shrinkAfterSeals;
+  private final long forgetAfterSeals;
+  private final Map<Key, Session> sessions = new HashMap<>();
+  private int redatedRuns;
+
+  Sessions(ClusterSettings settings) {
+    layout = settings.layout();
+    shrinkAfterSeals = IDLE_MS / layout.windowMs() + 2;
+    forgetAfterSeals = shrinkAfterSeals + settings.retentionMs() / layout.windowMs() + 1;
+  }
+
+  /**
+   * How the batch was dated when it was saved, or null if it is not saved.
+   *
+   * @throws Refusal if it is too old to tell
+   */
+  @Nullable OpenWindows datingOf(BatchId id) {
+    Session session = sessions.get(new Key(id));
+    if (session != null && session.hasForgotten(id.sequence())) {
+      throw new Refusal(
+          Refusal.TOO_OLD,
+          "sequence",
+          "sequence " + id.sequence() + " is too old to tell if it is saved");
+    }
+    return session == null ? null : session.datingOf(id.sequence());
+  }
+
+  /** Throws a {@link Refusal} unless there is room to remember the batch. */
+  void checkRoom(Batch batch, OpenWindows open) {
+    if (sessions.size() >= MAX_SESSIONS && !sessions.containsKey(new Key(batch.id()))) {
+      throw Refusal.overloaded(
+          "too many sessions; a sender should keep one for as long as it runs");
+    }
+    if (redatedRuns >= MAX_REDATED_RUNS && open.redatesAny(batch, layout)) {
+      throw Refusal.overloaded("too many batches are dated outside the open windows");
+    }
+  }
+
+  /** Notes a new batch, and returns what {@link #datingOf} will say of it. */
+  OpenWindows add(Batch batch, OpenWindows open) {
+    OpenWindows dating = open.redatesAny(batch, layout) ? open : OpenWindows.ALL;
+    Session session = sessions.computeIfAbsent(new Key(batch.id()), unused -> new Session());
+    redatedRuns -= session.redatedRuns();
+    session.add(batch.id().sequence(), batch.settledBelow(), dating);
+    redatedRuns += session.redatedRuns();
+    return dating;
+  }
+
+  /** To be called at each seal, before its checkpoint. */
+  void age() {
+    for (Iterator<Session> all = sessions.values().iterator(); all.hasNext(); ) {
+      Session session = all.next();
+      long idleSeals = session.age();
+      if (idleSeals >= shrinkAfterSeals) {
+        redatedRuns -= session.redatedRuns();
+        session.shrink();
+      }
+      if (idleSeals >= forgetAfterSeals) {
+        all.remove();
+      }
+    }
+  }
+
+  /** The whole table, in at least one part. Each fits an entry, and can be loaded by itself. */
+  List<byte[]> checkpoint() {
+    List<byte[]> parts = new ArrayList<>();
+    ByteSink part = new ByteSink(1024);
+    for (Map.Entry<Key, Session> session : sessions.entrySet()) {
+      if (part.size() >= Entry.FULL_BYTES) {
+        parts.add(part.toBytes());
+        part = new ByteSink(1024);
+      }
+      part.text(session.getKey().source()).text(session.getKey().session());
+      session.getValue().writeTo(part);
+    }
+    parts.add(part.toBytes());
+    return parts;
+  }
+
+  void load(byte[] part) {
+    for (ByteSource in = new ByteSource(part); in.hasMore(); ) {
+      Key key = new Key(in.text(), in.text());
+      Session session = Session.readFrom(in);
+      sessions.put(key, session);
+      redatedRuns += session.redatedRuns();
+    }
+  }
+}

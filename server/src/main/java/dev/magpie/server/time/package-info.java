@@ -1,0 +1,2 @@
+/** A time of day that one wrong clock cannot move. */
+package dev.magpie.server.time;
