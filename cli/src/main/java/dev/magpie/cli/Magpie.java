@@ -15,6 +15,12 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       ClusterCommand.class,
+      StatusCommand.class,
+      TopCommand.class,
+      ReplayCommand.class,
+      VerifyCommand.class,
+      RegionsCommand.class,
+      GiveUpCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Magpie {

@@ -1,6 +1,7 @@
 package dev.magpie.lab.verify;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What checking one result found: whether its claims hold, and how much they say.
@@ -24,5 +25,10 @@ public record Verdict(
 
   public boolean holds() {
     return violations.isEmpty();
+  }
+
+  Verdict with(List<String> moreViolations) {
+    List<String> all = Stream.concat(violations.stream(), moreViolations.stream()).toList();
+    return new Verdict(window, complete, events, all, certain, widestCount, widestLatency);
   }
 }

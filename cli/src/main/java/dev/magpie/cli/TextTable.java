@@ -1,0 +1,53 @@
+package dev.magpie.cli;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** Columns of text for a terminal. */
+final class TextTable {
+  private final List<String[]> rows = new ArrayList<>();
+  private final boolean[] rightAligned;
+
+  /** A heading that begins with {@code >} is that of a right-aligned column. */
+  TextTable(String... headings) {
+    rightAligned = new boolean[headings.length];
+    for (int column = 0; column < headings.length; column++) {
+      rightAligned[column] = headings[column].startsWith(">");
+    }
+    rows.add(Arrays.stream(headings).map(h -> h.replaceFirst("^>", "")).toArray(String[]::new));
+  }
+
+  /** Names come from outside, and must not be able to steer the terminal. */
+  static String printable(String text) {
+    return text.replaceAll("[\\p{Cc}\\p{Cf}]", "?");
+  }
+
+  static String number(long value) {
+    return String.format(Locale.ROOT, "%,d", value);
+  }
+
+  void add(Object... cells) {
+    rows.add(Arrays.stream(cells).map(cell -> printable(cell.toString())).toArray(String[]::new));
+  }
+
+  @Override
+  public String toString() {
+    int[] widths = new int[rightAligned.length];
+    for (String[] row : rows) {
+      Arrays.setAll(widths, column -> Math.max(widths[column], row[column].length()));
+    }
+    StringBuilder text = new StringBuilder();
+    for (String[] row : rows) {
+      StringBuilder line = new StringBuilder();
+      for (int column = 0; column < row.length; column++) {
+        String padding = " ".repeat(widths[column] - row[column].length());
+        line.append(rightAligned[column] ? padding + row[column] : row[column] + padding);
+        line.append("  ");
+      }
+      text.append(line.toString().stripTrailing()).append('\n');
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,29 @@
+package dev.magpie.cli;
+
+import dev.magpie.lab.http.ClusterApi;
+import dev.magpie.server.config.Ports;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** Where a running cluster is reached. */
+final class UrlOption {
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "U",
+      defaultValue = "http://127.0.0.1:" + Ports.DEFAULT,
+      description = "Any node, or several (${DEFAULT-VALUE}).")
+  private List<URI> urls = List.of();
+
+  /** Only the nodes that were named. */
+  ClusterApi named() {
+    return new ClusterApi(urls);
+  }
+
+  /** Also some others, so that a long command survives the loss of a node. */
+  ClusterApi discover() throws IOException {
+    return ClusterApi.discover(urls);
+  }
+}

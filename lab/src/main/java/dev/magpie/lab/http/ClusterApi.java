@@ -1,0 +1,87 @@
+package dev.magpie.lab.http;
+
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Refusal;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Reads from any node of a cluster, and turns to another when one fails. Thread-safe. */
+public final class ClusterApi {
+  /** It may be made more than once, so it must start afresh each time. */
+  public interface Read<T> {
+    T from(NodeApi node) throws IOException;
+  }
+
+  private static final int MAX_NODES = 5;
+  private static final int SILENCE_MS = 10_000;
+  private static final int PAUSE_MS = 200;
+  private static final long PATIENCE_MS = 30_000;
+
+  // The node that failed last is at the end.
+  private final List<NodeApi> nodes;
+
+  public ClusterApi(List<URI> urls) {
+    nodes = new ArrayList<>(urls.stream().map(url -> new NodeApi(url, SILENCE_MS)).toList());
+  }
+
+  /** The given nodes, and a few more that the first to answer knows of. */
+  public static ClusterApi discover(List<URI> urls) throws IOException {
+    Set<URI> all = new LinkedHashSet<>(urls);
+    for (ClusterStatus.Node node : new ClusterApi(urls).readOnce(NodeApi::status).nodes()) {
+      if (all.size() < MAX_NODES && node.roles().stream().anyMatch("api"::equalsIgnoreCase)) {
+        all.add(URI.create(node.url()));
+      }
+    }
+    return new ClusterApi(List.copyOf(all));
+  }
+
+  public List<URI> urls() {
+    return inOrder().stream().map(NodeApi::url).toList();
+  }
+
+  /** Tries the nodes in turn for half a minute. A refusal that no retry would mend is thrown. */
+  public <T> T read(Read<T> read) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PATIENCE_MS);
+    while (true) {
+      try {
+        return readOnce(read);
+      } catch (IOException e) {
+        if (System.nanoTime() > deadline) {
+          throw e;
+        }
+        Thread.sleep(PAUSE_MS);
+      }
+    }
+  }
+
+  /** Tries each node once. */
+  public <T> T readOnce(Read<T> read) throws IOException {
+    Set<String> reasons = new LinkedHashSet<>();
+    for (NodeApi node : inOrder()) {
+      try {
+        return read.from(node);
+      } catch (IOException | Refusal e) {
+        if (e instanceof Refusal refusal && !refusal.retryable()) {
+          throw refusal;
+        }
+        reasons.add(String.valueOf(e.getMessage()));
+        demote(node);
+      }
+    }
+    throw new IOException(String.join("; ", reasons));
+  }
+
+  private synchronized List<NodeApi> inOrder() {
+    return List.copyOf(nodes);
+  }
+
+  private synchronized void demote(NodeApi node) {
+    nodes.remove(node);
+    nodes.add(node);
+  }
+}

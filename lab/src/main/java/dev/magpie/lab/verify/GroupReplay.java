@@ -1,0 +1,72 @@
+package dev.magpie.lab.verify;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.SavedBatch;
+import dev.magpie.protocol.WindowResult;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Counts what one group's log holds of a result's window and shards, and audits that log. */
+final class GroupReplay implements Consumer<SavedBatch> {
+  private static final int MAX_VIOLATIONS = 5;
+
+  private final Layout layout;
+  private final int group;
+  private final long window;
+  private final BitSet missingShards = new BitSet();
+  private final Set<BatchId> seen = new HashSet<>();
+  private final ExactTally tally = new ExactTally();
+  private final List<String> violations = new ArrayList<>();
+
+  GroupReplay(Layout layout, int group, WindowResult result) {
+    this.layout = layout;
+    this.group = group;
+    this.window = result.window();
+    result.missingShards().stream().filter(shard -> shard >= 0).forEach(missingShards::set);
+  }
+
+  /** If not, the group need not be read, and it may well be unreachable. */
+  boolean isIncluded() {
+    return missingShards.nextClearBit(layout.firstShardOf(group)) < layout.firstShardOf(group + 1);
+  }
+
+  @Override
+  public void accept(SavedBatch saved) {
+    Batch batch = saved.batch();
+    if (!seen.add(batch.id())) {
+      violation("holds " + batch.id() + " twice");
+    }
+    int rowStart = layout.rowStartOf(batch.id().source());
+    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      int shard =
+          rowStart + layout.columnOf(batch.bytes(), event.merchantOffset(), event.merchantLength());
+      if (layout.groupOf(shard) != group) {
+        violation("holds an event of shard " + shard + ", in " + batch.id());
+      }
+      long ownWindow = layout.windowOf(event.timeMs());
+      if (saved.open().place(ownWindow) == window && !missingShards.get(shard)) {
+        tally.add(batch, event, ownWindow != window);
+      }
+    }
+  }
+
+  ExactTally tally() {
+    return tally;
+  }
+
+  List<String> violations() {
+    return violations;
+  }
+
+  private void violation(String fault) {
+    if (violations.size() < MAX_VIOLATIONS) {
+      violations.add("group " + group + " " + fault);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.magpie.lab.verify;
+
+import dev.magpie.lab.http.ClusterApi;
+import dev.magpie.lab.http.NodeApi;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.WindowResult;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Checks published results against an exact replay of the saved events, groups in parallel. */
+public final class ReplayVerifier implements AutoCloseable {
+  private final ClusterApi cluster;
+  private final Layout layout;
+  private final ExecutorService readers;
+
+  public ReplayVerifier(ClusterApi cluster) throws IOException, InterruptedException {
+    this.cluster = cluster;
+    layout = cluster.read(NodeApi::settings).layout();
+    // More than the cores, because a reader also waits for the network.
+    readers = Executors.newFixedThreadPool(2 * Runtime.getRuntime().availableProcessors());
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  /** Throws if the window is not published, or cannot be replayed: that is never a pass. */
+  public Verdict verify(long window) throws IOException, InterruptedException {
+    WindowResult result =
+        cluster
+            .read(node -> node.result(window))
+            .orElseThrow(() -> new IOException("window " + window + " is not published"));
+    if (result.window() != window) {
+      throw new IOException("asked for window " + window + " and got " + result.window());
+    }
+    return verify(result);
+  }
+
+  public Verdict verify(WindowResult result) throws IOException, InterruptedException {
+    CompletionService<GroupReplay> replays = new ExecutorCompletionService<>(readers);
+    for (int i = 0; i < layout.groups(); i++) {
+      int group = i;
+      replays.submit(() -> cluster.read(node -> replay(node, group, result)));
+    }
+    ExactTally truth = new ExactTally();
+    List<String> violations = new ArrayList<>();
+    for (int i = 0; i < layout.groups(); i++) {
+      try {
+        GroupReplay replay = replays.take().get();
+        truth.addAll(replay.tally());
+        violations.addAll(replay.violations());
+      } catch (ExecutionException e) {
+        Throwable cause = e.getCause() == null ? e : e.getCause();
+        throw new IOException(
+            "cannot replay window " + result.window() + ": " + cause.getMessage(), cause);
+      }
+    }
+    return ResultChecker.check(layout, result, truth).with(violations);
+  }
+
+  @Override
+  public void close() {
+    readers.shutdownNow();
+  }
+
+  private GroupReplay replay(NodeApi node, int group, WindowResult result) throws IOException {
+    GroupReplay replay = new GroupReplay(layout, group, result);
+    if (replay.isIncluded()) {
+      node.replay(group, result.window(), result.window(), replay);
+    }
+    return replay;
+  }
+}
