@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       VerifyCommand.class,
       RegionsCommand.class,
       GiveUpCommand.class,
+      LoadCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Magpie {

@@ -1,0 +1,78 @@
+package dev.magpie.cli;
+
+import dev.magpie.lab.load.Load;
+import dev.magpie.lab.load.LoadPlan;
+import dev.magpie.lab.load.LoadReport;
+import dev.magpie.lab.load.Part;
+import dev.magpie.lab.load.Target;
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "load",
+    description = {
+      "Sends generated events, or a file's, through the Java client.",
+      "The last line is a JSON summary. The exit status is 1 unless every event was saved."
+    })
+@SuppressWarnings("NullAway.Init")
+final class LoadCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--url",
+      required = true,
+      split = ",",
+      paramLabel = "U",
+      description = "Any node; may be repeated. The others are found through it.")
+  private List<URI> urls;
+
+  @Mixin private TrafficOptions traffic;
+
+  @Option(names = "--duration", paramLabel = "D", description = "How long to send (60s).")
+  private String duration = "60s";
+
+  @Option(
+      names = "--csv",
+      paramLabel = "FILE",
+      description =
+          "Sends this file instead (- is standard input), at its own pace, moved by whole windows"
+              + " to now. The options for generated load then have no effect.")
+  private @Nullable Path csv;
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description =
+          "Sends only the I-th of N parts. Give each machine the same other options, with a seed.")
+  private String part = "1/1";
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LoadPlan plan = traffic.plan(Part.parse(part));
+    long durationMs = Durations.parseLimitMs(duration);
+    boolean seeded = spec.commandLine().getParseResult().hasMatchedOption("--seed");
+    if (csv == null && plan.part().count() > 1 && !seeded) {
+      throw new IllegalArgumentException("--part needs --seed, the same on every machine");
+    }
+    Target target = Target.discover(urls);
+    Consumer<String> progress = spec.commandLine().getErr()::println;
+    LoadReport report =
+        csv == null
+            ? Load.run(target, plan, durationMs, progress)
+            : Load.send(target, csv, plan.part(), progress);
+    spec.commandLine().getOut().println(Json.MAPPER.writeValueAsString(report));
+    return report.ok() ? 0 : 1;
+  }
+}

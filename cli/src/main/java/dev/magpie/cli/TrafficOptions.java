@@ -1,0 +1,48 @@
+package dev.magpie.cli;
+
+import dev.magpie.lab.load.LoadPlan;
+import dev.magpie.lab.load.Part;
+import dev.magpie.lab.traffic.Mix;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Option;
+
+/** The options that shape generated load. Their defaults are the reference load. */
+final class TrafficOptions {
+  @Option(names = "--rate", paramLabel = "R", description = "Events a second (3M).")
+  private String rate = "3M";
+
+  @Option(
+      names = "--sources",
+      paramLabel = "N",
+      description = "Senders of uneven size, each with its own connection (6000).")
+  private int sources = Mix.REFERENCE.sources();
+
+  @Option(names = "--seed", paramLabel = "S", description = "Fixes the traffic (a new one).")
+  private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--merchants",
+      paramLabel = "N",
+      description = "Merchants that follow Zipf's law (1000000).")
+  private int merchants = Mix.REFERENCE.merchants();
+
+  @Option(names = "--zipf", paramLabel = "X", description = "Its exponent; 0 is flat (1.1).")
+  private double exponent = Mix.REFERENCE.exponent();
+
+  @Option(
+      names = "--hot-share",
+      paramLabel = "X",
+      description = "The share of events for one further merchant (0.2).")
+  private double hotShare = Mix.REFERENCE.hotShare();
+
+  @Option(
+      names = "--new-key-share",
+      paramLabel = "X",
+      description = "The share of events for merchants that are seen only once (0).")
+  private double newKeyShare = Mix.REFERENCE.newKeyShare();
+
+  LoadPlan plan(Part part) {
+    Mix mix = new Mix(sources, Mix.REFERENCE.regions(), merchants, exponent, hotShare, newKeyShare);
+    return new LoadPlan(LoadPlan.parseRate(rate), mix, seed, part);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.magpie.lab.load;
+
+import dev.magpie.client.BatchListener;
+import dev.magpie.client.MagpieClient;
+import dev.magpie.client.Outcome;
+import dev.magpie.client.SentBatch;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Times receipts from when each batch should have been sent, so that a stall anywhere, in the
+ * generator too, counts in full. Each batch weighs as much as it has events.
+ */
+public final class AckTimes implements BatchListener {
+  // When all is well, no event waits longer than this for its batch to leave.
+  private static final long DUE_WITHIN_MS =
+      MagpieClient.DEFAULT_BATCH_INTERVAL.toMillis() + Pacer.TICK_MS;
+
+  private final Histogram fromDue = Spread.histogram();
+  private final Histogram fromEvent = Spread.histogram();
+  private long fromMs = Long.MIN_VALUE;
+  private long toMs = Long.MAX_VALUE;
+
+  /** From now on, takes only batches whose oldest event lies in {@code [startMs, endMs)}. */
+  public synchronized void limitTo(long startMs, long endMs) {
+    fromMs = startMs;
+    toMs = endMs;
+  }
+
+  @Override
+  public synchronized void settled(SentBatch batch, Outcome outcome) {
+    long oldestMs = batch.earliestMs();
+    if (outcome instanceof Outcome.Saved && fromMs <= oldestMs && oldestMs < toMs) {
+      long ageMs = Math.max(0, System.currentTimeMillis() - oldestMs);
+      fromDue.recordValueWithCount(Math.max(batch.tookMs(), ageMs - DUE_WITHIN_MS), batch.size());
+      fromEvent.recordValueWithCount(ageMs, batch.size());
+    }
+  }
+
+  /** From the intended send time to the receipt. */
+  public synchronized Spread ack() {
+    return Spread.of(fromDue);
+  }
+
+  /** From a batch's oldest event to the receipt, so including the wait for the batch. */
+  public synchronized Spread eventToAck() {
+    return Spread.of(fromEvent);
+  }
+}

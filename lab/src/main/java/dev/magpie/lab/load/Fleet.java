@@ -1,0 +1,90 @@
+package dev.magpie.lab.load;
+
+import dev.magpie.client.BatchListener;
+import dev.magpie.client.ClientStats;
+import dev.magpie.client.ClientThreads;
+import dev.magpie.client.MagpieClient;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A real client for each source, all on a few threads. */
+public final class Fleet implements AutoCloseable {
+  private static final int SOURCES_PER_THREAD = 2_000;
+  private static final long MIN_BUFFER_BYTES = 64 << 10;
+  private static final long CONNECT_WITHIN_MS = 15_000;
+  private static final int CONNECTS_AT_ONCE = 200;
+  private static final int POLL_MS = 2;
+
+  private final List<String> urls;
+  private final BatchListener listener;
+  private final ClientThreads threads;
+  private final List<MagpieClient> clients = new ArrayList<>();
+  private final long connectDeadline =
+      System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CONNECT_WITHIN_MS);
+
+  public Fleet(List<URI> nodes, int sources, BatchListener listener) {
+    urls = nodes.stream().map(URI::toString).toList();
+    this.listener = listener;
+    int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    threads = new ClientThreads(Math.min(most, 1 + sources / SOURCES_PER_THREAD));
+  }
+
+  /**
+   * Adds a source with this share of the fleet's events. Together they may buffer a quarter of the
+   * heap. They connect a few hundred at a time, to stay within a node's listen queue.
+   */
+  MagpieClient add(String source, double share) throws InterruptedException {
+    if (clients.size() >= CONNECTS_AT_ONCE) {
+      awaitConnected(clients.get(clients.size() - CONNECTS_AT_ONCE));
+    }
+    long bufferBytes = (long) (share * Runtime.getRuntime().maxMemory() / 4);
+    MagpieClient client =
+        MagpieClient.builder(source, urls)
+            .threads(threads)
+            .listener(listener)
+            .bufferBytes(Math.max(MIN_BUFFER_BYTES, bufferBytes))
+            .build();
+    clients.add(client);
+    return client;
+  }
+
+  /** Gives up after some seconds: the clients then buffer, and go on trying. */
+  void awaitConnected() throws InterruptedException {
+    for (MagpieClient client : clients) {
+      awaitConnected(client);
+    }
+  }
+
+  private void awaitConnected(MagpieClient client) throws InterruptedException {
+    while (client.node().isEmpty() && System.nanoTime() < connectDeadline) {
+      Thread.sleep(POLL_MS);
+    }
+  }
+
+  public int size() {
+    return clients.size();
+  }
+
+  public ClientStats stats() {
+    return clients.stream().map(MagpieClient::stats).reduce(ClientStats.NONE, ClientStats::plus);
+  }
+
+  /** Waits this long at most for the last receipts, and disconnects. */
+  public ClientStats finish(Duration timeout) {
+    List<CompletableFuture<ClientStats>> closing =
+        clients.stream().map(client -> client.closeAsync(timeout)).toList();
+    return closing.stream()
+        .map(CompletableFuture::join)
+        .reduce(ClientStats.NONE, ClientStats::plus);
+  }
+
+  @Override
+  public void close() {
+    finish(Duration.ZERO);
+    threads.close();
+  }
+}

@@ -1,0 +1,143 @@
+package dev.magpie.lab.load;
+
+import dev.magpie.client.ClientStats;
+import dev.magpie.client.MagpieClient;
+import dev.magpie.lab.csv.EventCsv.Row;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of load, from the first connection to the last receipt. Interrupting it abandons it. */
+public final class Load {
+  private static final Duration LAST_RECEIPTS = Duration.ofSeconds(60);
+  private static final long PROGRESS_MS = 5_000;
+  // Time for a file's first rows to be read before the first is due.
+  private static final long LEAD_MS = 100;
+
+  private final Layout layout;
+  private final AckTimes times = new AckTimes();
+  private final Fleet fleet;
+  private final Consumer<String> progress;
+  private long startMs;
+  private long reportedMs;
+  private long reportedSaved;
+
+  private Load(Target target, int sources, Consumer<String> progress) {
+    layout = target.settings().layout();
+    fleet = new Fleet(target.ingestUrls(), sources, times);
+    this.progress = progress;
+  }
+
+  /** Sends generated events. {@code progress} gets a line every few seconds. */
+  public static LoadReport run(
+      Target target, LoadPlan plan, long durationMs, Consumer<String> progress)
+      throws InterruptedException {
+    Load load = new Load(target, plan.mix().sources() / plan.part().count(), progress);
+    try (Fleet fleet = load.fleet;
+        Pacer pacer = new Pacer(plan, fleet)) {
+      long startMs = load.begin(System.currentTimeMillis() / Pacer.TICK_MS * Pacer.TICK_MS);
+      pacer.start(startMs, startMs + durationMs);
+      while (!pacer.awaitEnd(PROGRESS_MS / 10)) {
+        load.reportIfDue();
+      }
+      return load.finish(plan.seed(), null, durationMs, pacer.generated(), pacer.takeLagMs());
+    }
+  }
+
+  /**
+   * Sends a file's events at their own pace, moved by whole windows so that the earliest is due as
+   * soon as possible. If any row is bad, nothing is sent.
+   */
+  public static LoadReport send(Target target, Path csv, Part part, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    try (EventFile file = EventFile.survey(csv, part)) {
+      Load load = new Load(target, file.shares().size(), progress);
+      try (Fleet fleet = load.fleet) {
+        Map<String, MagpieClient> clients = new HashMap<>();
+        for (Map.Entry<String, Double> source : file.shares().entrySet()) {
+          clients.put(source.getKey(), fleet.add(source.getKey(), source.getValue()));
+        }
+        fleet.awaitConnected();
+        return load.play(file, clients);
+      }
+    }
+  }
+
+  private LoadReport play(EventFile file, Map<String, MagpieClient> clients)
+      throws InterruptedException {
+    long behindMs = System.currentTimeMillis() + LEAD_MS - file.earliestMs();
+    long shiftMs = layout.endOf(layout.windowOf(behindMs - 1));
+    begin(file.earliestMs() + shiftMs);
+    long events = 0;
+    long lagMs = 0;
+    for (Row row = file.next(); row != null; row = file.next(), events++) {
+      Event event = row.event();
+      long timeMs = event.timeMs() + shiftMs;
+      lagMs = Math.max(lagMs, WallClock.sleepUntil(timeMs));
+      Objects.requireNonNull(clients.get(row.source()), "the file changed while it was sent")
+          .record(timeMs, event.merchant(), event.region(), event.latencyUs());
+      reportIfDue();
+    }
+    return finish(null, shiftMs, file.latestMs() - file.earliestMs() + 1, events, lagMs);
+  }
+
+  private long begin(long atMs) {
+    startMs = atMs;
+    reportedMs = atMs;
+    progress.accept(fleet.size() + " sources start in window " + layout.windowOf(atMs));
+    return atMs;
+  }
+
+  private void reportIfDue() {
+    long nowMs = System.currentTimeMillis();
+    if (nowMs - reportedMs < PROGRESS_MS) {
+      return;
+    }
+    ClientStats stats = fleet.stats();
+    progress.accept(
+        String.format(
+            Locale.ROOT,
+            "%4d s: %,d saved/s; so far %,d pending, %,d redated, %,d lost, ack p99 %d ms",
+            (nowMs - startMs) / 1000,
+            (stats.saved() - reportedSaved) * 1000 / (nowMs - reportedMs),
+            stats.pending(),
+            stats.redated(),
+            stats.lost(),
+            times.ack().p99()));
+    reportedMs = nowMs;
+    reportedSaved = stats.saved();
+  }
+
+  private LoadReport finish(
+      @Nullable Long seed, @Nullable Long shiftMs, long durationMs, long events, long lagMs) {
+    ClientStats stats = fleet.finish(LAST_RECEIPTS);
+    long tookMs = Math.max(durationMs, System.currentTimeMillis() - startMs);
+    return new LoadReport(
+        stats.saved() == events,
+        seed,
+        shiftMs,
+        fleet.size(),
+        layout.windowOf(startMs),
+        layout.windowOf(startMs + durationMs - 1),
+        events,
+        stats.saved(),
+        stats.redated(),
+        stats.dropped() + stats.invalid(),
+        stats.refused(),
+        stats.unknown(),
+        stats.saved() * 1000 / Math.max(1, tookMs),
+        times.ack(),
+        times.eventToAck(),
+        lagMs,
+        stats.retries(),
+        stats.moves());
+  }
+}

@@ -1,0 +1,31 @@
+package dev.magpie.lab.load;
+
+import dev.magpie.lab.traffic.Mix;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Generated load. The rate, in events a second, and the mix are those of all parts together. */
+public record LoadPlan(long rate, Mix mix, long seed, Part part) {
+  private static final Pattern RATE = Pattern.compile("(\\d{1,10}(?:\\.\\d{1,6})?)([km]?)");
+
+  public LoadPlan {
+    if (rate < 1) {
+      throw new IllegalArgumentException("the rate must be at least one event a second");
+    }
+  }
+
+  /** Reads {@code 3000000}, {@code 500k} or {@code 1.5M}. */
+  public static long parseRate(String text) {
+    Matcher form = RATE.matcher(text.toLowerCase(Locale.ROOT));
+    if (!form.matches()) {
+      throw new IllegalArgumentException("'" + text + "' is not a rate like 20000, 500k or 3M");
+    }
+    double unit = form.group(2).equals("m") ? 1e6 : form.group(2).equals("k") ? 1e3 : 1;
+    return Math.round(Double.parseDouble(form.group(1)) * unit);
+  }
+
+  public LoadPlan withRate(long eventsPerSecond) {
+    return new LoadPlan(eventsPerSecond, mix, seed, part);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.magpie.lab.load;
+
+import dev.magpie.client.MagpieClient;
+import dev.magpie.lab.traffic.Traffic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+
+/**
+ * Records generated events on a fixed schedule. The loop is open: an event carries the time at
+ * which it was due, and a thread that falls behind catches up without leaving any out.
+ */
+public final class Pacer implements AutoCloseable {
+  public static final String THREAD_NAME = "magpie-load";
+
+  /** The events of each stretch of this length are recorded at its end. */
+  static final int TICK_MS = 10;
+
+  private static final long RATE_PER_THREAD = 1_000_000;
+
+  private static final class Source {
+    final int index;
+    final MagpieClient client;
+    final Traffic.Generator events;
+    final double eventsPerTick;
+    // The fraction of an event that earlier ticks left over.
+    double owed;
+
+    Source(int index, MagpieClient client, Traffic traffic, long rate) {
+      this.index = index;
+      this.client = client;
+      // A stream for each source, so that its events depend on neither parts nor threads.
+      events = traffic.generator(index);
+      eventsPerTick = rate * traffic.sourceShare(index) * TICK_MS / 1000;
+      // Staggered by the golden ratio, or at low rates all would be silent at first.
+      owed = index * 0.6180339887 % 1;
+    }
+
+    int tick(long startMs) {
+      owed += eventsPerTick;
+      int count = (int) owed;
+      owed -= count;
+      for (long i = 0; i < count; i++) {
+        events.next(index);
+        long timeMs = startMs + (2 * i + 1) * TICK_MS / (2L * count);
+        client.record(timeMs, events.merchant(), events.region(), events.latencyUs());
+      }
+      return count;
+    }
+  }
+
+  private final List<Source> sources = new ArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private final int threadCount;
+  private final LongAdder generated = new LongAdder();
+  private final AtomicLong lagMs = new AtomicLong();
+  private volatile boolean stopped;
+
+  /** Adds the plan's sources to the fleet, and waits for them to connect. */
+  public Pacer(LoadPlan plan, Fleet fleet) throws InterruptedException {
+    Traffic traffic = new Traffic(plan.mix(), plan.seed());
+    int[] mine = IntStream.range(0, plan.mix().sources()).filter(plan.part()::has).toArray();
+    double share = IntStream.of(mine).mapToDouble(traffic::sourceShare).sum();
+    for (int i : mine) {
+      MagpieClient client = fleet.add(traffic.sourceName(i), traffic.sourceShare(i) / share);
+      sources.add(new Source(i, client, traffic, plan.rate()));
+    }
+    int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    threadCount = (int) Math.min(most, 1 + (long) (plan.rate() * share) / RATE_PER_THREAD);
+    fleet.awaitConnected();
+  }
+
+  /** Generates the events of {@code [startMs, endMs)}, by the wall clock, in the background. */
+  public void start(long startMs, long endMs) {
+    for (int i = 0; i < threadCount; i++) {
+      List<Source> slice =
+          sources.subList(sources.size() * i / threadCount, sources.size() * (i + 1) / threadCount);
+      Thread thread = new Thread(() -> run(slice, startMs, endMs), THREAD_NAME + "-" + i);
+      thread.setDaemon(true);
+      threads.add(thread);
+      thread.start();
+    }
+  }
+
+  /** Returns whether the last event has been generated. */
+  boolean awaitEnd(long timeoutMs) throws InterruptedException {
+    for (Thread thread : threads) {
+      thread.join(timeoutMs);
+      if (thread.isAlive()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public long generated() {
+    return generated.sum();
+  }
+
+  /** The most by which a thread was behind the schedule since the last call. */
+  public long takeLagMs() {
+    return lagMs.getAndSet(0);
+  }
+
+  /** Stops early, and returns once no more events will be recorded. */
+  public void stop() throws InterruptedException {
+    close();
+    for (Thread thread : threads) {
+      thread.join();
+    }
+  }
+
+  @Override
+  public void close() {
+    stopped = true;
+    threads.forEach(Thread::interrupt);
+  }
+
+  private void run(List<Source> slice, long startMs, long endMs) {
+    try {
+      for (long tickMs = startMs; tickMs < endMs && !stopped; tickMs += TICK_MS) {
+        lagMs.accumulateAndGet(WallClock.sleepUntil(tickMs + TICK_MS), Math::max);
+        long count = 0;
+        for (Source source : slice) {
+          count += source.tick(tickMs);
+        }
+        generated.add(count);
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

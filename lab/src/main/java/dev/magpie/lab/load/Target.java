@@ -1,0 +1,63 @@
+package dev.magpie.lab.load;
+
+import dev.magpie.lab.http.NodeApi;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Refusal;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * A cluster to send load to.
+ *
+ * @param given the URLs by which it was found
+ * @param nodes its members at that time
+ */
+public record Target(List<URI> given, ClusterSettings settings, List<ClusterStatus.Node> nodes) {
+  private static final long FIND_WITHIN_MS = 10_000;
+  private static final int SILENCE_MS = 3_000;
+  private static final int RETRY_MS = 200;
+
+  /** Asks these nodes in turn, for some seconds, until one describes the cluster. */
+  public static Target discover(List<URI> urls) throws IOException, InterruptedException {
+    List<NodeApi> apis = urls.stream().map(url -> new NodeApi(url, SILENCE_MS)).toList();
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FIND_WITHIN_MS);
+    String trouble = "no URL was given";
+    do {
+      for (NodeApi api : apis) {
+        try {
+          ClusterStatus status = api.status();
+          if (status.settings() != null) {
+            return new Target(List.copyOf(urls), status.settings(), status.nodes());
+          }
+          trouble = status.node() + " has not joined: " + String.join("; ", status.waitingFor());
+        } catch (IOException | Refusal e) {
+          trouble = String.valueOf(e.getMessage());
+        }
+      }
+      Thread.sleep(RETRY_MS);
+    } while (System.nanoTime() < deadline);
+    throw new IOException(trouble);
+  }
+
+  public List<URI> ingestUrls() {
+    return urlsFor("ingest");
+  }
+
+  public List<URI> readerUrls() {
+    return urlsFor("api");
+  }
+
+  /** The nodes that have the role, and the given URLs that are not known to lack it. */
+  private List<URI> urlsFor(String role) {
+    List<URI> members = nodes.stream().map(node -> URI.create(node.url())).toList();
+    Stream<URI> able =
+        nodes.stream()
+            .filter(node -> node.roles().stream().anyMatch(role::equalsIgnoreCase))
+            .map(node -> URI.create(node.url()));
+    return Stream.concat(able, given.stream().filter(url -> !members.contains(url))).toList();
+  }
+}

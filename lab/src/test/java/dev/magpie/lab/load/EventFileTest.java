@@ -1,0 +1,48 @@
+package dev.magpie.lab.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.magpie.lab.csv.EventCsv.Row;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EventFileTest {
+  @Test
+  void thePartsTogetherGiveEveryRowOnceAndEachInOrder(@TempDir Path dir) throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    List<String> lines =
+        IntStream.range(0, 5000)
+            .mapToObj(i -> (i - random.nextInt(300)) + ",s" + random.nextInt(7) + ",m,r," + i)
+            .toList();
+    Path csv = Files.write(dir.resolve("events.csv"), lines);
+    List<Long> seen = new ArrayList<>();
+    for (int number = 1; number <= 3; number++) {
+      try (EventFile file = EventFile.survey(csv, new Part(number, 3))) {
+        List<Row> rows = Stream.generate(file::next).takeWhile(Objects::nonNull).toList();
+        assertThat(rows.stream().map(row -> row.event().timeMs()).toList()).isNotEmpty().isSorted();
+        rows.forEach(row -> seen.add(row.event().latencyUs()));
+      }
+    }
+    assertThat(seen.stream().sorted().toList())
+        .isEqualTo(LongStream.range(0, 5000).boxed().toList());
+  }
+
+  @Test
+  void aBadLastRowIsFoundBeforeTheFirstIsGiven(@TempDir Path dir) throws IOException {
+    Path csv = Files.write(dir.resolve("events.csv"), List.of("1,s,m,r,1", "2,s,m,r,-1"));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> EventFile.survey(csv, Part.WHOLE))
+        .withMessageContaining("line 2");
+  }
+}
