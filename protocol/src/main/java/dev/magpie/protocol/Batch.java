@@ -55,13 +55,17 @@ public final class Batch {
   public static Batch parse(byte[] bytes) {
     Batch batch = new Batch(bytes);
     if (bytes.length > MAX_BYTES || batch.size > MAX_EVENTS) {
-      throw new Refusal(
-          Refusal.TOO_LARGE,
-          "events",
-          "a batch holds at most " + MAX_EVENTS + " events and " + MAX_BYTES + " bytes");
+      throw tooLarge();
     }
     batch.checkEvents();
     return batch;
+  }
+
+  public static Refusal tooLarge() {
+    return new Refusal(
+        Refusal.TOO_LARGE,
+        "events",
+        "a batch holds at most " + MAX_EVENTS + " events and " + MAX_BYTES + " bytes");
   }
 
   /** A batch whose sender may still want a receipt for any earlier one. */

@@ -30,6 +30,9 @@ public interface Backend {
   /** Saves a batch, through whichever nodes own its shards. Answers within a few seconds. */
   CompletableFuture<Receipt> save(Batch batch);
 
+  /** The URLs of the live nodes that take events, from memory. */
+  List<String> ingestUrls();
+
   /** The URL of the node that owns all of this source's shards, if that is one other node. */
   @Nullable String betterNodeFor(String source);
 

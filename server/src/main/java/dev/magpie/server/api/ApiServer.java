@@ -1,0 +1,149 @@
+package dev.magpie.server.api;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.protocol.Frames;
+import dev.magpie.server.runtime.EventLoops;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A node's port for clients and readers. The first byte tells HTTP from the binary protocol. */
+public final class ApiServer implements AutoCloseable {
+  private static final long DRAIN_MS = 2000;
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+
+  private final Backend backend;
+  private final Limits limits;
+  private final Budget slots;
+  private final Budget arrivingRequests;
+  private final Budget unreadAnswers;
+  private final ExecutorService workers;
+  private final Routes routes;
+  private final ChannelGroup channels;
+  // Each set belongs to its loop, which wakes once to tick them all.
+  private final Map<EventExecutor, Set<Connection>> connectionsByLoop = new HashMap<>();
+  private final List<Future<?>> tickers = new ArrayList<>();
+  private final Channel listener;
+  private volatile boolean closed;
+
+  /** Starts listening. The backend need not have joined its cluster yet. */
+  public ApiServer(EventLoops loops, InetSocketAddress listen, Backend backend) throws IOException {
+    this(loops, listen, backend, Limits.forThisProcess());
+  }
+
+  ApiServer(EventLoops loops, InetSocketAddress listen, Backend backend, Limits limits)
+      throws IOException {
+    this.backend = backend;
+    this.limits = limits;
+    slots = new Budget(limits.connections());
+    arrivingRequests = new Budget(limits.bufferBytes());
+    unreadAnswers = new Budget(limits.bufferBytes());
+    // The queue needs no bound of its own: a connection has at most one task in it.
+    workers =
+        Executors.newFixedThreadPool(
+            Math.min(4, Runtime.getRuntime().availableProcessors()),
+            new DefaultThreadFactory("magpie-api", true));
+    routes = new Routes(backend, workers, limits);
+    channels = new DefaultChannelGroup(loops.group().next(), true);
+    loops.group().forEach(loop -> connectionsByLoop.put(loop, new HashSet<>()));
+    listener = loops.listen(listen, this::accept);
+    long tickMs = limits.patienceMs() / 20;
+    connectionsByLoop.forEach(
+        (loop, connections) -> {
+          Runnable tick = () -> List.copyOf(connections).forEach(each -> each.tick(tickMs));
+          tickers.add(loop.scheduleWithFixedDelay(tick, tickMs, tickMs, MILLISECONDS));
+        });
+  }
+
+  public InetSocketAddress address() {
+    return (InetSocketAddress) listener.localAddress();
+  }
+
+  private void accept(Channel channel) {
+    Set<Connection> neighbours = connectionsByLoop.get(channel.eventLoop());
+    if (closed || neighbours == null || !slots.tryTake(1)) {
+      channel.close();
+      return;
+    }
+    Connection connection = new Connection(channel, limits, unreadAnswers);
+    neighbours.add(connection);
+    channels.add(channel);
+    channel
+        .closeFuture()
+        .addListener(
+            gone -> {
+              neighbours.remove(connection);
+              slots.giveBack(1);
+            });
+    channel.pipeline().addLast(connection, new ProtocolChooser(connection));
+  }
+
+  private final class ProtocolChooser extends ChannelInboundHandlerAdapter {
+    private final Connection connection;
+
+    ProtocolChooser(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf first = (ByteBuf) message;
+      Inflow inflow = new Inflow(arrivingRequests);
+      if (Frames.startsOpening(first.getByte(first.readerIndex()))) {
+        context.pipeline().addLast(new BinarySession(connection, backend, inflow));
+      } else {
+        HttpSession session = new HttpSession(connection, routes, inflow);
+        HttpDecoderConfig config = new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES);
+        context.pipeline().addLast(new HttpRequestDecoder(config), session.encoder(), session);
+      }
+      context.fireChannelRead(first);
+      context.pipeline().remove(this);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof Connection.Shutdown) {
+        context.close();
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      Problems.hangUp(context.channel(), cause);
+    }
+  }
+
+  /** Stops accepting, gives the requests in flight two seconds to be answered, and hangs up. */
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    listener.close().awaitUninterruptibly();
+    channels.forEach(each -> each.pipeline().fireUserEventTriggered(Connection.Shutdown.BEGUN));
+    channels.newCloseFuture().awaitUninterruptibly(DRAIN_MS);
+    channels.close().awaitUninterruptibly(DRAIN_MS);
+    tickers.forEach(ticker -> ticker.cancel(false));
+    workers.shutdown();
+  }
+}

@@ -1,0 +1,224 @@
+package dev.magpie.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Refusal;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
+import java.util.List;
+
+/** Reads the body of {@code POST /v1/events}. It guesses nothing, and names the field at fault. */
+final class BatchJson {
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          // Keys are the caller's to choose, so they stay out of tables that outlive the request.
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxStringLength(1 << 16)
+                  .maxNameLength(1024)
+                  .maxNestingDepth(64)
+                  .build())
+          .build();
+
+  private static final List<String> BATCH_KEYS = List.of("source", "session", "sequence", "events");
+  private static final List<String> EVENT_KEYS =
+      List.of("time_ms", "merchant", "region", "latency_us");
+
+  private final JsonParser json;
+  private final BatchBuilder events = new BatchBuilder();
+
+  private BatchJson(JsonParser json) {
+    this.json = json;
+  }
+
+  /** Returns the batch, or throws a {@link Refusal}. */
+  static Batch parse(byte[] body) {
+    try {
+      // Jackson's own decoder lets overlong forms through, and takes some input for UTF-16.
+      return parse(body, UTF_8.newDecoder());
+    } catch (CharacterCodingException notUtf8) {
+      throw blameEncoding(body);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Reads bad bytes as lone surrogates this time, so that a name that holds one is blamed. */
+  private static Refusal blameEncoding(byte[] body) {
+    CharsetDecoder lenient = UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE);
+    try {
+      parse(body, lenient.replaceWith(String.valueOf(Character.MIN_LOW_SURROGATE)));
+    } catch (Refusal refusal) {
+      if (refusal.field() != null) {
+        return refusal;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new Refusal(Refusal.INVALID, null, "the body is not UTF-8");
+  }
+
+  private static Batch parse(byte[] body, CharsetDecoder decoder) throws IOException {
+    try (JsonParser json =
+        FACTORY.createParser(new InputStreamReader(new ByteArrayInputStream(body), decoder))) {
+      BatchJson reader = new BatchJson(json);
+      try {
+        return reader.readBatch();
+      } catch (JsonProcessingException e) {
+        throw reader.invalid("is not valid JSON: " + printable(e.getOriginalMessage()));
+      }
+    }
+  }
+
+  private Batch readBatch() throws IOException {
+    json.nextToken();
+    Keys keys = new Keys(BATCH_KEYS);
+    String source = "";
+    String session = "";
+    long sequence = 0;
+    while (keys.next()) {
+      switch (json.currentName()) {
+        case "source" -> source = text();
+        case "session" -> session = text();
+        case "sequence" -> sequence = number();
+        default -> readEvents();
+      }
+    }
+    if (json.nextToken() != null) {
+      throw invalid("holds more than one JSON value");
+    }
+    return Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0));
+  }
+
+  private void readEvents() throws IOException {
+    if (!json.isExpectedStartArrayToken()) {
+      throw invalid("must be an array");
+    }
+    while (json.nextToken() != JsonToken.END_ARRAY) {
+      if (events.size() == Batch.MAX_EVENTS || events.eventBytes() > Batch.MAX_BYTES) {
+        throw Batch.tooLarge();
+      }
+      events.add(readEvent());
+    }
+  }
+
+  private Event readEvent() throws IOException {
+    Keys keys = new Keys(EVENT_KEYS);
+    long timeMs = 0;
+    String merchant = "";
+    String region = "";
+    long latencyUs = 0;
+    while (keys.next()) {
+      switch (json.currentName()) {
+        case "time_ms" -> timeMs = number();
+        case "merchant" -> merchant = text();
+        case "region" -> region = text();
+        default -> latencyUs = number();
+      }
+    }
+    try {
+      return new Event(timeMs, merchant, region, latencyUs);
+    } catch (Refusal refusal) {
+      String event = path() + ".";
+      throw new Refusal(refusal.status(), event + refusal.field(), event + refusal.detail());
+    }
+  }
+
+  private String text() throws IOException {
+    if (!json.hasToken(JsonToken.VALUE_STRING)) {
+      throw invalid("must be a string");
+    }
+    return json.getText();
+  }
+
+  private long number() throws IOException {
+    if (!json.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+      throw invalid("must be a whole number, without quotes, fraction or exponent");
+    }
+    if (json.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+      throw invalid("is out of range");
+    }
+    return json.getLongValue();
+  }
+
+  /** Walks the object that begins at the parser. Each required key must come exactly once. */
+  private final class Keys {
+    private final List<String> required;
+    private int seenBits;
+
+    Keys(List<String> required) {
+      this.required = required;
+      if (!json.isExpectedStartObjectToken()) {
+        throw invalid("must be a JSON object");
+      }
+    }
+
+    /** Moves to the value of the next required key, past any others. */
+    boolean next() throws IOException {
+      for (String key; (key = json.nextFieldName()) != null; json.skipChildren()) {
+        json.nextToken();
+        int index = required.indexOf(key);
+        if (index >= 0) {
+          if ((seenBits & (1 << index)) != 0) {
+            throw invalid("is given twice");
+          }
+          seenBits |= 1 << index;
+          return true;
+        }
+      }
+      int missing = Integer.numberOfTrailingZeros(~seenBits);
+      if (missing < required.size()) {
+        throw Refusal.invalid(join(path(), required.get(missing)), "is missing");
+      }
+      return false;
+    }
+  }
+
+  private Refusal invalid(String fault) {
+    String field = path();
+    return field.isEmpty()
+        ? new Refusal(Refusal.INVALID, null, "the body " + fault)
+        : Refusal.invalid(field, fault);
+  }
+
+  /** Where the parser is, as in {@code events[3].latency_us}. */
+  private String path() {
+    return printable(pathTo(json.getParsingContext()));
+  }
+
+  private static String pathTo(JsonStreamContext context) {
+    if (context.inRoot()) {
+      return "";
+    }
+    String parent = pathTo(context.getParent());
+    if (context.inArray()) {
+      return context.hasCurrentIndex() ? parent + "[" + context.getCurrentIndex() + "]" : parent;
+    }
+    return context.hasCurrentName() ? join(parent, context.getCurrentName()) : parent;
+  }
+
+  private static String join(String parent, String key) {
+    return parent.isEmpty() ? key : parent + "." + key;
+  }
+
+  /** Text that quotes the caller's input may be long, or hold lone surrogates. */
+  private static String printable(String text) {
+    return new String(text.substring(0, Math.min(200, text.length())).getBytes(UTF_8), UTF_8);
+  }
+}

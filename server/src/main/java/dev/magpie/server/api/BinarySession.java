@@ -1,0 +1,187 @@
+package dev.magpie.server.api;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Frames;
+import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Reply;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Speaks the protocol of {@link Frames} on one connection. A batch's bytes are copied once. */
+final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
+  static final int MAX_IN_FLIGHT = 256;
+  private static final long HINT_PAUSE_NANOS = 1_000_000_000;
+
+  private final Connection connection;
+  private final Channel channel;
+  private final Backend backend;
+  private final Inflow payload;
+
+  // The opening is read like a frame whose length is already known.
+  private boolean opened;
+  private int lengthBytesRead = Frames.LENGTH_BYTES;
+  private int length = Frames.OPENING_BYTES;
+
+  private int inFlight;
+  private boolean flushDue;
+  private long nextHintNanos = System.nanoTime();
+  private @Nullable Refusal farewell;
+
+  BinarySession(Connection connection, Backend backend, Inflow payload) {
+    this.connection = connection;
+    this.channel = connection.channel();
+    this.backend = backend;
+    this.payload = payload;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    try {
+      while (farewell == null && readLength(in) && readPayload(in)) {
+        byte[] frame = payload.toBytes();
+        payload.clear();
+        lengthBytesRead = 0;
+        length = 0;
+        connection.progressed(in.isReadable());
+        if (opened) {
+          save(frame);
+        } else {
+          greet(frame);
+        }
+      }
+    } catch (RuntimeException failure) {
+      endWith(Problems.refusalOf(failure));
+    }
+  }
+
+  private boolean readLength(ByteBuf in) {
+    for (; lengthBytesRead < Frames.LENGTH_BYTES; lengthBytesRead++) {
+      if (!in.isReadable()) {
+        return false;
+      }
+      length = (length << 8) | in.readUnsignedByte();
+    }
+    if (length < 0 || length > Batch.MAX_BYTES) {
+      throw new Refusal(
+          Refusal.TOO_LARGE, null, "a frame holds at most " + Batch.MAX_BYTES + " bytes");
+    }
+    return true;
+  }
+
+  private boolean readPayload(ByteBuf in) {
+    payload.append(in, Math.min(in.readableBytes(), length - payload.size()), length);
+    return payload.size() == length;
+  }
+
+  private void greet(byte[] opening) {
+    Frames.checkOpening(opening);
+    opened = true;
+    send(new Reply.Greeting(backend.layout().windowMs(), backend.ingestUrls()));
+  }
+
+  private void save(byte[] frame) {
+    Batch batch;
+    try {
+      batch = Batch.parse(frame);
+    } catch (Refusal refusal) {
+      long sequence = Frames.sequenceOf(frame);
+      if (sequence == Frames.NO_SEQUENCE) {
+        throw refusal;
+      }
+      send(new Reply.Refused(sequence, refusal, null));
+      return;
+    }
+    BatchId id = batch.id();
+    CompletableFuture<Receipt> saving;
+    try {
+      saving = backend.save(batch);
+    } catch (RuntimeException failure) {
+      saving = CompletableFuture.failedFuture(failure);
+    }
+    connection.hold(++inFlight >= MAX_IN_FLIGHT);
+    saving.whenCompleteAsync(
+        (receipt, failure) -> answer(id, receipt, failure), channel.eventLoop());
+  }
+
+  private void answer(BatchId id, Receipt receipt, @Nullable Throwable failure) {
+    inFlight--;
+    String hint = hintFor(id.source());
+    send(
+        failure == null
+            ? new Reply.Saved(id.sequence(), receipt, hint)
+            : new Reply.Refused(id.sequence(), Problems.refusalOf(failure), hint));
+    if (farewell == null) {
+      connection.hold(inFlight >= MAX_IN_FLIGHT);
+    } else {
+      finishIfAllAnswered(farewell);
+    }
+  }
+
+  private @Nullable String hintFor(String source) {
+    long now = System.nanoTime();
+    if (now - nextHintNanos < 0) {
+      return null;
+    }
+    nextHintNanos = now + HINT_PAUSE_NANOS;
+    try {
+      return backend.betterNodeFor(source);
+    } catch (Refusal notJoined) {
+      return null;
+    }
+  }
+
+  private void send(Reply reply) {
+    byte[] bytes = reply.toBytes();
+    ByteBuf frame = channel.alloc().ioBuffer(Frames.LENGTH_BYTES + bytes.length);
+    channel.write(frame.writeInt(bytes.length).writeBytes(bytes));
+    if (!flushDue) {
+      // Replies that are ready together share one system call.
+      flushDue = true;
+      channel.eventLoop().execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushDue = false;
+    channel.flush();
+  }
+
+  private void endWith(Refusal refusal) {
+    if (farewell == null) {
+      farewell = refusal;
+      payload.clear();
+      connection.hold(true);
+      finishIfAllAnswered(refusal);
+    }
+  }
+
+  private void finishIfAllAnswered(Refusal refusal) {
+    if (inFlight == 0) {
+      send(new Reply.Refused(Frames.NO_SEQUENCE, refusal, null));
+      connection.finish();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof Connection.Shutdown) {
+      endWith(Refusal.unavailable("this node is shutting down"));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    payload.clear();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Problems.hangUp(channel, cause);
+  }
+}

@@ -1,0 +1,177 @@
+package dev.magpie.server.api;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.DuplexChannel;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Keeps one caller within its {@link Limits}, whatever protocol it speaks. It stands first in the
+ * pipeline, and belongs to the channel's event loop.
+ */
+final class Connection extends ChannelDuplexHandler {
+  /** The event by which a protocol learns that it should answer what it has begun, and finish. */
+  enum Shutdown {
+    BEGUN
+  }
+
+  /** Input is passed on in slices, so that a hold takes effect within a few requests. */
+  private static final int SLICE_BYTES = 4096;
+
+  private static final int LINGER_SECONDS = 5;
+
+  private final Channel channel;
+  private final Limits limits;
+  private final Budget unreadAnswers;
+  private final Queue<ByteBuf> backlog = new ArrayDeque<>(2);
+  private boolean held;
+  private boolean feeding;
+  private boolean finished;
+  private boolean midRequest = true;
+  private long waitedMs;
+  private long stalledMs;
+  private long chargedBytes;
+
+  Connection(Channel channel, Limits limits, Budget unreadAnswers) {
+    this.channel = channel;
+    this.limits = limits;
+    this.unreadAnswers = unreadAnswers;
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  /** Stops or resumes input. It also stops while the caller is not reading its answers. */
+  void hold(boolean hold) {
+    if (held != hold) {
+      held = hold;
+      waitedMs = 0;
+      feed();
+    }
+  }
+
+  /** Restarts the clock, because a request has arrived whole or an answer has advanced. */
+  void progressed(boolean anotherHasBegun) {
+    midRequest = anotherHasBegun;
+    waitedMs = 0;
+  }
+
+  /**
+   * Ends the connection after what has been written. Input is discarded for a while, since closing
+   * on unread input resets the connection, and the caller could then miss the last answer.
+   */
+  void finish() {
+    if (finished) {
+      return;
+    }
+    finished = true;
+    progressed(true);
+    feed();
+    channel
+        .pipeline()
+        .context(this)
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(
+            sent -> {
+              ((DuplexChannel) channel).shutdownOutput();
+              channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, SECONDS);
+            });
+  }
+
+  /** Time is counted in ticks, so that a pause of this node is not blamed on its callers. */
+  void tick(long elapsedMs) {
+    waitedMs += elapsedMs;
+    stalledMs = channel.isWritable() ? 0 : stalledMs + elapsedMs;
+    long allowedMs = midRequest && !held ? limits.patienceMs() : limits.idleMs();
+    if (waitedMs > allowedMs || stalledMs > limits.patienceMs()) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    backlog.add((ByteBuf) message);
+    feed();
+  }
+
+  private void feed() {
+    if (feeding) {
+      return;
+    }
+    feeding = true;
+    try {
+      while (!backlog.isEmpty() && (finished || (!held && channel.isWritable()))) {
+        if (finished) {
+          backlog.remove().release();
+        } else {
+          feedSlice();
+        }
+      }
+    } finally {
+      feeding = false;
+    }
+    // Reading goes on until something is left over, or a caller that hangs up would go unnoticed.
+    channel.config().setAutoRead(backlog.isEmpty());
+  }
+
+  private void feedSlice() {
+    if (!midRequest) {
+      progressed(true);
+    }
+    ByteBuf first = backlog.element();
+    ByteBuf slice =
+        first.readableBytes() > SLICE_BYTES
+            ? first.readRetainedSlice(SLICE_BYTES)
+            : backlog.remove();
+    channel.pipeline().firstContext().fireChannelRead(slice);
+  }
+
+  /** A decoder asks for more whenever a read gave it nothing, which would undo a hold. */
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (backlog.isEmpty()) {
+      context.read();
+    }
+  }
+
+  @Override
+  public void flush(ChannelHandlerContext context) {
+    context.flush();
+    chargeForUnread();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      stalledMs = 0;
+      chargeForUnread();
+      // This may be called from within a protocol's write, which is no place for its next request.
+      context.executor().execute(this::feed);
+    }
+    context.fireChannelWritabilityChanged();
+  }
+
+  private void chargeForUnread() {
+    long unread = channel.isActive() ? channel.bytesBeforeWritable() : 0;
+    if (unreadAnswers.tryTake(unread - chargedBytes)) {
+      chargedBytes = unread;
+    } else {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    finished = true;
+    feed();
+    chargeForUnread();
+    context.fireChannelInactive();
+  }
+}

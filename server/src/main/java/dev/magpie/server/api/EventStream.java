@@ -1,0 +1,97 @@
+package dev.magpie.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Backend.Published;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One reader's server-sent events: every result from some window on, with the window as its id. */
+final class EventStream implements Feed {
+  private static final byte[] OPENING = "retry: 1000\n\n".getBytes(UTF_8);
+  private static final byte[] KEEP_ALIVE = ": waiting\n\n".getBytes(UTF_8);
+  private static final byte[] EVENT_END = "\n\n".getBytes(UTF_8);
+
+  private final Backend backend;
+  private final Results results;
+  private final long keepAliveMs;
+  private CompletableFuture<Void> waiting = new CompletableFuture<>();
+  private long next;
+  private boolean opened;
+  private boolean sentAny;
+
+  EventStream(Backend backend, Results results, long first, long keepAliveMs) {
+    this.backend = backend;
+    this.results = results;
+    this.next = first;
+    this.keepAliveMs = keepAliveMs;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> next() {
+    Published known = backend.known();
+    if (!opened) {
+      opened = true;
+      return completedFuture(OPENING);
+    }
+    if (canSend(known)) {
+      return send(known);
+    }
+    CompletableFuture<Void> published = backend.whenPublished(Math.max(next, known.latest() + 1));
+    waiting = published;
+    return published
+        .thenApply(done -> true)
+        .completeOnTimeout(false, keepAliveMs, MILLISECONDS)
+        .thenCompose(
+            woken -> {
+              published.cancel(false);
+              Published now = backend.known();
+              return canSend(now) ? send(now) : completedFuture(KEEP_ALIVE);
+            });
+  }
+
+  private boolean canSend(Published known) {
+    return Math.max(next, known.first()) <= known.latest();
+  }
+
+  private CompletableFuture<byte[]> send(Published known) {
+    if (next < known.first()) {
+      if (sentAny) {
+        throw new Refusal(Refusal.EXPIRED, null, "window " + next + " has expired");
+      }
+      next = known.first();
+    }
+    sentAny = true;
+    return results.page(next, known.latest()).thenApply(this::encode);
+  }
+
+  private byte[] encode(List<byte[]> page) {
+    ByteArrayOutputStream events = new ByteArrayOutputStream(page.get(0).length + 64);
+    for (byte[] json : page) {
+      events.writeBytes(("id: " + next + "\ndata: ").getBytes(UTF_8));
+      events.writeBytes(json);
+      events.writeBytes(EVENT_END);
+      next++;
+    }
+    return events.toByteArray();
+  }
+
+  @Override
+  public byte[] brokenOff(Refusal why) {
+    return (": " + why.detail().replaceAll("\\R", " ") + "\n").getBytes(UTF_8);
+  }
+
+  @Override
+  public boolean endless() {
+    return true;
+  }
+
+  @Override
+  public void close() {
+    waiting.cancel(false);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.magpie.server.api;
+
+import dev.magpie.protocol.Refusal;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A long body, made piece by piece as its reader takes it. Nothing is sent before the first piece
+ * is ready, so a failure up to then still gets its own status.
+ */
+interface Feed {
+  byte[] END = {};
+
+  /** The next piece, which is empty only at the end. One call at a time. */
+  CompletableFuture<byte[]> next();
+
+  /**
+   * The last bytes of a body that failed midway. HTTP shows the failure too, but only to the first
+   * program that reads it: these spoil the file that is left behind.
+   */
+  byte[] brokenOff(Refusal why);
+
+  /** Whether waiting for its end would be in vain. */
+  default boolean endless() {
+    return false;
+  }
+
+  /** Called once, however the body ends, and perhaps while a piece is being made. */
+  default void close() {}
+}

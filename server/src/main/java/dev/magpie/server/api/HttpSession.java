@@ -1,0 +1,292 @@
+package dev.magpie.server.api;
+
+import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
+
+import dev.magpie.protocol.Refusal;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Speaks HTTP/1.1 on one connection. It takes up a request when the one before is answered. */
+final class HttpSession extends ChannelInboundHandlerAdapter {
+  private static final HttpRequest NO_REQUEST =
+      new DefaultHttpRequest(HTTP_1_1, HttpMethod.GET, "/");
+
+  private final Connection connection;
+  private final Channel channel;
+  private final Routes routes;
+  private final Inflow body;
+  private final Queue<HttpObject> pipelined = new ArrayDeque<>(2);
+
+  private HttpRequest head = NO_REQUEST;
+  private int bodyLimit;
+  private boolean idle = true;
+  private boolean answering;
+  private boolean lastRequest;
+
+  // The body that is being streamed, and whether it waits for the reader to catch up.
+  private @Nullable Feed feed;
+  private boolean awaitingReader;
+
+  HttpSession(Connection connection, Routes routes, Inflow body) {
+    this.connection = connection;
+    this.channel = connection.channel();
+    this.routes = routes;
+    this.body = body;
+  }
+
+  /** The encoder for this session's answers. */
+  HttpResponseEncoder encoder() {
+    return new HttpResponseEncoder() {
+      @Override
+      protected boolean isContentAlwaysEmpty(HttpResponse response) {
+        return head.method().equals(HttpMethod.HEAD) || super.isContentAlwaysEmpty(response);
+      }
+    };
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    pipelined.add((HttpObject) message);
+    takeRequests();
+  }
+
+  private void takeRequests() {
+    while (!answering && !pipelined.isEmpty() && channel.isWritable()) {
+      HttpObject part = pipelined.remove();
+      try {
+        take(part);
+      } catch (Refusal refusal) {
+        // The rest of the request is unread, so no other can follow it.
+        lastRequest = true;
+        answer(() -> CompletableFuture.failedFuture(refusal));
+      } finally {
+        ReferenceCountUtil.release(part);
+      }
+    }
+    connection.hold(answering || !pipelined.isEmpty());
+  }
+
+  private void take(HttpObject part) {
+    if (part.decoderResult().isFailure()) {
+      throw new Refusal(
+          Refusal.INVALID, null, "not valid HTTP: " + part.decoderResult().cause().getMessage());
+    }
+    if (part instanceof HttpRequest request) {
+      begin(request);
+    }
+    if (part instanceof HttpContent content) {
+      ByteBuf bytes = content.content();
+      if (bytes.readableBytes() > bodyLimit - body.size()) {
+        throw Request.tooLarge();
+      }
+      body.append(bytes, bytes.readableBytes(), bodyLimit);
+    }
+    if (part instanceof LastHttpContent) {
+      connection.progressed(false);
+      answer(() -> routes.answer(Request.of(head, body.toBytes())));
+    }
+  }
+
+  private void begin(HttpRequest request) {
+    head = request;
+    idle = false;
+    lastRequest |= !HttpUtil.isKeepAlive(request);
+    long length = HttpUtil.getContentLength(request, (long) Request.MAX_BODY_BYTES);
+    if (length > Request.MAX_BODY_BYTES) {
+      throw Request.tooLarge();
+    }
+    bodyLimit = (int) length;
+    if (HttpUtil.is100ContinueExpected(request)) {
+      channel.writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void answer(Supplier<CompletableFuture<Response>> handler) {
+    answering = true;
+    await(
+        handler,
+        (response, failure) -> {
+          body.clear();
+          if (failure != null) {
+            sendWhole(Problems.responseTo(failure));
+          } else if (response.feed() == null) {
+            sendWhole(response);
+          } else {
+            beginStream(response, response.feed());
+          }
+        });
+  }
+
+  private void sendWhole(Response response) {
+    HttpResponse whole =
+        new DefaultFullHttpResponse(
+            HTTP_1_1,
+            HttpResponseStatus.valueOf(response.status()),
+            Unpooled.wrappedBuffer(response.bytes()));
+    HttpUtil.setContentLength(whole, response.bytes().length);
+    channel.writeAndFlush(withHeaders(whole, response));
+    answered();
+  }
+
+  private void beginStream(Response response, Feed stream) {
+    feed = stream;
+    if (!channel.isActive()) {
+      closeFeed();
+      return;
+    }
+    await(
+        stream::next,
+        (first, failure) -> {
+          if (failure != null) {
+            sendWhole(Problems.responseTo(failure));
+            return;
+          }
+          // HTTP/1.0 has no chunks: there, closing ends the body.
+          boolean chunked = head.protocolVersion().equals(HTTP_1_1);
+          lastRequest |= !chunked;
+          HttpResponse start = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
+          HttpUtil.setTransferEncodingChunked(start, chunked);
+          channel.write(withHeaders(start, response));
+          sendPiece(head.method().equals(HttpMethod.HEAD) ? Feed.END : first);
+        });
+  }
+
+  private void sendPiece(byte[] piece) {
+    connection.progressed(false);
+    if (piece.length == 0) {
+      channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+      answered();
+      return;
+    }
+    channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)));
+    awaitingReader = true;
+    continueStream();
+  }
+
+  private void continueStream() {
+    Feed stream = feed;
+    if (stream == null || !awaitingReader || !channel.isWritable()) {
+      return;
+    }
+    awaitingReader = false;
+    await(
+        stream::next,
+        (piece, failure) -> {
+          if (!channel.isActive()) {
+            return;
+          }
+          if (failure == null) {
+            sendPiece(piece);
+          } else {
+            // No last chunk follows, so every HTTP client reports an error.
+            byte[] mark = stream.brokenOff(Problems.refusalOf(failure));
+            channel.write(new DefaultHttpContent(Unpooled.wrappedBuffer(mark)));
+            lastRequest = true;
+            answered();
+          }
+        });
+  }
+
+  private HttpResponse withHeaders(HttpResponse start, Response response) {
+    start.headers().set("Cache-Control", "no-store").set("X-Content-Type-Options", "nosniff");
+    response.headers().forEach(start.headers()::set);
+    if (lastRequest || !head.protocolVersion().isKeepAliveDefault()) {
+      start.headers().set("Connection", lastRequest ? "close" : "keep-alive");
+    }
+    return start;
+  }
+
+  private void answered() {
+    closeFeed();
+    head = NO_REQUEST;
+    if (lastRequest) {
+      connection.finish();
+    } else {
+      answering = false;
+      idle = true;
+      takeRequests();
+    }
+  }
+
+  private void closeFeed() {
+    if (feed != null) {
+      feed.close();
+      feed = null;
+    }
+  }
+
+  /** Goes on in a task of its own, so that a fast reader neither recurses nor keeps the loop. */
+  private <T> void await(
+      Supplier<CompletableFuture<T>> step, BiConsumer<T, @Nullable Throwable> then) {
+    CompletableFuture<T> future;
+    try {
+      future = step.get();
+    } catch (RuntimeException failure) {
+      future = CompletableFuture.failedFuture(failure);
+    }
+    future.whenCompleteAsync(
+        (value, failure) -> {
+          try {
+            then.accept(value, failure);
+          } catch (RuntimeException unexpected) {
+            Problems.hangUp(channel, unexpected);
+          }
+        },
+        channel.eventLoop());
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    context.executor().execute(this::continueStream);
+    context.executor().execute(this::takeRequests);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof Connection.Shutdown) {
+      lastRequest = true;
+      if (idle || (feed != null && feed.endless())) {
+        channel.close();
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (!answering) {
+      // Otherwise a worker may still hold the body, which stays charged until it is answered.
+      body.clear();
+    }
+    closeFeed();
+    pipelined.forEach(ReferenceCountUtil::release);
+    pipelined.clear();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Problems.hangUp(channel, cause);
+  }
+}

@@ -1,0 +1,59 @@
+package dev.magpie.server.api;
+
+import dev.magpie.protocol.Refusal;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/**
+ * Collects a connection's requests, one at a time. Memory follows the bytes that really came, so
+ * announcing a large request claims nothing.
+ */
+final class Inflow {
+  /** Not charged, so that large requests cannot shut out ordinary ones. */
+  private static final int FREE_BYTES = 16 << 10;
+
+  private static final byte[] NONE = {};
+
+  private final Budget budget;
+  private byte[] bytes = NONE;
+  private int size;
+  private long charged;
+
+  Inflow(Budget budget) {
+    this.budget = budget;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** Takes {@code count} more bytes of a request that will not exceed {@code limit}. */
+  void append(ByteBuf source, int count, int limit) {
+    if (size + count > bytes.length) {
+      int capacity = Math.min(limit, Math.max(FREE_BYTES, 2 * (size + count)));
+      long charge = capacity <= FREE_BYTES ? 0 : capacity;
+      if (!budget.tryTake(charge - charged)) {
+        throw Refusal.overloaded("this node is receiving too much at once");
+      }
+      charged = charge;
+      bytes = Arrays.copyOf(bytes, capacity);
+    }
+    source.readBytes(bytes, size, count);
+    size += count;
+  }
+
+  /** The request so far. It stays charged until {@link #clear}. */
+  byte[] toBytes() {
+    if (size != bytes.length) {
+      bytes = Arrays.copyOf(bytes, size);
+    }
+    return bytes;
+  }
+
+  void clear() {
+    budget.giveBack(charged);
+    charged = 0;
+    bytes = NONE;
+    size = 0;
+  }
+}

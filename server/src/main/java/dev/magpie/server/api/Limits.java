@@ -1,0 +1,34 @@
+package dev.magpie.server.api;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/**
+ * What the listener grants to all its callers together.
+ *
+ * @param bufferBytes for requests being received, and as much again for answers not yet read
+ * @param patienceMs how long a request may take to arrive, or a reader may stall
+ * @param idleMs how long nothing may happen on a connection
+ * @param keepAliveMs the longest silence on the event stream
+ */
+record Limits(
+    int connections,
+    int replays,
+    long bufferBytes,
+    long patienceMs,
+    long idleMs,
+    long keepAliveMs) {
+  private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
+
+  static Limits forThisProcess() {
+    long heap = Runtime.getRuntime().maxMemory();
+    long connections = Math.min(100_000, heap / HEAP_BYTES_PER_CONNECTION);
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
+      // Callers must not take the descriptors that storage needs.
+      long descriptors = unix.getMaxFileDescriptorCount();
+      connections = Math.min(connections, Math.max(descriptors / 2, descriptors - 2048));
+    }
+    long bufferBytes = Math.max(heap / 8, 2L * Request.MAX_BODY_BYTES);
+    return new Limits((int) connections, 64, bufferBytes, 60_000, 300_000, 5_000);
+  }
+}

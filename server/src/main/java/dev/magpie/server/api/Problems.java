@@ -1,0 +1,70 @@
+package dev.magpie.server.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.NoAnswer;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns failures into what callers are told. */
+final class Problems {
+  private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
+  private static final long LOG_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final AtomicLong NEXT_LOG_NANOS = new AtomicLong(System.nanoTime());
+
+  private Problems() {}
+
+  /** Whatever is not a refusal leaves the outcome unknown, which is what 503 says. */
+  static Refusal refusalOf(Throwable failure) {
+    Throwable cause = Loop.cause(failure);
+    if (cause instanceof Refusal refusal) {
+      return refusal;
+    }
+    if (cause instanceof NoAnswer) {
+      return Refusal.unavailable(String.valueOf(cause.getMessage()));
+    }
+    if (cause instanceof TimeoutException) {
+      return Refusal.unavailable("the cluster did not answer in time");
+    }
+    logSparingly(cause);
+    return Refusal.unavailable("the request failed within this node; its log says why");
+  }
+
+  /** As an RFC 9457 problem document. */
+  static Response responseTo(Throwable failure) {
+    Refusal refusal = refusalOf(failure);
+    ObjectNode problem = Json.MAPPER.createObjectNode();
+    problem.put("type", "about:blank");
+    problem.put("title", HttpResponseStatus.valueOf(refusal.status()).reasonPhrase());
+    problem.put("status", refusal.status()).put("detail", refusal.detail());
+    if (refusal.field() != null) {
+      problem.put("field", refusal.field());
+    }
+    Response response =
+        Response.of(refusal.status(), "application/problem+json", Json.toBytes(problem));
+    return refusal.retryable() ? response.with("Retry-After", "1") : response;
+  }
+
+  static void hangUp(Channel channel, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      logSparingly(cause);
+    }
+    channel.close();
+  }
+
+  private static void logSparingly(Throwable cause) {
+    long now = System.nanoTime();
+    long next = NEXT_LOG_NANOS.get();
+    if (now - next >= 0 && NEXT_LOG_NANOS.compareAndSet(next, now + LOG_PAUSE_NANOS)) {
+      LOG.warn("A request failed unexpectedly; others are not logged for 10 s", cause);
+    }
+  }
+}

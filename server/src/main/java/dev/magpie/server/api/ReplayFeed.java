@@ -1,0 +1,150 @@
+package dev.magpie.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SavedBatch;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+
+/** The body of a replay: one group after another, each in its log's order. */
+final class ReplayFeed implements Feed {
+  private static final int PIECE_BYTES = 128 << 10;
+
+  private final Executor workers;
+  private final Budget replays;
+  private final ReplayFormat format;
+  private final Queue<Backend.Replay> groups = new ArrayDeque<>();
+  private final Queue<SavedBatch> batches = new ArrayDeque<>();
+  private boolean begun;
+  private boolean ended;
+  private volatile boolean closed;
+
+  private ReplayFeed(Executor workers, Budget replays, ReplayFormat format) {
+    this.workers = workers;
+    this.replays = replays;
+    this.format = format;
+  }
+
+  /** Opens every group first, so that a refusal by any of them becomes the answer's status. */
+  static CompletableFuture<Response> open(
+      Request request, Backend backend, Executor workers, Budget replays) {
+    Request.Range range = request.range();
+    Layout layout = backend.layout();
+    ReplayFeed feed = new ReplayFeed(workers, replays, formatOf(request, layout));
+    List<Integer> groups = groupsOf(request, layout);
+    if (!replays.tryTake(1)) {
+      throw Refusal.overloaded("this node is serving too many replays");
+    }
+    return completedFuture(groups)
+        .thenCompose(
+            all ->
+                feed.readFrom(
+                    all.stream().map(g -> backend.replay(g, range.from(), range.to())).toList()))
+        .whenComplete(
+            (response, failure) -> {
+              if (failure != null) {
+                feed.close();
+              }
+            });
+  }
+
+  private static ReplayFormat formatOf(Request request, Layout layout) {
+    String format = request.parameter("format");
+    return switch (format == null ? "csv" : format) {
+      case "csv" -> new ReplayFormat.Csv(layout, request.range());
+      case "binary" -> new ReplayFormat.Binary();
+      default -> throw Refusal.invalid("format", "must be csv or binary");
+    };
+  }
+
+  private static List<Integer> groupsOf(Request request, Layout layout) {
+    String text = request.parameter("group");
+    if (text == null) {
+      return IntStream.range(0, layout.groups()).boxed().toList();
+    }
+    long group = Request.number("group", text);
+    if (group < 0 || group >= layout.groups()) {
+      throw Refusal.invalid("group", "must lie in [0, " + layout.groups() + ")");
+    }
+    return List.of((int) group);
+  }
+
+  private CompletableFuture<Response> readFrom(List<CompletableFuture<Backend.Replay>> opening) {
+    return CompletableFuture.allOf(opening.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            opened -> {
+              opening.forEach(group -> groups.add(group.join()));
+              return Response.streamed(format.contentType(), this);
+            });
+  }
+
+  @Override
+  public CompletableFuture<byte[]> next() {
+    CompletableFuture<byte[]> piece = new CompletableFuture<>();
+    workers.execute(() -> fill(Unpooled.buffer(), piece));
+    return piece;
+  }
+
+  private void fill(ByteBuf out, CompletableFuture<byte[]> piece) {
+    try {
+      if (!begun) {
+        begun = true;
+        format.begin(out);
+      }
+      while (!batches.isEmpty() && out.readableBytes() < PIECE_BYTES) {
+        format.write(batches.remove(), out);
+      }
+      if (!closed && !groups.isEmpty() && out.readableBytes() < PIECE_BYTES) {
+        readMore(out, piece);
+        return;
+      }
+      if (groups.isEmpty() && !ended) {
+        ended = true;
+        format.end(out);
+      }
+      piece.complete(ByteBufUtil.getBytes(out));
+    } catch (RuntimeException failure) {
+      piece.completeExceptionally(failure);
+    }
+  }
+
+  /** Only called when no batch is left over, so that none is once the last group has ended. */
+  private void readMore(ByteBuf out, CompletableFuture<byte[]> piece) {
+    groups
+        .element()
+        .next()
+        .whenCompleteAsync(
+            (more, failure) -> {
+              if (failure != null) {
+                piece.completeExceptionally(failure);
+                return;
+              }
+              if (more.isEmpty()) {
+                groups.remove();
+              }
+              batches.addAll(more);
+              fill(out, piece);
+            },
+            workers);
+  }
+
+  @Override
+  public byte[] brokenOff(Refusal why) {
+    return format.brokenOff(why);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    replays.giveBack(1);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.magpie.server.api;
+
+import dev.magpie.protocol.Json;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP answer. Its body is the feed if there is one, and else the bytes. */
+record Response(int status, Map<String, String> headers, byte[] bytes, @Nullable Feed feed) {
+  static final String JSON = "application/json";
+
+  static Response of(int status, String contentType, byte[] bytes) {
+    return new Response(status, Map.of("Content-Type", contentType), bytes, null);
+  }
+
+  static Response json(Object value) {
+    return of(200, JSON, Json.toBytes(value));
+  }
+
+  static Response streamed(String contentType, Feed feed) {
+    return new Response(200, Map.of("Content-Type", contentType), Feed.END, feed);
+  }
+
+  Response with(String header, String value) {
+    Map<String, String> more = new HashMap<>(headers);
+    more.put(header, value);
+    return new Response(status, more, bytes, feed);
+  }
+}

@@ -1,0 +1,176 @@
+package dev.magpie.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Backend.Published;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The reads of published results. None says "not yet" or "latest" from a view that may lag. */
+final class Results {
+  /** How many results a slow reader may keep in memory. */
+  static final int PAGE = 8;
+
+  private static final int CATCH_UP_SECONDS = 5;
+
+  /** Results are kept for 30 days, so a shorter history has lost none. */
+  private static final long UNTRIMMED_MS = Duration.ofDays(29).toMillis();
+
+  private record Read(long window, CompletableFuture<List<byte[]>> results) {}
+
+  private final Backend backend;
+  private final long keepAliveMs;
+  private volatile @Nullable Read lastSingle;
+
+  Results(Backend backend, long keepAliveMs) {
+    this.backend = backend;
+    this.keepAliveMs = keepAliveMs;
+  }
+
+  CompletableFuture<Response> latest() {
+    return backend
+        .published()
+        .thenCompose(
+            published -> {
+              if (published.latest() < published.first()) {
+                throw notFound("no window has been published yet");
+              }
+              return single(published.latest());
+            });
+  }
+
+  CompletableFuture<Response> window(long window) {
+    Published known = backend.known();
+    if (known.first() <= window && window <= known.latest()) {
+      return single(window).thenApply(Results::immutable);
+    }
+    return backend
+        .published()
+        .thenCompose(
+            published -> {
+              if (window > published.latest() || published.latest() < published.first()) {
+                throw notFound("window " + window + " has not been published yet");
+              }
+              if (window < published.first()) {
+                throw beforeFirst(window, published);
+              }
+              return single(window).thenApply(Results::immutable);
+            });
+  }
+
+  private Refusal beforeFirst(long window, Published published) {
+    long first = published.first();
+    return (published.latest() - first) * backend.layout().windowMs() < UNTRIMMED_MS
+        ? notFound("window " + window + " lies before this cluster's first, " + first)
+        : new Refusal(
+            Refusal.EXPIRED, null, "window " + window + " has expired; the oldest is " + first);
+  }
+
+  CompletableFuture<Response> range(Request.Range range) {
+    Published known = backend.known();
+    boolean covered = known.first() <= known.latest() && range.to() <= known.latest();
+    return (covered ? completedFuture(known) : backend.published())
+        .thenApply(
+            published ->
+                Response.streamed(
+                    "application/x-ndjson",
+                    new Lines(
+                        Math.max(range.from(), published.first()),
+                        Math.min(range.to(), published.latest()))));
+  }
+
+  CompletableFuture<Response> stream(Request request) {
+    // A browser that reconnects repeats its first URL, so the header must win.
+    String lastSeen = request.headers().get("Last-Event-ID", "");
+    String from = request.parameter("from");
+    CompletableFuture<Long> start;
+    if (!lastSeen.isEmpty()) {
+      start = completedFuture(Request.window("Last-Event-ID", lastSeen) + 1);
+    } else if (from != null) {
+      start = completedFuture(Request.window("from", from));
+    } else {
+      start = backend.published().thenApply(Published::latest);
+    }
+    return start.thenApply(
+        window ->
+            Response.streamed(
+                    "text/event-stream", new EventStream(backend, this, window, keepAliveMs))
+                .with("X-Accel-Buffering", "no"));
+  }
+
+  /** Some results from {@code from} on, which must be published. */
+  CompletableFuture<List<byte[]>> page(long from, long to) {
+    if (from <= backend.known().latest()) {
+      return readKnown(from, to);
+    }
+    CompletableFuture<Void> caughtUp = backend.whenPublished(from);
+    return caughtUp
+        .copy()
+        .orTimeout(CATCH_UP_SECONDS, SECONDS)
+        .whenComplete((done, failure) -> caughtUp.cancel(false))
+        .thenCompose(done -> readKnown(from, to));
+  }
+
+  private CompletableFuture<List<byte[]>> readKnown(long from, long to) {
+    if (from < to) {
+      return backend.results(from, Math.min(to, from + PAGE - 1));
+    }
+    // All live readers want the same result at the same moment, and share one read.
+    Read read = lastSingle;
+    if (read == null || read.window != from || read.results.isCompletedExceptionally()) {
+      read = new Read(from, backend.results(from, from));
+      lastSingle = read;
+    }
+    return read.results;
+  }
+
+  private CompletableFuture<Response> single(long window) {
+    return page(window, window).thenApply(page -> Response.of(200, Response.JSON, page.get(0)));
+  }
+
+  private static Response immutable(Response response) {
+    return response.with("Cache-Control", "private, max-age=3600, immutable");
+  }
+
+  private static Refusal notFound(String detail) {
+    return new Refusal(Refusal.NOT_FOUND, null, detail);
+  }
+
+  private final class Lines implements Feed {
+    private static final byte[] NEWLINE = {'\n'};
+
+    private final long last;
+    private long next;
+
+    Lines(long first, long last) {
+      this.next = first;
+      this.last = last;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> next() {
+      if (next > last) {
+        return completedFuture(END);
+      }
+      return page(next, last)
+          .thenApply(
+              page -> {
+                ByteSink lines = new ByteSink(page.size() * (page.get(0).length + 1));
+                page.forEach(json -> lines.raw(json, 0, json.length).raw(NEWLINE, 0, 1));
+                next += page.size();
+                return lines.toBytes();
+              });
+    }
+
+    @Override
+    public byte[] brokenOff(Refusal why) {
+      return ("BROKEN OFF at window " + next + ": " + why.detail()).getBytes(UTF_8);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package dev.magpie.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Names;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.RegionRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URLDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What each HTTP method and path does. */
+final class Routes {
+  /** Larger bodies are parsed by a worker, since the event loops also carry the nodes' pings. */
+  private static final int INLINE_BYTES = 64 << 10;
+
+  private static final String PAGE_POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:";
+
+  /** {@code name} is what stood in place of the path's star. */
+  private interface Handler {
+    CompletableFuture<Response> handle(Request request, String name);
+  }
+
+  private record Route(String method, Pattern path, Handler handler) {}
+
+  private final Backend backend;
+  private final Executor workers;
+  private final List<Route> routes = new ArrayList<>();
+
+  Routes(Backend backend, Executor workers, Limits limits) {
+    this.backend = backend;
+    this.workers = workers;
+    Results results = new Results(backend, limits.keepAliveMs());
+    Budget replays = new Budget(limits.replays());
+
+    add("POST", "/v1/events", (request, none) -> save(request));
+    add("GET", "/v1/windows/latest", (request, none) -> results.latest());
+    add("GET", "/v1/windows/*", (request, w) -> results.window(Request.window("window", w)));
+    add("GET", "/v1/windows", (request, none) -> results.range(request.range()));
+    add("GET", "/v1/stream", (request, none) -> results.stream(request));
+    add(
+        "GET",
+        "/v1/replay",
+        (request, none) -> ReplayFeed.open(request, backend, workers, replays));
+    add("GET", "/v1/status", (request, none) -> json(backend.status()));
+    add("GET", "/v1/regions", (request, none) -> json(backend.regions().list()));
+    add("PUT", "/v1/regions", (request, none) -> replaceRegions(request));
+    add("DELETE", "/v1/regions/*", (request, region) -> retire(region));
+    add("POST", "/v1/nodes/*/give-up", (request, node) -> giveUpOn(node));
+    add("GET", "/-/healthy", (request, none) -> text("healthy"));
+    add("GET", "/-/ready", (request, none) -> ready());
+    addFile("/", "live.html", "text/html");
+    addFile("/live.js", "live.js", "text/javascript");
+    addFile("/live.css", "live.css", "text/css");
+  }
+
+  /** Throws, or fails its future with, whatever should become a problem document. */
+  CompletableFuture<Response> answer(Request request) {
+    String method = request.method().equals("HEAD") ? "GET" : request.method();
+    if (!method.equals("GET") && "cross-site".equals(request.headers().get("Sec-Fetch-Site"))) {
+      // Any page that an operator visits can make the browser post to a node.
+      throw new Refusal(403, null, "a page of another site may not change anything here");
+    }
+    Set<String> allowed = new TreeSet<>();
+    for (Route route : routes) {
+      Matcher path = route.path.matcher(request.path());
+      if (path.matches()) {
+        if (route.method.equals(method)) {
+          return route.handler.handle(request, path.groupCount() == 0 ? "" : decode(path.group(1)));
+        }
+        allowed.add(route.method.equals("GET") ? "GET, HEAD" : route.method);
+      }
+    }
+    if (allowed.isEmpty()) {
+      throw new Refusal(Refusal.NOT_FOUND, null, "there is nothing at " + request.path());
+    }
+    String allow = String.join(", ", allowed);
+    Refusal wrongMethod = new Refusal(405, null, request.path() + " takes " + allow);
+    return completedFuture(Problems.responseTo(wrongMethod).with("Allow", allow));
+  }
+
+  private CompletableFuture<Response> save(Request request) {
+    CompletableFuture<Batch> batch =
+        request.gzipped() || request.body().length > INLINE_BYTES
+            ? supplyAsync(() -> BatchJson.parse(request.content()), workers)
+            : completedFuture(BatchJson.parse(request.body()));
+    return json(batch.thenCompose(backend::save));
+  }
+
+  private CompletableFuture<Response> replaceRegions(Request request) {
+    RegionRegistry regions = backend.regions();
+    return json(
+        supplyAsync(() -> RegionChange.parse(request.content()), workers)
+            .thenCompose(change -> regions.list().thenApply(change::applyTo))
+            .thenCompose(regions::replace));
+  }
+
+  private CompletableFuture<Response> retire(String region) {
+    return json(backend.regions().retire(Names.check("region", region)));
+  }
+
+  private CompletableFuture<Response> giveUpOn(String node) {
+    return json(backend.giveUpOn(node).thenApply(done -> Map.of("given_up", node)));
+  }
+
+  private CompletableFuture<Response> ready() {
+    if (!backend.ready()) {
+      throw Refusal.unavailable("this node is not ready; /v1/status says what it waits for");
+    }
+    return text("ready");
+  }
+
+  private void add(String method, String path, Handler handler) {
+    String pattern = path.replace(".", "\\.").replace("*", "([^/]+)");
+    routes.add(new Route(method, Pattern.compile(pattern), handler));
+  }
+
+  private void addFile(String path, String resource, String type) {
+    try (InputStream in = Objects.requireNonNull(Routes.class.getResourceAsStream(resource))) {
+      Response file =
+          Response.of(200, type + "; charset=utf-8", in.readAllBytes())
+              .with("Content-Security-Policy", PAGE_POLICY);
+      add("GET", path, (request, none) -> completedFuture(file));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static CompletableFuture<Response> json(CompletableFuture<?> value) {
+    return value.thenApply(Response::json);
+  }
+
+  private static CompletableFuture<Response> text(String line) {
+    return completedFuture(
+        Response.of(200, "text/plain; charset=utf-8", (line + "\n").getBytes(UTF_8)));
+  }
+
+  private static String decode(String segment) {
+    try {
+      // Only in a query does a plus stand for a space.
+      return URLDecoder.decode(segment.replace("+", "%2B"), UTF_8);
+    } catch (IllegalArgumentException badEscape) {
+      throw new Refusal(Refusal.INVALID, null, "the path is not percent-encoded");
+    }
+  }
+}
