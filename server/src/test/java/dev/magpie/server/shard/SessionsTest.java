@@ -1,0 +1,135 @@
+package dev.magpie.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Refusal;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SessionsTest {
+  private static final long WINDOW_MS = 60_000;
+  private static final ClusterSettings SETTINGS =
+      new ClusterSettings(Layout.of(WINDOW_MS, 16, 16), "auto", "auto", 500, 8000, 60 * WINDOW_MS);
+  private static final OpenWindows OPEN = new OpenWindows(10, 11);
+
+  private Sessions sessions = new Sessions(SETTINGS);
+
+  @Test
+  void aLaterBatchSaysNothingOfAnEarlierOne() {
+    sessions.add(batch("s", 6, 0, 10), OPEN);
+
+    assertThat(sessions.datingOf(id("s", 5))).isNull();
+    assertThat(sessions.datingOf(id("s", 6))).isEqualTo(OpenWindows.ALL);
+    assertThat(sessions.datingOf(id("other", 6))).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void answersLikeATableThatForgetsNothing(long seed) {
+    Random random = new Random(seed);
+    Map<Long, OpenWindows> saved = new HashMap<>();
+    long highest = -1;
+    long settled = 0;
+    for (int step = 0; step < 20_000; step++) {
+      long jump = random.nextInt(200) == 0 ? random.nextInt(2200) - 1100 : random.nextInt(8) - 5;
+      long sequence = Math.max(0, highest + jump);
+      BatchId id = id("s", sequence);
+      if (sequence < Math.max(settled, highest - 1023)) {
+        assertRefused(() -> sessions.datingOf(id), Refusal.TOO_OLD);
+        continue;
+      }
+      assertThat(sessions.datingOf(id)).as("sequence %d", sequence).isEqualTo(saved.get(sequence));
+      if (!saved.containsKey(sequence)) {
+        OpenWindows open = new OpenWindows(10 + step / 50, 11 + step / 50);
+        boolean late = random.nextInt(3) > 0;
+        long settledBelow = seed % 2 == 0 ? 0 : Math.max(0, sequence - random.nextInt(2000));
+        sessions.add(batch("s", sequence, settledBelow, late ? 3 : open.oldest()), open);
+        saved.put(sequence, late ? open : OpenWindows.ALL);
+        highest = Math.max(highest, sequence);
+        settled = Math.max(settled, settledBelow);
+      }
+      if (random.nextInt(100) == 0) {
+        reload();
+      }
+    }
+  }
+
+  @Test
+  void anIdleSessionShrinksAndIsOnlyForgottenAfterTheRetention() {
+    sessions.add(batch("s", 6, 0, 10), OPEN);
+    age(15);
+    assertThat(sessions.datingOf(id("s", 6))).isNotNull();
+    age(60);
+    assertRefused(() -> sessions.datingOf(id("s", 6)), Refusal.TOO_OLD);
+    assertRefused(() -> sessions.datingOf(id("s", 5)), Refusal.TOO_OLD);
+    assertThat(sessions.datingOf(id("s", 7))).isNull();
+    age(4);
+    assertThat(sessions.datingOf(id("s", 6))).isNull();
+  }
+
+  @Test
+  void aShrunkSessionCarriesOn() {
+    sessions.add(batch("s", 6, 0, 10), OPEN);
+    age(20);
+    sessions.add(batch("s", 9, 0, 10), OPEN);
+
+    assertRefused(() -> sessions.datingOf(id("s", 6)), Refusal.TOO_OLD);
+    assertThat(sessions.datingOf(id("s", 8))).isNull();
+    assertThat(sessions.datingOf(id("s", 9))).isNotNull();
+  }
+
+  @Test
+  void aFullTableRefusesNewSessionsAndKeepsTheOld() {
+    for (int i = 0; i < Sessions.MAX_SESSIONS; i++) {
+      sessions.add(batch("s" + i, 0, 0, 10), OPEN);
+    }
+    assertThat(sessions.checkpoint()).hasSizeGreaterThan(1);
+    reload();
+
+    assertRefused(() -> sessions.checkRoom(batch("new", 0, 0, 10), OPEN), Refusal.OVERLOADED);
+    sessions.checkRoom(batch("s7", 1, 0, 10), OPEN);
+    assertThat(sessions.datingOf(id("s0", 0))).isNotNull();
+  }
+
+  private void age(int seals) {
+    for (int i = 0; i < seals; i++) {
+      sessions.age();
+      reload();
+    }
+  }
+
+  private void reload() {
+    Sessions loaded = new Sessions(SETTINGS);
+    sessions.checkpoint().forEach(loaded::load);
+    sessions = loaded;
+  }
+
+  private static void assertRefused(ThrowingCallable call, int status) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.status()).isEqualTo(status));
+  }
+
+  private static BatchId id(String session, long sequence) {
+    return new BatchId("api-1", session, sequence);
+  }
+
+  private static Batch batch(String session, long sequence, long settledBelow, long window) {
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(new Event(window * WINDOW_MS, "m", "r", 1));
+    return Batch.parse(builder.toBytes(id(session, sequence), settledBelow));
+  }
+}
