@@ -1,0 +1,214 @@
+package dev.magpie.summary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.summary.counter.CounterTable;
+import dev.magpie.summary.latency.LatencyRecorder;
+import dev.magpie.summary.latency.LatencySettings;
+import dev.magpie.summary.latency.LatencySummary;
+import dev.magpie.summary.latency.Percentile;
+import dev.magpie.summary.wire.DamagedBytesException;
+import dev.magpie.summary.wire.Forgery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ContributionTest {
+  private static final FoldSettings SETTINGS = FoldSettings.of(256, 16);
+
+  /** The example of summary/README.md. */
+  @Test
+  void twoShardsFoldIntoOneAnswer() {
+    FoldSettings settings = FoldSettings.of(2, 2);
+    ShardRecorder left = new ShardRecorder(settings, 0);
+    ShardRecorder right = new ShardRecorder(settings, 1);
+    left.add("acct_5d8b", "eu-west-1", 8_265);
+    right.add("acct_5d8b", "eu-west-1", 181_200);
+
+    byte[] sent = right.seal(42).toBytes();
+    Contribution root =
+        Contribution.fold(
+            List.of(left.seal(42), Contribution.fromBytes(sent)), settings, Stage.ROOT);
+
+    Answer answer = root.answer(100, 0.5, 0.99);
+    assertThat(answer.top().get(0)).hasToString("acct_5d8b [2, 2] certain");
+    assertThat(answer.regions().get(0).percentiles().get(1))
+        .isEqualTo(new Percentile(181_200, 181_200, 181_200));
+    assertThat(root).hasToString("window 42, shards {0-1}, 2 events");
+    assertThat(root.settings()).isEqualTo(settings);
+  }
+
+  @Test
+  void aShardCannotEnterTwice() {
+    Contribution pair = fold(empty(3, 7), empty(4, 7));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> fold(empty(9, 7), pair, empty(4, 7)))
+        .withMessage("shards {4} would count twice");
+    assertThatIllegalArgumentException().isThrownBy(() -> fold(pair, pair));
+  }
+
+  @Test
+  void otherWindowsAndSettingsAreRefused() {
+    assertThatIllegalArgumentException().isThrownBy(() -> fold());
+    assertThatIllegalArgumentException().isThrownBy(() -> fold(empty(0, 7), empty(1, 8)));
+    for (FoldSettings other :
+        List.of(FoldSettings.of(512, 32), new FoldSettings(256, 16, "flat", "auto"))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> fold(new ShardRecorder(other, 0).seal(7)));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, auto", "65537, 1, auto", "8, 0, auto", "8, 3, auto", "8, 2, bushy"})
+  void impossibleSettingsAreRefused(int shards, int spread, String tree) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new FoldSettings(shards, spread, tree, "auto"));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new FoldSettings(shards, spread, "auto", tree));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"auto, auto, kary:16, 2, chain, 30", "chain, kary:2, chain, 30, balanced, 8"})
+  void eachTypeReportsItsOwnTree(
+      String counters,
+      String latency,
+      String counterShape,
+      int counterDepth,
+      String latencyShape,
+      int latencyDepth) {
+    FoldSettings settings = new FoldSettings(256, 16, counters, latency);
+    List<Contribution> groups = new ArrayList<>();
+    for (int first = 0; first < 256; first += 16) {
+      List<Contribution> row =
+          IntStream.range(first, first + 16)
+              .mapToObj(s -> new ShardRecorder(settings, s).seal(7))
+              .toList();
+      groups.add(Contribution.fromBytes(Contribution.fold(row, settings, Stage.GROUP).toBytes()));
+    }
+    Answer answer = Contribution.fold(groups, settings, Stage.ROOT).answer(100);
+    assertThat(answer.counterTree()).isEqualTo(new Answer.Tree(counterShape, counterDepth));
+    assertThat(answer.latencyTree()).isEqualTo(new Answer.Tree(latencyShape, latencyDepth));
+  }
+
+  @Test
+  void aChainAndALaterStageGiveASmallerRoot() {
+    assertThat(rootBytes("auto", Stage.ROOT)).isLessThan(rootBytes("balanced", Stage.ROOT));
+    assertThat(rootBytes("auto", Stage.ROOT)).isLessThan(rootBytes("auto", Stage.NODE));
+    assertThat(rootBytes("auto", Stage.NODE)).isLessThan(rootBytes("auto", Stage.GROUP));
+  }
+
+  @Test
+  void aRefusedEventEntersNeitherSummary() {
+    ShardRecorder shard = new ShardRecorder(SETTINGS, 0);
+    ShardRecorder.Region foreign = new ShardRecorder(SETTINGS, 1).region("r");
+    assertThatIllegalArgumentException().isThrownBy(() -> shard.add("m", "r", -1));
+    assertThatIllegalArgumentException().isThrownBy(() -> shard.add("m", "r", 1L << 40));
+    assertThatIllegalArgumentException().isThrownBy(() -> shard.add("m".repeat(129), "r", 1));
+    assertThatIllegalArgumentException().isThrownBy(() -> shard.add("m", "\uD800", 1));
+    assertThatIllegalArgumentException().isThrownBy(() -> shard.add(new byte[1], 0, 1, foreign, 1));
+    shard.add("m", "r", 1);
+    assertThat(shard.events()).isOne();
+    assertThat(shard.seal(0).answer(1).regions().get(0).events()).isOne();
+  }
+
+  @Test
+  void forgedPartsThatContradictEachOtherAreRefused() {
+    LatencySummary none = LatencySummary.empty(LatencySettings.DEFAULT);
+    LatencySummary one = oneLatency(LatencySettings.DEFAULT);
+    assertThatIllegalArgumentException().isThrownBy(() -> forge(0, 0, 16, 2, Map.of("a", one)));
+    assertDamaged(forge(256, 0, 16, 0, Map.of()), "does not exist");
+    assertDamaged(forge(0, 1, 16, 0, Map.of()), "depth");
+    assertDamaged(forge(0, 0, 8, 0, Map.of()), "another spread");
+    assertDamaged(forge(0, 0, 16, 0, Map.of("a", none)), "no events");
+    LatencySummary coarse =
+        oneLatency(LatencySettings.DEFAULT.with(LatencySettings.Parts.RANKS_ONLY));
+    assertDamaged(forge(0, 0, 16, 1, Map.of("a", coarse)), "other settings");
+
+    byte[] twins = forge(0, 0, 16, 2, Map.of("x", one, "y", one));
+    for (int i = 0; i < twins.length; i++) {
+      twins[i] = twins[i] == 'y' ? (byte) 'x' : twins[i];
+    }
+    assertDamaged(Forgery.withValidChecksum(twins), "out of order");
+  }
+
+  @Test
+  void randomDamageBehindAValidChecksumIsRefusedOrHarmless() {
+    Random random = new Random(1);
+    for (byte[] valid : ContributionFuzzer.examples()) {
+      for (int round = 0; round < 1000; round++) {
+        byte[] bytes = valid.clone();
+        bytes[random.nextInt(1 + random.nextInt(bytes.length))] = (byte) random.nextInt();
+        ContributionFuzzer.fuzzerTestOneInput(bytes);
+      }
+    }
+  }
+
+  @Test
+  void shardSetsKnowTheirMembers() {
+    ShardSet set = ShardSet.range(2, 5).plus(ShardSet.of(9));
+    assertThat(set).hasToString("{2-4, 9}").hasSameHashCodeAs(ShardSet.of(9, 4, 3, 2));
+    assertThat(IntStream.range(-1, 11).filter(set::contains)).containsExactly(2, 3, 4, 9);
+    assertThat(set.missing(7)).containsExactly(0, 1, 5, 6);
+    assertThat(set.containsAll(ShardSet.of(2, 9))).isTrue();
+    assertThat(set.containsAll(ShardSet.of(2, 8))).isFalse();
+    assertThat(set).isNotEqualTo(ShardSet.range(2, 5));
+    assertThat(ShardSet.of(0).contains(0)).isTrue();
+  }
+
+  private static int rootBytes(String latencyTree, Stage stage) {
+    FoldSettings settings = new FoldSettings(32, 32, "auto", latencyTree);
+    Random random = new Random(5);
+    List<Contribution> leaves = new ArrayList<>();
+    for (int shard = 0; shard < 32; shard++) {
+      ShardRecorder recorder = new ShardRecorder(settings, shard);
+      random.ints(5000, 0, 1 << 30).forEach(latency -> recorder.add("m", "r", latency));
+      leaves.add(recorder.seal(0));
+    }
+    return Contribution.fold(leaves, settings, stage).toBytes().length;
+  }
+
+  private static byte[] forge(
+      int shard, int depth, int columns, int events, Map<String, LatencySummary> regions) {
+    CounterTable table = new CounterTable(2);
+    for (int i = 0; i < events; i++) {
+      table.add(new byte[1], 0, 1);
+    }
+    return new Contribution(
+            SETTINGS,
+            7,
+            ShardSet.of(shard),
+            table.summarize(0, columns, 2),
+            depth,
+            new RegionLatencies(new TreeMap<>(regions)),
+            0)
+        .toBytes();
+  }
+
+  private static LatencySummary oneLatency(LatencySettings settings) {
+    LatencyRecorder recorder = new LatencyRecorder(settings);
+    recorder.add(1);
+    return recorder.summarize();
+  }
+
+  private static void assertDamaged(byte[] bytes, String reason) {
+    assertThatThrownBy(() -> Contribution.fromBytes(bytes))
+        .isInstanceOf(DamagedBytesException.class)
+        .hasMessageContaining(reason);
+  }
+
+  private static Contribution empty(int shard, long window) {
+    return new ShardRecorder(SETTINGS, shard).seal(window);
+  }
+
+  private static Contribution fold(Contribution... parts) {
+    return Contribution.fold(List.of(parts), SETTINGS, Stage.NODE);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.magpie.summary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** For more or other seeds: {@code -Dmagpie.seeds=N -Dmagpie.firstSeed=S}. */
+class FoldPropertiesTest {
+  static LongStream seeds() {
+    long first = Long.getLong("magpie.firstSeed", 0);
+    return LongStream.range(first, first + Long.getLong("magpie.seeds", 100));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyClaimHoldsThroughAnyStagesAndTrees(long seed) {
+    RandomWindow window = new RandomWindow(seed, 120_000);
+    List<Contribution> leaves = window.leaves();
+    Contribution root = window.foldInStages(leaves);
+    assertThat(root.shards()).isEqualTo(ShardSet.range(0, leaves.size()));
+    window.check(root, 100);
+
+    List<Integer> lost =
+        IntStream.range(1, leaves.size())
+            .filter(s -> window.random.nextInt(3) == 0)
+            .boxed()
+            .toList();
+    Contribution partial =
+        window.foldInStages(
+            leaves.stream().filter(leaf -> !lost.contains(leaf.shards().first())).toList());
+    assertThat(partial.shards().missing(leaves.size())).isEqualTo(lost);
+    window.check(partial, 1 + window.random.nextInt(200));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRetryInAnotherOrderFromReplayedBytesGivesTheSameBytes(long seed) {
+    RandomWindow window = new RandomWindow(seed, 30_000);
+    Contribution first = Contribution.fold(window.leaves(), window.settings, Stage.GROUP);
+    List<Contribution> again = new ArrayList<>();
+    window.leaves().forEach(leaf -> again.add(Contribution.fromBytes(leaf.toBytes())));
+    Collections.shuffle(again, window.random);
+    assertThat(Contribution.fold(again, window.settings, Stage.GROUP).toBytes())
+        .isEqualTo(first.toBytes());
+  }
+}
