@@ -22,6 +22,7 @@
     <module>server</module>
     <module>lab</module>
     <module>cli</module>
+    <module>compare</module>
   </modules>
 
   <properties>

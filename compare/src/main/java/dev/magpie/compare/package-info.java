@@ -1,0 +1,2 @@
+/** Magpie's summaries beside other libraries', on the same traffic. scripts/compare runs it. */
+package dev.magpie.compare;
