@@ -10,6 +10,7 @@ import dev.magpie.lab.shapes.ShapeTable;
 import dev.magpie.lab.traffic.Mix;
 import dev.magpie.lab.traffic.Traffic;
 import dev.magpie.protocol.Layout;
+import dev.magpie.summary.Contribution;
 import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.tree.TreeShape;
 import java.io.IOException;
@@ -85,8 +86,14 @@ final class ShapesCommand implements Callable<Integer> {
   @Option(
       names = "--keep",
       paramLabel = "N",
-      description = "The keys that a shard ships and a merge keeps (${DEFAULT-VALUE}).")
+      description = "The keys that a shard ships (${DEFAULT-VALUE}).")
   private int keep = CounterTable.DEFAULT_KEEP;
+
+  @Option(
+      names = "--merge-keep",
+      paramLabel = "N",
+      description = "The keys that a merge keeps (${DEFAULT-VALUE}).")
+  private int mergeKeep = Contribution.MERGE_KEEP;
 
   @Option(
       names = "--merchants",
@@ -117,7 +124,12 @@ final class ShapesCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ShapeStudy study =
         new ShapeStudy(
-            layouts(), trees.stream().map(TreeShape::parse).toList(), summaries, capacity, keep);
+            layouts(),
+            trees.stream().map(TreeShape::parse).toList(),
+            summaries,
+            capacity,
+            keep,
+            mergeKeep);
     if (svgFolder != null) {
       Files.createDirectories(svgFolder);
     }

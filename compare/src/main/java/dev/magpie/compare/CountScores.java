@@ -25,7 +25,7 @@ import org.apache.datasketches.frequencies.ItemsSketch;
  */
 final class CountScores {
   /** It fills three quarters of them, which is as many keys as Magpie's table holds. */
-  static final int ITEMS_SKETCH_SLOTS = 8192;
+  private static final int ITEMS_SKETCH_SLOTS = 8192;
 
   private static final FoldSettings SETTINGS = FoldSettings.of(LAYOUT.shards(), LAYOUT.spread());
 
@@ -91,7 +91,8 @@ final class CountScores {
       for (int event : shards[shard]) {
         table.add(sample.merchantBytes(event), 0, sample.merchantBytes(event).length);
       }
-      leaves.add(table.summarize(shard % LAYOUT.columns(), LAYOUT.columns(), CounterTable.DEFAULT_KEEP));
+      leaves.add(
+          table.summarize(shard % LAYOUT.columns(), LAYOUT.columns(), CounterTable.DEFAULT_KEEP));
       magpie.shardBytes.accept(leaves.get(shard).toBytes().length);
     }
     CounterSummary root =

@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardRecorder;
-import dev.magpie.summary.counter.CounterTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +42,13 @@ public class RecordBenchmark {
     @Param public Rival rival = Rival.MAGPIE;
   }
 
+  /** The size of an ItemsSketch: a small one, and one that holds as many keys as Magpie's table. */
+  @State(Scope.Benchmark)
+  public static class Table {
+    @Param({"1024", "8192"})
+    public int slots;
+  }
+
   @Benchmark
   public long bothMagpie(Row row) {
     ShardRecorder[] shards = new ShardRecorder[SHARDS];
@@ -59,13 +65,14 @@ public class RecordBenchmark {
 
   /** From the same bytes, so it must make a String of each merchant. */
   @Benchmark
-  public long bothDataSketches(Row row) {
-    return dataSketches(row, i -> new String(row.merchantBytes, i * NAME_BYTES, NAME_BYTES, UTF_8));
+  public long bothDataSketches(Row row, Table table) {
+    return dataSketches(
+        row, table, i -> new String(row.merchantBytes, i * NAME_BYTES, NAME_BYTES, UTF_8));
   }
 
   @Benchmark
-  public long bothDataSketchesGivenStrings(Row row) {
-    return dataSketches(row, i -> row.merchants[i]);
+  public long bothDataSketchesGivenStrings(Row row, Table table) {
+    return dataSketches(row, table, i -> row.merchants[i]);
   }
 
   @Benchmark
@@ -78,11 +85,9 @@ public class RecordBenchmark {
     return Arrays.stream(sketches).mapToLong(Rival.Sketch::ship).sum();
   }
 
-  private static long dataSketches(Row row, IntFunction<String> merchant) {
+  private static long dataSketches(Row row, Table table, IntFunction<String> merchant) {
     List<ItemsSketch<String>> counts =
-        Stream.generate(() -> new ItemsSketch<String>(CountScores.ITEMS_SKETCH_SLOTS))
-            .limit(SHARDS)
-            .toList();
+        Stream.generate(() -> new ItemsSketch<String>(table.slots)).limit(SHARDS).toList();
     KllFloatsSketch[] latencies = new KllFloatsSketch[SHARDS * REGIONS];
     Arrays.setAll(latencies, i -> KllFloatsSketch.newHeapInstance(200));
     for (int i = 0; i < EVENTS; i++) {

@@ -26,13 +26,15 @@ final class CountSubjects {
   private final Sample sample;
   private final int capacity;
   private final int keep;
+  private final int mergeKeep;
   private final Map<String, Long> truth;
   private final List<Map.Entry<String, Long>> ranked;
 
-  CountSubjects(Sample sample, int capacity, int keep) {
+  CountSubjects(Sample sample, int capacity, int keep, int mergeKeep) {
     this.sample = sample;
     this.capacity = capacity;
     this.keep = keep;
+    this.mergeKeep = mergeKeep;
     this.truth = sample.exactCounts();
     this.ranked =
         truth.entrySet().stream()
@@ -49,7 +51,7 @@ final class CountSubjects {
         new Exact());
   }
 
-  /** The largest true count, and every one that can be the largest unlisted, is in the ranking. */
+  /** The largest unlisted merchant is among the true top 101, so checking those checks all. */
   private Accuracy judge(TopKeys top, TopKeys allKnown) {
     long threshold = ranked.get(Math.min(WindowResult.TOP, ranked.size()) - 1).getValue();
     boolean holds = true;
@@ -106,7 +108,7 @@ final class CountSubjects {
 
     @Override
     public CounterSummary merge(List<CounterSummary> inputs, double share) {
-      return CounterSummary.merge(inputs, keep);
+      return CounterSummary.merge(inputs, mergeKeep);
     }
 
     @Override
@@ -126,11 +128,11 @@ final class CountSubjects {
 
     @Override
     public Accuracy judge(CounterSummary root) {
-      return CountSubjects.this.judge(root.top(WindowResult.TOP), root.top(keep));
+      return CountSubjects.this.judge(root.top(WindowResult.TOP), root.top(Integer.MAX_VALUE));
     }
   }
 
-  /** The classic, with as many counters as the others ship. */
+  /** The classic, with as many counters everywhere as the others ship from a shard. */
   private final class MisraGries implements Subject<MisraGriesSummary> {
     @Override
     public String name() {
@@ -169,7 +171,7 @@ final class CountSubjects {
 
     @Override
     public Accuracy judge(MisraGriesSummary root) {
-      return CountSubjects.this.judge(root.top(WindowResult.TOP), root.top(keep));
+      return CountSubjects.this.judge(root.top(WindowResult.TOP), root.top(Integer.MAX_VALUE));
     }
   }
 

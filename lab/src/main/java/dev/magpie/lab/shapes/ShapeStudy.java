@@ -18,10 +18,16 @@ import java.util.stream.Stream;
  *
  * @param summaries some of {@link #SUMMARIES}; exact counting is added to each family among them
  * @param capacity the keys that a shard's counter table holds
- * @param keep the keys that a shard ships and a merge keeps
+ * @param keep the keys that a shard ships
+ * @param mergeKeep the keys that a merge keeps
  */
 public record ShapeStudy(
-    List<Layout> layouts, List<TreeShape> trees, List<String> summaries, int capacity, int keep) {
+    List<Layout> layouts,
+    List<TreeShape> trees,
+    List<String> summaries,
+    int capacity,
+    int keep,
+    int mergeKeep) {
   public static final List<String> SUMMARIES =
       Stream.concat(CountSubjects.NAMES.stream(), LatencySubjects.NAMES.stream()).toList();
 
@@ -41,7 +47,11 @@ public record ShapeStudy(
     List<Measurement> all = new ArrayList<>();
     if (CountSubjects.NAMES.stream().anyMatch(summaries::contains)) {
       all.addAll(
-          run(Family.COUNTS, new CountSubjects(sample, capacity, keep).all(), sample, progress));
+          run(
+              Family.COUNTS,
+              new CountSubjects(sample, capacity, keep, mergeKeep).all(),
+              sample,
+              progress));
     }
     if (LatencySubjects.NAMES.stream().anyMatch(summaries::contains)) {
       all.addAll(run(Family.LATENCY, new LatencySubjects(sample).all(), sample, progress));
