@@ -1,0 +1,109 @@
+package dev.magpie.lab.offline;
+
+import dev.magpie.lab.csv.EventCsv;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.publish.Results;
+import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.ShardRecorder;
+import dev.magpie.summary.wire.WireReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a CSV file, in any order and of any size, into one result for each window from its first to
+ * its last. The whole file is read before the first result, so bad input gives no output. Only one
+ * window's summaries are in memory at a time.
+ */
+public final class FileFold {
+  /** Takes the results, in window order. */
+  public interface Sink {
+    void accept(WindowResult result) throws IOException;
+  }
+
+  /** Buffers double as they grow, so the sorter may hold twice this. */
+  private static final long SORT_BYTES = 32 << 20;
+
+  /** A longer gap, over a day at the default window, more likely comes from a wrong time. */
+  private static final long SUSPICIOUS_GAP_WINDOWS = 10_000;
+
+  private final Layout layout;
+  private final FoldSettings settings;
+  private final Sink results;
+  private final Consumer<String> notes;
+  private @Nullable WindowFold open;
+
+  private FileFold(Layout layout, FoldSettings settings, Sink results, Consumer<String> notes) {
+    this.layout = layout;
+    this.settings = settings;
+    this.results = results;
+    this.notes = notes;
+  }
+
+  /**
+   * Reads and closes the input.
+   *
+   * @throws IllegalArgumentException with the line number and the reason, for a bad row
+   */
+  public static void run(
+      InputStream csv, Layout layout, FoldSettings settings, Sink results, Consumer<String> notes)
+      throws IOException {
+    new FileFold(layout, settings, results, notes).run(csv);
+  }
+
+  private void run(InputStream csv) throws IOException {
+    try (WindowSorter sorter = new WindowSorter(SORT_BYTES);
+        EventCsv.Reader rows = new EventCsv.Reader(csv)) {
+      for (EventCsv.Row row = rows.next(); row != null; row = rows.next()) {
+        Event event = row.event();
+        int shard = layout.shardOf(row.source(), event.merchant());
+        sorter.add(
+            layout.windowOf(event.timeMs()),
+            out -> {
+              out.writeVarint(shard);
+              out.writeString(event.merchant());
+              out.writeString(event.region());
+              out.writeVarint(event.latencyUs());
+            });
+      }
+      sorter.drain(this::record);
+    }
+    if (open != null) {
+      results.accept(resultOf(open));
+    }
+  }
+
+  private void record(long window, WireReader events) throws IOException {
+    WindowFold fold = advanceTo(window);
+    while (events.remaining() > 0) {
+      ShardRecorder shard = fold.shard((int) events.readVarint());
+      byte[] merchant = events.readBytes((int) events.readVarint());
+      shard.add(
+          merchant, 0, merchant.length, shard.region(events.readString()), events.readVarint());
+    }
+  }
+
+  private WindowFold advanceTo(long window) throws IOException {
+    if (open == null) {
+      open = new WindowFold(layout, settings, window);
+    }
+    if (window - open.window() > SUSPICIOUS_GAP_WINDOWS) {
+      notes.accept(
+          "no events from time_ms %d to %d: writing %d empty windows"
+              .formatted(
+                  layout.endOf(open.window()), layout.startOf(window), window - open.window() - 1));
+    }
+    while (open.window() < window) {
+      results.accept(resultOf(open));
+      open = new WindowFold(layout, settings, open.window() + 1);
+    }
+    return open;
+  }
+
+  private WindowResult resultOf(WindowFold fold) {
+    return Results.of(layout, fold.root(), 0);
+  }
+}

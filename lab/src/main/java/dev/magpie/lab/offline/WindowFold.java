@@ -1,0 +1,46 @@
+package dev.magpie.lab.offline;
+
+import dev.magpie.protocol.Layout;
+import dev.magpie.summary.Contribution;
+import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.ShardRecorder;
+import dev.magpie.summary.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** All the shards of one window, folded as by a cluster with a node for each group. */
+final class WindowFold {
+  private final Layout layout;
+  private final FoldSettings settings;
+  private final long window;
+  private final List<ShardRecorder> shards;
+
+  WindowFold(Layout layout, FoldSettings settings, long window) {
+    this.layout = layout;
+    this.settings = settings;
+    this.window = window;
+    this.shards =
+        IntStream.range(0, layout.shards()).mapToObj(s -> new ShardRecorder(settings, s)).toList();
+  }
+
+  long window() {
+    return window;
+  }
+
+  ShardRecorder shard(int shard) {
+    return shards.get(shard);
+  }
+
+  Contribution root() {
+    List<Contribution> groups = new ArrayList<>();
+    for (int group = 0; group < layout.groups(); group++) {
+      List<Contribution> sealed =
+          shards.subList(layout.firstShardOf(group), layout.firstShardOf(group + 1)).stream()
+              .map(shard -> shard.seal(window))
+              .toList();
+      groups.add(Contribution.fold(sealed, settings, Stage.GROUP));
+    }
+    return Contribution.fold(groups, settings, Stage.ROOT);
+  }
+}

@@ -1,0 +1,123 @@
+package dev.magpie.lab.offline;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts records by window in bounded memory, keeping their order within a window. When memory is
+ * full, it goes to a temporary file as one sorted run; draining merges the runs.
+ */
+final class WindowSorter implements Closeable {
+  /** Gets whole records of one window. Windows never fall, and one may come several times. */
+  interface Chunks {
+    void accept(long window, WireReader records) throws IOException;
+  }
+
+  /** What an open window costs beside its records, so that tiny windows count as well. */
+  private static final int BYTES_PER_WINDOW = 200;
+
+  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
+  /** The next chunk of a run that ends at {@code runEnd} in the file. */
+  private record Cursor(long window, long position, int length, long runEnd) {}
+
+  private final long memoryBytes;
+  private final Map<Long, WireWriter> windows = new TreeMap<>();
+  private final PriorityQueue<Cursor> runs =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Cursor::window).thenComparingLong(Cursor::position));
+  private long heldBytes;
+  private @Nullable FileChannel file;
+
+  WindowSorter(long memoryBytes) {
+    this.memoryBytes = memoryBytes;
+  }
+
+  void add(long window, Consumer<WireWriter> record) throws IOException {
+    WireWriter out = windows.computeIfAbsent(window, unused -> new WireWriter());
+    int before = out.size();
+    record.accept(out);
+    heldBytes += out.size() - before + (before == 0 ? BYTES_PER_WINDOW : 0);
+    if (heldBytes > memoryBytes) {
+      spill();
+    }
+  }
+
+  void drain(Chunks chunks) throws IOException {
+    if (file == null) {
+      for (Map.Entry<Long, WireWriter> window : windows.entrySet()) {
+        chunks.accept(window.getKey(), new WireReader(window.getValue().toByteArray()));
+      }
+      return;
+    }
+    spill();
+    while (!runs.isEmpty()) {
+      Cursor next = runs.remove();
+      chunks.accept(next.window, new WireReader(read(next.position, next.length).array()));
+      enqueue(next.position + next.length, next.runEnd);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private void spill() throws IOException {
+    long start = file().position();
+    for (Map.Entry<Long, WireWriter> window : windows.entrySet()) {
+      byte[] records = window.getValue().toByteArray();
+      ByteBuffer chunk = ByteBuffer.allocate(HEADER_BYTES + records.length);
+      chunk.putLong(window.getKey()).putInt(records.length).put(records).flip();
+      while (chunk.hasRemaining()) {
+        file().write(chunk);
+      }
+    }
+    windows.clear();
+    heldBytes = 0;
+    enqueue(start, file().position());
+  }
+
+  private void enqueue(long position, long runEnd) throws IOException {
+    if (position < runEnd) {
+      ByteBuffer header = read(position, HEADER_BYTES);
+      runs.add(new Cursor(header.getLong(), position + HEADER_BYTES, header.getInt(), runEnd));
+    }
+  }
+
+  private ByteBuffer read(long position, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    while (bytes.hasRemaining()) {
+      if (file().read(bytes, position + bytes.position()) < 0) {
+        throw new EOFException("the temporary file was cut short");
+      }
+    }
+    return bytes.flip();
+  }
+
+  private FileChannel file() throws IOException {
+    if (file == null) {
+      file =
+          FileChannel.open(Files.createTempFile("magpie-fold", ""), READ, WRITE, DELETE_ON_CLOSE);
+    }
+    return file;
+  }
+}
