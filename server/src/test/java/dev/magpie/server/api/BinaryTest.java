@@ -1,0 +1,160 @@
+package dev.magpie.server.api;
+
+import static dev.magpie.server.api.MemoryBackend.OTHER_NODE;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Frames;
+import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Reply;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class BinaryTest extends ServedApi {
+  private static final Receipt ONE = new Receipt(1, List.of());
+
+  @Test
+  void batchesArriveWholeHoweverTheBytesAreCut() throws Exception {
+    Random random = new Random(3);
+    List<byte[]> batches = new ArrayList<>();
+    ByteArrayOutputStream all = new ByteArrayOutputStream();
+    all.writeBytes(Frames.opening());
+    for (int i = 0; i < 200; i++) {
+      batches.add(batch(i, i == 100 ? Batch.MAX_EVENTS : random.nextInt(1 << random.nextInt(12))));
+      all.writeBytes(frame(batches.get(i)));
+    }
+    long startNanos = System.nanoTime();
+    Socket socket = connect();
+    byte[] bytes = all.toByteArray();
+    for (int at = 0; at < bytes.length; ) {
+      int cut = Math.min(bytes.length - at, 1 + random.nextInt(at < 100 ? 2 : 3000));
+      socket.getOutputStream().write(bytes, at, cut);
+      Thread.sleep(at < 100 ? 1 : 0);
+      at += cut;
+    }
+    assertThat(read(socket)).isEqualTo(new Reply.Greeting(10_000, List.of(OTHER_NODE)));
+    for (int i = 0; i < 200; i++) {
+      Reply.Saved saved = (Reply.Saved) read(socket);
+      Batch batch = backend.received.take();
+      assertThat(batch.bytes()).isEqualTo(batches.get(i));
+      assertThat(saved.sequence()).isEqualTo(i);
+      assertThat(saved.receipt().saved()).isEqualTo(batch.size());
+    }
+    int seconds = (int) ((System.nanoTime() - startNanos) / 1_000_000_000);
+    assertThat(backend.hintsAsked.get()).isBetween(1, seconds + 1);
+  }
+
+  @Test
+  void aSlowOrBadBatchHoldsUpNoOther() throws Exception {
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver = b -> b.id().sequence() == 0 ? slow : failedFuture(Refusal.overloaded("busy"));
+    Socket socket = open();
+    byte[] cutShort = Arrays.copyOf(batch(1, 9), 20);
+    for (byte[] batch : List.of(batch(0, 1), cutShort, batch(2, 1))) {
+      socket.getOutputStream().write(frame(batch));
+    }
+    assertRefused(socket, 1, 400);
+    assertThat(assertRefused(socket, 2, 429).betterNode()).isEqualTo(OTHER_NODE);
+    slow.complete(ONE);
+    assertThat(((Reply.Saved) read(socket)).sequence()).isZero();
+  }
+
+  @Test
+  void bytesThatMakeNoSenseEndTheConnection() throws Exception {
+    assertEnds(say(connect(), new byte[] {(byte) 0x89, 'M', 'G', 'P', 9}), 400);
+    assertEnds(say(open(), frame(new byte[0])), 400);
+    assertEnds(say(open(), new byte[] {-1, -1, -1, -1}), 413);
+    assertEnds(say(open(), frame(new byte[Batch.MAX_BYTES + 1])), 413);
+    backend.layout = failedFuture(Refusal.unavailable("still joining"));
+    assertEnds(say(connect(), Frames.opening()), 503);
+    assertThat(backend.received).isEmpty();
+  }
+
+  @Test
+  void readingStopsWhileTooManyAreInFlight() throws Exception {
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver = batch -> slow;
+    Socket socket = open();
+    ByteArrayOutputStream all = new ByteArrayOutputStream();
+    LongStream.range(0, 1000).forEach(i -> all.writeBytes(frame(batch(i, 1))));
+    say(socket, all.toByteArray());
+    await(() -> backend.received.size() >= BinarySession.MAX_IN_FLIGHT);
+    assertThat(settled(backend.received::size)).isLessThan(2 * BinarySession.MAX_IN_FLIGHT);
+    slow.complete(ONE);
+    List<Long> answered = new ArrayList<>();
+    while (answered.size() < 1000) {
+      answered.add(((Reply.Saved) read(socket)).sequence());
+    }
+    assertThat(answered).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aShutdownAnswersWhatIsInFlightAndThenSaysWhy() throws Exception {
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver = batch -> slow;
+    Socket busy = say(open(), frame(batch(7, 1)));
+    Socket idle = open();
+    backend.received.take();
+    Thread closing = new Thread(server::close);
+    closing.start();
+    assertEnds(idle, 503);
+    slow.complete(ONE);
+    assertThat(((Reply.Saved) read(busy)).sequence()).isEqualTo(7);
+    assertEnds(busy, 503);
+    closing.join();
+  }
+
+  private Socket open() throws IOException {
+    Socket socket = say(connect(), Frames.opening());
+    assertThat(read(socket)).isInstanceOf(Reply.Greeting.class);
+    return socket;
+  }
+
+  private static Socket say(Socket socket, byte[] bytes) throws IOException {
+    socket.getOutputStream().write(bytes);
+    return socket;
+  }
+
+  private static Reply read(Socket socket) throws IOException {
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    return Reply.parse(in.readNBytes(in.readInt()));
+  }
+
+  private static Reply.Refused assertRefused(Socket socket, long sequence, int status)
+      throws IOException {
+    Reply.Refused refused = (Reply.Refused) read(socket);
+    assertThat(refused.sequence()).isEqualTo(sequence);
+    assertThat(refused.refusal().status()).isEqualTo(status);
+    return refused;
+  }
+
+  private static void assertEnds(Socket socket, int status) throws IOException {
+    assertRefused(socket, Frames.NO_SEQUENCE, status);
+    assertThat(readToEnd(socket)).isEmpty();
+    socket.close();
+  }
+
+  private static byte[] batch(long sequence, int events) {
+    Event event = new Event(sequence, "m", "r", 1);
+    return Batch.of(new BatchId("a", "s", sequence), Collections.nCopies(events, event)).bytes();
+  }
+
+  private static byte[] frame(byte[] payload) {
+    return ByteBuffer.allocate(4 + payload.length).putInt(payload.length).put(payload).array();
+  }
+}

@@ -1,0 +1,185 @@
+package dev.magpie.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.runtime.NoAnswer;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+
+class HttpTest extends ServedApi {
+  @Test
+  void aBatchIsSavedAndItsReceiptReturned() throws Exception {
+    backend.saver = batch -> completedFuture(new Receipt(1, List.of(new Receipt.Redated(0, 9))));
+    assertThat(call("POST", "/v1/events", batchJson(42, 1)).body())
+        .isEqualTo("{\"saved\":1,\"redated\":[{\"index\":0,\"window\":9}]}");
+    Batch batch = backend.received.remove();
+    assertThat(batch.id()).isEqualTo(new BatchId("a", "s", 42));
+    assertThat(batch.events()).containsExactly(new Event(5, "m", "r", 7));
+  }
+
+  @Test
+  void oneBadEventRefusesTheWholeBatch() throws Exception {
+    String body = batchJson(0, 4).replace("7}]", "-7}]");
+    assertThat(problem(400, call("POST", "/v1/events", body)).path("field").asText())
+        .isEqualTo("events[3].latency_us");
+    assertThat(backend.received).isEmpty();
+  }
+
+  @Test
+  void anUnknownOutcomeAsksForARetry() throws Exception {
+    backend.saver = batch -> failedFuture(new NoAnswer("n2", "it is down"));
+    HttpResponse<String> unknown = call("POST", "/v1/events", batchJson(0, 1));
+    problem(503, unknown);
+    assertThat(unknown.headers().firstValue("Retry-After")).hasValue("1");
+    backend.saver =
+        batch -> {
+          throw new Refusal(Refusal.TOO_OLD, "sequence", "too old");
+        };
+    HttpResponse<String> tooOld = call("POST", "/v1/events", batchJson(0, 1));
+    problem(409, tooOld);
+    assertThat(tooOld.headers().firstValue("Retry-After")).isEmpty();
+  }
+
+  @Test
+  void theLargestBatchFitsInChunksOrGzipped() throws Exception {
+    byte[] body = batchJson(0, Batch.MAX_EVENTS).getBytes(UTF_8);
+    assertThat(send(chunked(body).expectContinue(true)).body()).contains("\"saved\":50000");
+    assertThat(send(gzipped(body)).body()).contains("\"saved\":50000");
+    problem(413, call("POST", "/v1/events", batchJson(0, Batch.MAX_EVENTS + 1)));
+  }
+
+  @Test
+  void tooManyBytesAreRefusedHoweverTheyCome() throws Exception {
+    String padded = batchJson(0, 1) + " ".repeat(Request.MAX_BODY_BYTES);
+    problem(413, call("POST", "/v1/events", padded));
+    problem(413, send(chunked(padded.getBytes(UTF_8))));
+    problem(413, send(gzipped(padded.getBytes(UTF_8))));
+    String asksFirst = postHead(1 << 30).replace("Host", "Expect: 100-continue\r\nHost");
+    assertThat(readToEnd(connectAndSay(asksFirst))).startsWith("HTTP/1.1 413");
+    assertThat(backend.received).isEmpty();
+  }
+
+  @Test
+  void aWrongEncodingIsNamed() throws Exception {
+    for (String encoding : List.of("gzip", "br")) {
+      HttpRequest.Builder request = chunked(batchJson(0, 1).getBytes(UTF_8));
+      assertThat(problem(400, send(request.header("Content-Encoding", encoding))).path("field"))
+          .hasToString("\"Content-Encoding\"");
+    }
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrder() throws Exception {
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver = batch -> slow;
+    Socket socket =
+        connectAndSay(
+            rawPost(batchJson(0, 1))
+                + rawGet("/-/healthy").repeat(500)
+                + rawGet("/-/ready").replace("GET", "HEAD")
+                + "GET /nothing HTTP/1.0\r\n\r\n");
+    backend.received.take();
+    slow.complete(new Receipt(1, List.of()));
+    List<String> answers = List.of(readToEnd(socket).split("(?=HTTP/1.1 )", -1));
+    assertThat(answers).hasSize(503);
+    assertThat(answers.get(0)).endsWith("{\"saved\":1,\"redated\":[]}");
+    assertThat(answers.subList(1, 501)).allMatch(answer -> answer.endsWith("healthy\n"));
+    assertThat(answers.get(501)).containsIgnoringCase("content-length: 6").endsWith("\r\n\r\n");
+    assertThat(answers.get(502)).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
+  void everyMistakeGetsAProblemDocument() throws Exception {
+    problem(404, get("/v2/events"));
+    HttpResponse<String> wrongMethod = call("POST", "/v1/regions", "");
+    problem(405, wrongMethod);
+    assertThat(wrongMethod.headers().firstValue("Allow")).hasValue("GET, HEAD, PUT");
+    for (String garbage :
+        List.of(
+            "nonsense\r\n\r\n",
+            "GET /v1/windows?from=%zz HTTP/1.0\r\n\r\n",
+            "GET /" + "x".repeat(10_000) + " HTTP/1.1\r\n\r\n",
+            postHead(5).replace("Host", "Content-Length: 6\r\nHost"),
+            postHead(-1))) {
+      assertThat(readToEnd(connectAndSay(garbage)))
+          .startsWith("HTTP/1.1 400")
+          .contains("application/problem+json");
+    }
+  }
+
+  @Test
+  void aNodeThatIsNotReadyIsStillHealthy() throws Exception {
+    assertThat(get("/-/ready").statusCode()).isEqualTo(200);
+    backend.ready = false;
+    problem(503, get("/-/ready"));
+    assertThat(get("/-/healthy").statusCode()).isEqualTo(200);
+    assertThat(get("/v1/status").body()).contains("\"ready\":false", "\"waiting_for\"");
+    assertThat(get("/").body()).contains("live.js");
+    assertThat(get("/live.js").body()).contains("v1/stream").doesNotContain("innerHTML");
+  }
+
+  @Test
+  void anOperatorManagesRegionsAndOverrules() throws Exception {
+    call("PUT", "/v1/regions", "{\"regions\":[\"a+b/é\",\"eu\"],\"fixed\":true}");
+    call("DELETE", "/v1/regions/a+b%2F%C3%A9", "");
+    assertThat(problem(400, call("PUT", "/v1/regions", "{\"regions\":[\"x\",\"\"]}")).path("field"))
+        .hasToString("\"regions[1]\"");
+    problem(400, call("PUT", "/v1/regions", ""));
+    assertThat(get("/v1/regions").body())
+        .isEqualTo("{\"regions\":[\"eu\"],\"limit\":1024,\"fixed\":true}");
+
+    HttpRequest.Builder forged = at("/v1/nodes/n3/give-up").POST(BodyPublishers.noBody());
+    problem(403, send(forged.header("Sec-Fetch-Site", "cross-site")));
+    assertThat(call("POST", "/v1/nodes/n2/give-up", "").statusCode()).isEqualTo(200);
+    assertThat(backend.givenUp).containsExactly("n2");
+  }
+
+  @Test
+  void aShutdownAnswersWhatIsInFlight() throws Exception {
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver = batch -> slow;
+    Socket idle = connectAndSay(rawGet("/-/healthy"));
+    readUntil(idle, "healthy\n");
+    Socket busy = connectAndSay(rawPost(batchJson(0, 1)));
+    backend.received.take();
+    Thread closing = new Thread(server::close);
+    closing.start();
+    assertThat(readToEnd(idle)).isEmpty();
+    slow.complete(new Receipt(1, List.of()));
+    assertThat(readToEnd(busy)).startsWith("HTTP/1.1 200").contains("\"saved\":1");
+    busy.close();
+    closing.join();
+    assertThatThrownBy(this::connect).isInstanceOf(IOException.class);
+  }
+
+  private HttpRequest.Builder chunked(byte[] body) {
+    return at("/v1/events")
+        .POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)));
+  }
+
+  private HttpRequest.Builder gzipped(byte[] body) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream out = new GZIPOutputStream(packed)) {
+      out.write(body);
+    }
+    return chunked(packed.toByteArray()).header("Content-Encoding", "gzip");
+  }
+}

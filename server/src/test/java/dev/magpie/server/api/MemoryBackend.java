@@ -1,0 +1,167 @@
+package dev.magpie.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Receipt;
+import dev.magpie.server.cluster.RegionRegistry;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+
+/** A backend whose every answer a test can script. */
+final class MemoryBackend implements Backend, RegionRegistry {
+  record Waiter(long window, CompletableFuture<Void> published) {}
+
+  static final Layout LAYOUT = new Layout(10_000, 8, 2, 2);
+  static final String OTHER_NODE = "http://other:7401";
+
+  final BlockingQueue<Batch> received = new LinkedBlockingQueue<>();
+  final BlockingQueue<String> givenUp = new LinkedBlockingQueue<>();
+  final AtomicInteger hintsAsked = new AtomicInteger();
+  final AtomicInteger resultReads = new AtomicInteger();
+  final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+
+  volatile Function<Batch, CompletableFuture<Receipt>> saver =
+      batch -> completedFuture(new Receipt(batch.size(), List.of()));
+  volatile IntFunction<CompletableFuture<Replay>> replays =
+      group -> completedFuture(() -> completedFuture(List.of()));
+  volatile CompletableFuture<Published> truth = completedFuture(new Published(0, -1));
+  volatile CompletableFuture<Layout> layout = completedFuture(LAYOUT);
+  volatile boolean ready = true;
+  private volatile Published known = new Published(0, -1);
+  private volatile Listing listing = new Listing(List.of(), 1024, false);
+
+  static String resultOf(long window) {
+    return "{\"window\":" + window + "}";
+  }
+
+  synchronized void publish(long first, long latest) {
+    known = new Published(first, latest);
+    truth = completedFuture(known);
+    waiters.stream().filter(w -> w.window <= latest).forEach(w -> w.published.complete(null));
+  }
+
+  @Override
+  public Layout layout() {
+    return layout.join();
+  }
+
+  @Override
+  public CompletableFuture<Receipt> save(Batch batch) {
+    CompletableFuture<Receipt> receipt = saver.apply(batch);
+    received.add(batch);
+    return receipt;
+  }
+
+  @Override
+  public List<String> ingestUrls() {
+    return List.of(OTHER_NODE);
+  }
+
+  @Override
+  public String betterNodeFor(String source) {
+    hintsAsked.incrementAndGet();
+    return OTHER_NODE;
+  }
+
+  @Override
+  public CompletableFuture<Published> published() {
+    return truth;
+  }
+
+  @Override
+  public Published known() {
+    return known;
+  }
+
+  @Override
+  public synchronized CompletableFuture<Void> whenPublished(long window) {
+    if (window <= known.latest()) {
+      return completedFuture(null);
+    }
+    Waiter waiter = new Waiter(window, new CompletableFuture<>());
+    waiters.add(waiter);
+    waiter.published.whenComplete((done, failure) -> waiters.remove(waiter));
+    return waiter.published;
+  }
+
+  /** Gives at most three, so that callers must cope with short pages. */
+  @Override
+  public CompletableFuture<List<byte[]>> results(long from, long to) {
+    resultReads.incrementAndGet();
+    Published now = known;
+    if (from < now.first() || from > now.latest()) {
+      return CompletableFuture.failedFuture(new AssertionError(from + " is not in " + now));
+    }
+    return completedFuture(
+        LongStream.rangeClosed(from, Math.min(to, now.latest()))
+            .limit(3)
+            .mapToObj(window -> resultOf(window).getBytes(UTF_8))
+            .toList());
+  }
+
+  @Override
+  public CompletableFuture<Replay> replay(int group, long from, long to) {
+    return replays.apply(group);
+  }
+
+  @Override
+  public RegionRegistry regions() {
+    return this;
+  }
+
+  @Override
+  public CompletableFuture<Void> giveUpOn(String node) {
+    givenUp.add(node);
+    return completedFuture(null);
+  }
+
+  @Override
+  public boolean ready() {
+    return ready;
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> status() {
+    return completedFuture(
+        new ClusterStatus("n1", ready, List.of(), null, null, null, 0, List.of(), List.of()));
+  }
+
+  @Override
+  public boolean knowsAll(List<String> regions) {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<Void> register(List<String> regions) {
+    return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Listing> list() {
+    return completedFuture(listing);
+  }
+
+  @Override
+  public CompletableFuture<Listing> retire(String region) {
+    List<String> rest = listing.regions().stream().filter(name -> !name.equals(region)).toList();
+    return replace(new Listing(rest, listing.limit(), listing.fixed()));
+  }
+
+  @Override
+  public CompletableFuture<Listing> replace(Listing replacement) {
+    listing = replacement;
+    return list();
+  }
+}

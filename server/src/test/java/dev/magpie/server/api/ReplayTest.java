@@ -1,0 +1,138 @@
+package dev.magpie.server.api;
+
+import static dev.magpie.server.api.MemoryBackend.LAYOUT;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SavedBatch;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class ReplayTest extends ServedApi {
+  private static final String HEADER = "time_ms,source,merchant,region,latency_us,shard,window\n";
+  private static final String PATH = "/v1/replay?from=1&to=1";
+  private static final SavedBatch LARGE =
+      saved("s", OpenWindows.ALL, Collections.nCopies(5000, new Event(10_000, "m", "r", 1)));
+
+  private final AtomicInteger steps = new AtomicInteger();
+
+  @Test
+  void csvHoldsTheEventsPlacedInTheAskedWindows() throws Exception {
+    String odd = "a \"b\"\r\né";
+    SavedBatch first =
+        saved(
+            "x,y",
+            new OpenWindows(1, 2),
+            List.of(
+                new Event(-3, "late", "eu", 1),
+                new Event(19_999, odd, "eu", 2),
+                new Event(20_000, "next", "eu", 3)));
+    SavedBatch second =
+        saved("z", new OpenWindows(2, 3), List.of(new Event(10_000, "moved on", "us", 4)));
+    backend.replays = group -> replayOf(1, group == 0 ? first : second, completedFuture(List.of()));
+    assertThat(get(PATH).body())
+        .isEqualTo(
+            HEADER
+                + ("-3,\"x,y\",late,eu,1," + LAYOUT.shardOf("x,y", "late") + ",1\n")
+                + ("19999,\"x,y\",\"a \"\"b\"\"\r\né\",eu,2,"
+                    + LAYOUT.shardOf("x,y", odd)
+                    + ",1\n"));
+    assertThat(get("/v1/replay?from=2&to=9&group=1").body())
+        .isEqualTo(HEADER + "10000,z,moved on,us,4," + LAYOUT.shardOf("z", "moved on") + ",2\n");
+    problem(400, get(PATH + "&group=2"));
+    problem(400, get(PATH + "&format=xml"));
+  }
+
+  @Test
+  void binaryHoldsEveryBatchAndThenItsEnd() throws Exception {
+    backend.replays = group -> replayOf(50, LARGE, completedFuture(List.of()));
+    var response = HTTP.send(at(PATH + "&format=binary").build(), BodyHandlers.ofInputStream());
+    try (DataInputStream in = new DataInputStream(response.body())) {
+      for (int i = 0; i < 100; i++) {
+        assertThat(in.readNBytes(in.readInt())).isEqualTo(LARGE.toBytes());
+      }
+      assertThat(in.readAllBytes()).containsExactly(0, 0, 0, 0);
+    }
+  }
+
+  @Test
+  void aRefusalByTheLastGroupIsTheStatus() throws Exception {
+    restartWith(new Limits(10, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
+    backend.replays =
+        group ->
+            group == 0
+                ? replayOf(50, LARGE, completedFuture(List.of()))
+                : failedFuture(new Refusal(Refusal.EXPIRED, null, "expired"));
+    problem(410, get(PATH));
+    problem(410, get(PATH));
+  }
+
+  @Test
+  void aFailureMidwaySpoilsBothTheTransferAndTheFile() throws Exception {
+    backend.replays = group -> replayOf(5, LARGE, failedFuture(Refusal.unavailable("disk gone")));
+    assertThatThrownBy(() -> get(PATH)).isInstanceOf(IOException.class);
+    assertThat(readToEnd(connectAndSay("GET " + PATH + " HTTP/1.0\r\n\r\n")))
+        .endsWith(",1\n\"BROKEN OFF: disk gone\n");
+  }
+
+  @Test
+  void aReaderThatStallsHoldsLittleAndFreesItsPlaceWhenItLeaves() throws Exception {
+    restartWith(new Limits(10, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
+    backend.replays = group -> replayOf(5000, LARGE, completedFuture(List.of()));
+    Socket stalled = connectAndSay(rawGet(PATH));
+    assertThat(settled(steps::get)).as("steps of 90 KB each").isLessThan(500);
+    problem(429, get(PATH));
+    backend.replays = group -> replayOf(0, LARGE, completedFuture(List.of()));
+    stalled.close();
+    awaitFreePlace();
+  }
+
+  @Test
+  void aReaderThatNeverReadsIsDropped() throws Exception {
+    for (Limits limits :
+        List.of(
+            new Limits(10, 1, 1 << 20, 1000, LONG_MS, LONG_MS),
+            new Limits(10, 1, 1000, LONG_MS, LONG_MS, LONG_MS))) {
+      restartWith(limits);
+      backend.replays = group -> replayOf(5000, LARGE, completedFuture(List.of()));
+      Socket stalled = connectAndSay(rawGet(PATH));
+      readUntil(stalled, HEADER);
+      backend.replays = group -> replayOf(0, LARGE, completedFuture(List.of()));
+      awaitFreePlace();
+    }
+  }
+
+  private void awaitFreePlace() throws Exception {
+    while (get(PATH).statusCode() != 200) {
+      Thread.sleep(20);
+    }
+  }
+
+  private CompletableFuture<Backend.Replay> replayOf(
+      int times, SavedBatch batch, CompletableFuture<List<SavedBatch>> end) {
+    AtomicInteger left = new AtomicInteger(times);
+    return completedFuture(
+        () -> {
+          steps.incrementAndGet();
+          return left.getAndDecrement() > 0 ? completedFuture(List.of(batch)) : end;
+        });
+  }
+
+  private static SavedBatch saved(String source, OpenWindows open, List<Event> events) {
+    return new SavedBatch(open, Batch.of(new BatchId(source, "s", 0), events));
+  }
+}

@@ -1,0 +1,129 @@
+package dev.magpie.server.api;
+
+import static dev.magpie.server.api.MemoryBackend.resultOf;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Backend.Published;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ResultsTest extends ServedApi {
+  private static final Pattern EVENT = Pattern.compile("id: (\\d+)\ndata: \\{\"window\":\\1}\n\n");
+
+  @Test
+  void aWindowIsUnpublishedThenServedThenExpired() throws Exception {
+    problem(404, get("/v1/windows/latest"));
+    problem(404, get("/v1/windows/-5"));
+    backend.publish(100, 102);
+    assertThat(get("/v1/windows/latest").body()).isEqualTo(resultOf(102));
+    assertThat(get("/v1/windows/100").body()).isEqualTo(resultOf(100));
+    problem(404, get("/v1/windows/103"));
+    problem(404, get("/v1/windows/99"));
+    problem(400, get("/v1/windows/1.5"));
+    backend.publish(101, 101 + 30 * 8640);
+    problem(410, get("/v1/windows/100"));
+  }
+
+  @Test
+  void aLaggingNodeCatchesUpBeforeItAnswers() throws Exception {
+    backend.publish(100, 100);
+    backend.truth = completedFuture(new Published(100, 101));
+    var latest = HTTP.sendAsync(at("/v1/windows/latest").build(), BodyHandlers.ofString());
+    var named = HTTP.sendAsync(at("/v1/windows/101").build(), BodyHandlers.ofString());
+    await(() -> backend.waiters.size() == 2);
+    backend.publish(100, 101);
+    assertThat(List.of(latest.get().body(), named.get().body())).containsOnly(resultOf(101));
+  }
+
+  @Test
+  void aNodeThatIsCutOffServesOnlyWhatCannotHaveChanged() throws Exception {
+    backend.publish(100, 101);
+    backend.truth = failedFuture(Refusal.unavailable("cut off"));
+    assertThat(get("/v1/windows/101").body()).isEqualTo(resultOf(101));
+    assertThat(get("/v1/windows?from=100&to=101").body().lines()).hasSize(2);
+    problem(503, get("/v1/windows/102"));
+    problem(503, get("/v1/windows/latest"));
+    problem(503, get("/v1/windows?from=100&to=102"));
+  }
+
+  @Test
+  void aRangeIsClampedToWhatIsPublished() throws Exception {
+    assertThat(get("/v1/windows?from=0&to=9").body()).isEmpty();
+    backend.publish(100, 5000);
+    assertThat(get("/v1/windows?from=" + Long.MIN_VALUE + "&to=" + Long.MAX_VALUE).body().lines())
+        .containsExactlyElementsOf(
+            LongStream.rangeClosed(100, 5000).mapToObj(MemoryBackend::resultOf).toList());
+    assertThat(readToEnd(connectAndSay("GET /v1/windows?from=101&to=102 HTTP/1.0\r\n\r\n")))
+        .endsWith("\r\n\r\n" + resultOf(101) + "\n" + resultOf(102) + "\n");
+    assertThat(problem(400, get("/v1/windows?from=2&to=1")).path("field").asText()).isEqualTo("to");
+    assertThat(problem(400, get("/v1/windows?to=1")).path("field").asText()).isEqualTo("from");
+  }
+
+  @Test
+  void aStreamStartsWhereItIsToldAndLeavesNoGap() throws Exception {
+    Socket beforeAny = listen("", "");
+    backend.publish(100, 120);
+    Socket fresh = listen("", "");
+    Socket resumed = listen("?from=101", "Last-Event-ID: 110\r\n");
+    Socket expired = listen("?from=3", "");
+    Socket early = listen("?from=150", "");
+    for (int window = 121; window <= 200; window++) {
+      backend.publish(100, window);
+    }
+    assertSees(beforeAny, 100, 200);
+    assertSees(fresh, 120, 200);
+    assertSees(resumed, 111, 200);
+    assertSees(expired, 100, 200);
+    assertSees(early, 150, 200);
+  }
+
+  @Test
+  void aQuietStreamSendsCommentsAndPilesUpNoWaiters() throws Exception {
+    restartWith(new Limits(10, 1, 1 << 20, LONG_MS, LONG_MS, 10));
+    Socket reader = listen("", "");
+    for (int i = 0; i < 5; i++) {
+      readUntil(reader, ": waiting\n\n");
+    }
+    assertThat(backend.waiters.size()).isLessThan(3);
+    backend.publish(7, 7);
+    assertSees(reader, 7, 7);
+  }
+
+  @Test
+  void threeHundredReadersShareTheirReadsAndLeaveNothingBehind() throws Exception {
+    backend.publish(1, 1);
+    List<Socket> readers = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      readers.add(listen("", ""));
+    }
+    await(() -> backend.waiters.size() == 300);
+    backend.publish(1, 2);
+    for (Socket reader : readers) {
+      assertSees(reader, 1, 2);
+      reader.close();
+    }
+    assertThat(backend.resultReads.get()).isLessThan(30);
+    await(backend.waiters::isEmpty);
+  }
+
+  private Socket listen(String query, String headers) throws IOException {
+    Socket socket = connectAndSay("GET /v1/stream" + query + " HTTP/1.1\r\n" + headers + "\r\n");
+    assertThat(readUntil(socket, "retry: 1000\n\n")).contains("200 OK", "text/event-stream");
+    return socket;
+  }
+
+  private static void assertSees(Socket reader, long first, long last) throws IOException {
+    String text = readUntil(reader, resultOf(last) + "\n\n");
+    assertThat(EVENT.matcher(text).results().map(event -> Long.parseLong(event.group(1))))
+        .containsExactlyElementsOf(LongStream.rangeClosed(first, last).boxed().toList());
+  }
+}
