@@ -42,7 +42,11 @@ public final class Batch {
     if (settledBelow < 0 || settledBelow > id.sequence()) {
       throw Refusal.invalid("settled_below", "must lie in [0, sequence]");
     }
-    String[] names = new String[in.count()];
+    int regionCount = in.count();
+    if (regionCount > MAX_EVENTS) {
+      throw tooLarge();
+    }
+    String[] names = new String[regionCount];
     for (int i = 0; i < names.length; i++) {
       names[i] = in.name("region");
     }

@@ -159,7 +159,11 @@ final class Connection extends ChannelDuplexHandler {
   }
 
   private void chargeForUnread() {
-    long unread = channel.isActive() ? channel.bytesBeforeWritable() : 0;
+    long unread = channel.bytesBeforeWritable();
+    if (unread == Long.MAX_VALUE) {
+      // Netty's way to say that output has ended, and so holds nothing.
+      unread = 0;
+    }
     if (unreadAnswers.tryTake(unread - chargedBytes)) {
       chargedBytes = unread;
     } else {

@@ -28,10 +28,10 @@ class BatchJsonTest {
         """
         {"events": [{"latency_us": 1099511627775, "trace": {"merchant": [1.5, null]},
                      "region": "é", "merchant": "\\ud83d\\udc26\\u0000", "time_ms": -9}],
-         "sequence": 9223372036854775807, "v": 2, "session": "s", "source": "a"}
+         "sequence": 9007199254740993, "v": 2, "session": "s", "source": "a"}
         """;
     Batch batch = BatchJson.parse(json.getBytes(UTF_8));
-    assertThat(batch.id()).isEqualTo(new BatchId("a", "s", Long.MAX_VALUE));
+    assertThat(batch.id()).isEqualTo(new BatchId("a", "s", (1L << 53) + 1));
     assertThat(batch.events()).containsExactly(new Event(-9, "🐦\0", "é", (1L << 40) - 1));
   }
 
