@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       RegionsCommand.class,
       GiveUpCommand.class,
       LoadCommand.class,
+      BenchCommand.class,
       FoldCommand.class,
       ShapesCommand.class,
       CommandLine.HelpCommand.class,

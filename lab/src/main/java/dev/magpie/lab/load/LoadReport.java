@@ -23,7 +23,7 @@ public record LoadReport(
     long dropped,
     long refused,
     long unknown,
-    long savedPerS,
+    long savedPerSecond,
     Spread ackMs,
     Spread eventToAckMs,
     long generatorLagMs,

@@ -1,0 +1,53 @@
+package dev.magpie.lab.bench;
+
+import dev.magpie.lab.load.Spread;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The last line of a benchmark. docs/benchmark.md explains each figure; names never change. */
+public record BenchReport(
+    boolean ok,
+    List<String> problems,
+    long seed,
+    long rate,
+    int sources,
+    int nodes,
+    int spread,
+    Windows windows,
+    long savedPerSecond,
+    long lostEvents,
+    double redatedShare,
+    Spread ackMs,
+    Spread eventToAckMs,
+    Spread freshnessMs,
+    Tightness tightness,
+    Cpu cpuSecondsPerMillion,
+    Cpu cores,
+    Memory peakMemoryMb,
+    @Nullable Double storedBytesPerEvent,
+    long generatorLagMs,
+    long retries,
+    long moves,
+    List<Fault> faults) {
+
+  /** {@code first} and {@code last} bound the measured windows; the counts include the warm-up. */
+  public record Windows(
+      long first, long last, int complete, int partial, int missing, int wrong, int unchecked) {}
+
+  /** The worst of the measured windows. */
+  public record Tightness(int certain, double widestCount, double widestLatency) {}
+
+  /** {@code clientIo} is a part of {@code clients}. */
+  public record Cpu(double servers, double clients, double clientIo, double checker) {}
+
+  public record Memory(@Nullable Long node, @Nullable Long load) {}
+
+  /** {@code offsetMs} counts from the window's end. */
+  public record Fault(String kind, String node, long window, long offsetMs) {}
+
+  static double round(double figure) {
+    return BigDecimal.valueOf(figure).round(new MathContext(4)).doubleValue();
+  }
+}

@@ -1,0 +1,113 @@
+package dev.magpie.lab.bench;
+
+import dev.magpie.lab.http.ResultFeed.Arrival;
+import dev.magpie.lab.load.Spread;
+import dev.magpie.lab.verify.Verdict;
+import dev.magpie.protocol.WindowResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** Adds up what a run's windows showed. */
+final class Scoreboard {
+  private static final int VIOLATIONS_PER_WINDOW = 3;
+
+  private final Schedule schedule;
+  private final Histogram freshness = Spread.histogram();
+  private final List<String> problems = new ArrayList<>();
+  private int complete;
+  private int partial;
+  private int wrong;
+  private int unchecked;
+  private long events;
+  private long redated;
+  private int certain = WindowResult.TOP;
+  private double widestCount;
+  private double widestLatency;
+
+  Scoreboard(Schedule schedule) {
+    this.schedule = schedule;
+  }
+
+  /** Returns a line about the window. The verdict is absent if it could not be checked. */
+  String add(Arrival arrival, @Nullable Verdict verdict) {
+    WindowResult result = arrival.result();
+    boolean measured = result.window() >= schedule.measuredFrom();
+    String name = "window " + result.window();
+    if (result.complete()) {
+      complete++;
+    } else {
+      partial++;
+      problems.add(name + " is partial: " + result.missingShards().size() + " shards are missing");
+    }
+    if (verdict == null) {
+      unchecked++;
+      problems.add(name + " could not be checked");
+    } else if (!verdict.holds()) {
+      wrong++;
+      verdict.violations().stream()
+          .limit(VIOLATIONS_PER_WINDOW)
+          .forEach(violation -> problems.add(name + ": " + violation));
+    }
+    if (measured) {
+      measure(arrival, verdict);
+    }
+    return String.format(
+        Locale.ROOT,
+        "%s %s: %s after %,d ms, %,d events, %,d redated, %s",
+        measured ? "window " : "warm-up",
+        result.window(),
+        result.complete() ? "complete" : "PARTIAL",
+        arrival.freshnessMs(),
+        result.events(),
+        result.redatedEvents(),
+        describe(verdict));
+  }
+
+  private void measure(Arrival arrival, @Nullable Verdict verdict) {
+    if (arrival.result().complete()) {
+      freshness.recordValue(Math.max(0, arrival.freshnessMs()));
+    }
+    events += arrival.result().events();
+    redated += arrival.result().redatedEvents();
+    if (verdict != null) {
+      certain = Math.min(certain, verdict.certain());
+      widestCount = Math.max(widestCount, verdict.widestCount());
+      widestLatency = Math.max(widestLatency, verdict.widestLatency());
+    }
+  }
+
+  private static String describe(@Nullable Verdict verdict) {
+    if (verdict == null) {
+      return "UNCHECKED";
+    }
+    return verdict.holds()
+        ? "right (" + verdict.certain() + " certain)"
+        : "WRONG: " + verdict.violations().get(0);
+  }
+
+  List<String> problems() {
+    return List.copyOf(problems);
+  }
+
+  BenchReport.Windows windows() {
+    int missing = (int) (schedule.last() - schedule.first() + 1) - complete - partial;
+    return new BenchReport.Windows(
+        schedule.measuredFrom(), schedule.last(), complete, partial, missing, wrong, unchecked);
+  }
+
+  Spread freshness() {
+    return Spread.of(freshness);
+  }
+
+  double redatedShare() {
+    return BenchReport.round((double) redated / Math.max(1, events));
+  }
+
+  BenchReport.Tightness tightness() {
+    return new BenchReport.Tightness(
+        certain, BenchReport.round(widestCount), BenchReport.round(widestLatency));
+  }
+}
