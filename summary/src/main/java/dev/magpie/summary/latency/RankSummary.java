@@ -115,6 +115,8 @@ final class RankSummary {
   /**
    * Adds two staircases and compresses in one pass from the top. A step of the sum joins the step
    * above it unless that would break tightness; being greedy gives the fewest steps possible.
+   *
+   * <p>This loop is most of a fold. Its choices are as good as random, so it makes them with masks.
    */
   RankSummary plus(RankSummary other, int target) {
     long[] a = steps;
@@ -127,21 +129,24 @@ final class RankSummary {
     int at = -STRIDE;
     long ceiling = -1; // The largest `most` that the step at `at` may take on.
     while (true) {
-      long start = Math.max(a[i + START], b[j + START]);
+      // All ones if that side's step reaches further down, so that it stays on it.
+      long aStays = (a[i + START] - b[j + START]) >> 63;
+      long bStays = (b[j + START] - a[i + START]) >> 63;
+      long start = (a[i + START] & ~aStays) | (b[j + START] & aStays);
       if (start == BELOW_ALL) {
         break;
       }
+      long least = a[i + LEAST] + b[j + LEAST];
       long most = a[i + MOST] + b[j + MOST];
-      if (most > ceiling) {
-        long least = a[i + LEAST] + b[j + LEAST];
-        at += STRIDE;
-        out[at + LEAST] = least;
-        ceiling = least + allowance(least, joinError);
-      }
+      // All ones if this step cannot join. Its `least` is written ahead in any case.
+      long opens = (ceiling - most) >> 63;
+      out[at + STRIDE + LEAST] = least;
+      at += (int) opens & STRIDE;
       out[at + START] = start;
       out[at + MOST] = most;
-      i += a[i + START] == start ? STRIDE : 0;
-      j += b[j + START] == start ? STRIDE : 0;
+      ceiling = (ceiling & ~opens) | ((least + allowance(least, joinError)) & opens);
+      i += (int) ~aStays & STRIDE;
+      j += (int) ~bStays & STRIDE;
     }
     return finish(out, at + STRIDE, count, Math.max(joinError, Math.max(error, other.error)));
   }
