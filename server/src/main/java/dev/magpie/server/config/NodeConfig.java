@@ -44,7 +44,7 @@ public record NodeConfig(
   public static final int DEFAULT_REGION_LIMIT = 1024;
 
   // The list of regions is one document, and ZooKeeper holds none above a megabyte.
-  private static final int MAX_REGION_LIMIT = 4096;
+  public static final int MAX_REGION_LIMIT = 4096;
 
   public NodeConfig {
     roles = Set.copyOf(roles);

@@ -1,0 +1,74 @@
+package dev.magpie.server.cluster.store;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.runtime.Peers;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Holds the entry that says that this node is up.
+ *
+ * <p>A restarted node finds the entry of its last run, whose session has seconds to live. A twin
+ * finds the same. They are told apart by asking the entry's writer whether it still runs.
+ */
+final class Presence {
+  private static final long ASK_MS = 1000;
+
+  /** One run of a node, and the session with which it wrote this. */
+  record Run(String token, String peerAddress, long session) {}
+
+  record IsRunning(String token) implements Peers.Request<Running> {
+    @Override
+    public Class<Running> replyType() {
+      return Running.class;
+    }
+  }
+
+  record Running(boolean yes) {}
+
+  private final Store store;
+  private final Peers peers;
+  private final Endpoint self;
+  private final String token = UUID.randomUUID().toString();
+
+  Presence(Store store, Peers peers, Endpoint self) {
+    this.store = store;
+    this.peers = peers;
+    this.self = self;
+    peers.serve(
+        IsRunning.class,
+        asked -> CompletableFuture.completedFuture(new Running(asked.token().equals(token))));
+  }
+
+  /** Makes the entry ours. False if it had to be written, and so may have been another's. */
+  boolean hold() throws JoinRefused, ExecutionException, InterruptedException {
+    String path = StoredDirectory.PRESENT + "/" + self.id();
+    for (boolean untouched = true; ; untouched = false) {
+      Document entry = store.read(path).get();
+      Run ours = new Run(token, self.peerAddress(), store.sessionId());
+      if (entry.version() != Documents.ABSENT) {
+        Run holder = Json.read(entry.bytes(), Run.class);
+        if (holder.equals(ours)) {
+          return untouched;
+        }
+        if (!holder.token().equals(token) && stillRuns(holder)) {
+          throw new JoinRefused(
+              "another node with the id " + self.id() + " is running at " + holder.peerAddress());
+        }
+      }
+      store.occupy(path, Json.toBytes(ours), entry.version()).get();
+    }
+  }
+
+  private boolean stillRuns(Run run) {
+    return peers
+        .ask(run.peerAddress(), new IsRunning(run.token()), ASK_MS)
+        .thenApply(Running::yes)
+        .exceptionally(silent -> false)
+        .join();
+  }
+}

@@ -1,0 +1,290 @@
+package dev.magpie.server.cluster.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.framework.recipes.cache.CuratorCache;
+import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ConnectStringParser;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A session with ZooKeeper that Curator renews for ever. Paths start at the cluster's root.
+ *
+ * <p>Operations bypass Curator's retries: a write that is sent twice can conflict with itself, and
+ * "false means that it did not take effect" would no longer hold.
+ */
+final class Store implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+
+  // Only presence hangs on the session, so it can be long enough to outlast any election.
+  private static final int SESSION_MS = 6000;
+  private static final long OPERATION_MS = 5000;
+  private static final long HEARTBEAT_MS = 100;
+  private static final long LATE_MS = 200;
+
+  /** One of ZooKeeper's handles, which lives as long as its session. */
+  private record Session(ZooKeeper zk, ServerPicker picker) {}
+
+  private final List<InetSocketAddress> servers = new ArrayList<>();
+  private final String root;
+  private final CuratorFramework curator;
+  private final ScheduledExecutorService watchdog =
+      Executors.newSingleThreadScheduledExecutor(task -> daemon("metadata-watchdog", task));
+  private volatile @Nullable Session session;
+
+  Store(NodeConfig config) {
+    String external = config.zookeeper();
+    if (external == null) {
+      List<Endpoint> voters = new ArrayList<>(config.voters());
+      Collections.shuffle(voters);
+      voters.sort(Comparator.comparing(voter -> !voter.equals(config.self())));
+      for (Endpoint voter : voters) {
+        servers.add(InetSocketAddress.createUnresolved(voter.host(), voter.ports().metadata()));
+      }
+      root = "/magpie";
+    } else {
+      ConnectStringParser parsed = new ConnectStringParser(external);
+      servers.addAll(parsed.getServerAddresses());
+      Collections.shuffle(servers);
+      root = parsed.getChrootPath();
+    }
+    curator =
+        CuratorFrameworkFactory.builder()
+            .connectString("chosen-by-the-picker")
+            .ensembleTracker(false)
+            .sessionTimeoutMs(SESSION_MS)
+            .connectionTimeoutMs(SESSION_MS)
+            .retryPolicy(new RetryNTimes(3, 100))
+            .zookeeperFactory((names, timeoutMs, watcher, readOnly) -> open(names, watcher))
+            .build();
+    curator.start();
+    watchdog.scheduleWithFixedDelay(this::leaveSilentServer, 0, HEARTBEAT_MS, MILLISECONDS);
+  }
+
+  static Thread daemon(String name, Runnable task) {
+    Thread thread = new Thread(task, name);
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  static <T> CompletableFuture<T> outOfReach() {
+    return CompletableFuture.failedFuture(
+        Refusal.unavailable("the metadata store is out of reach"));
+  }
+
+  boolean connected() {
+    Session now = session();
+    return now.picker().connected() && now.zk().getState().isConnected();
+  }
+
+  long sessionId() {
+    return session().zk().getSessionId();
+  }
+
+  /** Not yet started. It catches up by itself after an outage or a new session. */
+  CuratorCache cacheOf(String path) {
+    return CuratorCache.build(curator, absolute(path));
+  }
+
+  CompletableFuture<Document> read(String path) {
+    return call(
+        (zk, result) ->
+            zk.getData(
+                absolute(path),
+                false,
+                (code, p, context, bytes, stat) ->
+                    settle(
+                        result,
+                        code,
+                        Code.NONODE,
+                        () ->
+                            stat == null
+                                ? new Document(new byte[0], Documents.ABSENT)
+                                : new Document(bytes, stat.getVersion())),
+                null));
+  }
+
+  /**
+   * ZooKeeper's {@code sync} is not enough: a deposed leader answers it alone. An empty transaction
+   * needs a quorum, and the read that follows it on this session sees all that came before.
+   */
+  CompletableFuture<Document> readLatest(String path) {
+    return transact(Op.check("/", -1)).thenCompose(voted -> read(path));
+  }
+
+  CompletableFuture<Boolean> write(String path, byte[] bytes, int version) {
+    return transact(
+        version == Documents.ABSENT
+            ? create(absolute(path), bytes, CreateMode.PERSISTENT)
+            : Op.setData(absolute(path), bytes, version));
+  }
+
+  CompletableFuture<Boolean> overwrite(String path, byte[] bytes) {
+    return transact(Op.setData(absolute(path), bytes, -1))
+        .thenCompose(
+            done ->
+                done
+                    ? CompletableFuture.completedFuture(true)
+                    : write(path, bytes, Documents.ABSENT));
+  }
+
+  /**
+   * Writes a value that ends with this session, in one step with removing the one that was read.
+   */
+  CompletableFuture<Boolean> occupy(String path, byte[] bytes, int version) {
+    Op create = create(absolute(path), bytes, CreateMode.EPHEMERAL);
+    return version == Documents.ABSENT
+        ? transact(create)
+        : transact(Op.delete(absolute(path), version), create);
+  }
+
+  CompletableFuture<List<String>> children(String path) {
+    return call(
+        (zk, result) ->
+            zk.getChildren(
+                absolute(path),
+                false,
+                (code, p, context, names) -> settle(result, code, Code.OK, () -> names),
+                null));
+  }
+
+  /** Makes the folder, and the root and those above it, unless they exist. */
+  CompletableFuture<Boolean> makeFolder(String path) {
+    String folders = absolute(path) + "/";
+    CompletableFuture<Boolean> made = CompletableFuture.completedFuture(true);
+    for (int end = folders.indexOf('/', 1); end > 0; end = folders.indexOf('/', end + 1)) {
+      String folder = folders.substring(0, end);
+      // Looking first: in a shared ZooKeeper we may have no right to create the upper ones.
+      made =
+          made.thenCompose(above -> exists(folder))
+              .thenCompose(
+                  there ->
+                      there
+                          ? CompletableFuture.completedFuture(true)
+                          : transact(create(folder, new byte[0], CreateMode.PERSISTENT)));
+    }
+    return made;
+  }
+
+  @Override
+  public void close() {
+    watchdog.shutdownNow();
+    session().picker().close();
+    curator.close();
+  }
+
+  private CompletableFuture<Boolean> exists(String absolutePath) {
+    return call(
+        (zk, result) ->
+            zk.exists(
+                absolutePath,
+                false,
+                (code, p, context, stat) -> settle(result, code, Code.NONODE, () -> stat != null),
+                null));
+  }
+
+  /** False if a version or an absence was not as expected. */
+  private CompletableFuture<Boolean> transact(Op... steps) {
+    return call(
+        (zk, result) ->
+            zk.multi(
+                List.of(steps),
+                (code, p, context, results) -> {
+                  switch (Code.get(code)) {
+                    case BADVERSION, NODEEXISTS, NONODE -> result.complete(false);
+                    default -> settle(result, code, Code.OK, () -> true);
+                  }
+                },
+                null));
+  }
+
+  private <T> CompletableFuture<T> call(BiConsumer<ZooKeeper, CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    operation.accept(session().zk(), result);
+    return result.orTimeout(OPERATION_MS, MILLISECONDS);
+  }
+
+  private static <T> void settle(
+      CompletableFuture<T> result, int code, Code alsoFine, Supplier<T> value) {
+    if (code == Code.OK.intValue() || code == alsoFine.intValue()) {
+      result.complete(value.get());
+    } else {
+      result.completeExceptionally(
+          Refusal.unavailable("the metadata store failed: " + Code.get(code)));
+    }
+  }
+
+  private static Op create(String absolutePath, byte[] bytes, CreateMode mode) {
+    return Op.create(absolutePath, bytes, ZooDefs.Ids.OPEN_ACL_UNSAFE, mode);
+  }
+
+  private String absolute(String path) {
+    return root + "/" + path;
+  }
+
+  private Session session() {
+    return Objects.requireNonNull(session);
+  }
+
+  private ZooKeeper open(String names, Watcher watcher) throws IOException {
+    ServerPicker picker = new ServerPicker(servers);
+    ZKClientConfig settings = new ZKClientConfig();
+    // Without a login file SASL does nothing but look up the server's name, which can hang.
+    if (System.getProperty("java.security.auth.login.config") == null) {
+      settings.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+    }
+    ZooKeeper zk = new ZooKeeper(names, SESSION_MS, watcher, false, picker, settings);
+    session = new Session(zk, picker);
+    return zk;
+  }
+
+  /**
+   * A late heartbeat proves little, as it queues behind writes that wait for a disk. So the server
+   * is asked on a second connection before we drop the first, and with it the writes under way.
+   */
+  private void leaveSilentServer() {
+    Session now = session();
+    if (!connected() || answersInTime() || !now.picker().shouldMove()) {
+      return;
+    }
+    try {
+      now.zk().getTestable().closeSocket();
+      // The client notices only when it has something to send.
+      exists("/");
+    } catch (IOException e) {
+      LOG.debug("Could not close the connection to a silent server", e);
+    }
+  }
+
+  private boolean answersInTime() {
+    return exists("/").orTimeout(LATE_MS, MILLISECONDS).exceptionally(late -> false).join();
+  }
+}

@@ -1,0 +1,90 @@
+package dev.magpie.server.cluster.voter;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+
+/** A voter's files. Unlike ZooKeeper's own class, it reports failed writes and holes in its log. */
+final class Database extends ZKDatabase {
+  private static final int KEPT_SNAPSHOTS = 3;
+  private static final int LEAST_ROOM_BYTES = 256 * 1024;
+
+  private final Consumer<IOException> writeFailed;
+  private final AtomicBoolean digestDiffers = new AtomicBoolean();
+
+  Database(Path dir, Consumer<IOException> writeFailed) throws IOException {
+    super(new FileTxnSnapLog(dir.toFile(), dir.toFile()));
+    this.writeFailed = writeFailed;
+    getDataTree().addDigestWatcher(zxid -> digestDiffers.set(true));
+  }
+
+  /** Throws unless the disk takes a write, so that a full one is not mistaken for a damaged one. */
+  static void checkRoom(Path dir) throws IOException {
+    Path probe = Files.createDirectories(dir).resolve("probe");
+    try {
+      Files.write(
+          probe, new byte[LEAST_ROOM_BYTES], StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+    } finally {
+      Files.deleteIfExists(probe);
+    }
+  }
+
+  /** Moves the files out of the way. They are never deleted, in case they turn out to be needed. */
+  static Path setAside(Path dir) throws IOException {
+    for (int number = 1; ; number++) {
+      Path aside = dir.resolveSibling(dir.getFileName() + ".damaged-" + number);
+      if (!Files.exists(aside)) {
+        return Files.move(dir, aside);
+      }
+    }
+  }
+
+  static void purge(Path dir) throws IOException {
+    PurgeTxnLog.purge(dir.toFile(), dir.toFile(), KEPT_SNAPSHOTS);
+  }
+
+  FileTxnSnapLog files() {
+    return snapLog;
+  }
+
+  /**
+   * Whether the tree that was loaded differs from the one that the log was written for. ZooKeeper
+   * takes zeros in a log for its end and goes on with the next, and would only log the mismatch.
+   */
+  boolean hasHoles() {
+    return digestDiffers.get();
+  }
+
+  /** The server loads again when it starts, after we have done so to check. */
+  @Override
+  public long loadDataBase() throws IOException {
+    return isInitialized() ? getDataTreeLastProcessedZxid() : super.loadDataBase();
+  }
+
+  @Override
+  public boolean append(Request request) throws IOException {
+    try {
+      return super.append(request);
+    } catch (IOException e) {
+      writeFailed.accept(e);
+      throw e;
+    }
+  }
+
+  @Override
+  public void commit() throws IOException {
+    try {
+      super.commit();
+    } catch (IOException e) {
+      writeFailed.accept(e);
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package dev.magpie.server.cluster.voter;
+
+import dev.magpie.server.cluster.voter.Standing.Position;
+import dev.magpie.server.cluster.voter.Standing.Term;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.StateSummary;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * ZooKeeper's server, with the {@link Guard} in its way and quicker to give up on a silent leader.
+ * It only ever waits or goes back to electing, which ZooKeeper must survive anyway.
+ */
+final class GuardedPeer extends QuorumPeer {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedPeer.class);
+
+  // The leader pings twice a tick. Neither a ping nor its answer waits for a disk.
+  private static final int TICK_MS = 100;
+  private static final int LEADER_SILENCE_MS = 500;
+  private static final int FOLLOWERS_SILENCE_MS = 1500;
+  private static final int SLOW_DISK_MS = 10_000;
+  private static final int SETTLE_MS = 5000;
+  private static final long STAND_ASIDE_MS = 1000;
+
+  private final Witnesses witnesses;
+  private final Guard guard;
+  private final Consumer<IOException> diskFailed;
+  private volatile @Nullable Term term;
+  private volatile long promisedEpoch;
+  private boolean standAside;
+
+  GuardedPeer(NodeConfig config, Witnesses witnesses, Consumer<IOException> diskFailed)
+      throws IOException {
+    this.witnesses = witnesses;
+    this.guard = new Guard(witnesses, SETTLE_MS);
+    this.diskFailed = diskFailed;
+    boolean everywhere = bound(config, 0).getAddress().isAnyLocalAddress();
+    Map<Long, QuorumServer> servers = new HashMap<>();
+    for (Endpoint voter : config.voters()) {
+      long number = servers.size() + 1L;
+      boolean self = voter.equals(config.self());
+      String host = self && !everywhere ? config.listen() : voter.host();
+      servers.put(
+          number,
+          new QuorumServer(
+              number,
+              new InetSocketAddress(host, voter.ports().quorum()),
+              new InetSocketAddress(host, voter.ports().election())));
+    }
+    setMyid(config.voters().indexOf(config.self()) + 1L);
+    setQuorumVerifier(new QuorumMaj(servers), false);
+    setQuorumListenOnAllIPs(everywhere);
+    setElectionType(3);
+    setTickTime(TICK_MS);
+    setInitLimit(SETTLE_MS / TICK_MS);
+    setSyncLimit(FOLLOWERS_SILENCE_MS / TICK_MS);
+    setConnectToLearnerMasterLimit(10);
+    setMinSessionTimeout(4000);
+    setMaxSessionTimeout(60_000);
+    setDaemon(true);
+  }
+
+  /** Reads the database and the epochs, or throws if they are damaged. */
+  void load(Database database) throws IOException {
+    setTxnFactory(database.files());
+    setZKDatabase(database);
+    initConfigInZKDatabase();
+    // The one public way to make the server load and check them without starting.
+    getLastLoggedZxid();
+    promisedEpoch = getAcceptedEpoch();
+  }
+
+  void open(NodeConfig config) throws IOException {
+    NIOServerCnxnFactory clients = new NIOServerCnxnFactory();
+    setCnxnFactory(clients);
+    // No limit for one address: a machine may hold any number of nodes.
+    clients.configure(bound(config, config.ports().metadata()), 0, 1024, false);
+    start();
+  }
+
+  Guard guard() {
+    return guard;
+  }
+
+  boolean serving() {
+    return getZabState() == ZabState.BROADCAST && getPeerState() != ServerState.LOOKING;
+  }
+
+  Standing standing(@Nullable String clusterId) {
+    return new Standing(clusterId, true, guard.proven(), promisedEpoch, term);
+  }
+
+  /** ZooKeeper calls this when, and only when, it promises an epoch that it never has before. */
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    Term promise = new Term(getCurrentVote().getId(), epoch, position());
+    promisedEpoch = epoch;
+    try {
+      super.setAcceptedEpoch(epoch);
+    } catch (IOException e) {
+      diskFailed.accept(e);
+      throw e;
+    }
+    term = promise;
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    try {
+      super.setCurrentEpoch(epoch);
+    } catch (IOException e) {
+      diskFailed.accept(e);
+      throw e;
+    }
+  }
+
+  @Override
+  public void setZabState(ZabState state) {
+    try {
+      if (state == ZabState.SYNCHRONIZATION && getPeerState() == ServerState.FOLLOWING) {
+        guard.awaitCompany(getCurrentVote().getId(), promisedEpoch);
+      } else if (state == ZabState.BROADCAST) {
+        caughtUp();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException stop) {
+      throw new IllegalStateException("shutting down", stop);
+    }
+    super.setZabState(state);
+  }
+
+  private void caughtUp() throws IOException {
+    long leaderId = getCurrentVote().getId();
+    Term promised = term;
+    if (promised == null || promised.leader() != leaderId || promised.epoch() != promisedEpoch) {
+      term = new Term(leaderId, promisedEpoch, position());
+    }
+    guard.prove();
+    if (getPeerState() == ServerState.FOLLOWING) {
+      follower.getSocket().setSoTimeout(LEADER_SILENCE_MS);
+    } else {
+      LOG.info("This voter leads the metadata, in epoch {}", promisedEpoch);
+    }
+  }
+
+  /** Without a pause, the same two could elect the same leader before the one ahead is heard. */
+  @Override
+  protected Election makeLEStrategy() {
+    if (standAside) {
+      standAside = false;
+      try {
+        Thread.sleep(STAND_ASIDE_MS);
+      } catch (InterruptedException stop) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    return super.makeLEStrategy();
+  }
+
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
+    return new GuardedLeader(new LeaderZooKeeperServer(files, this, getZkDb()));
+  }
+
+  private Position position() throws IOException {
+    return new Position(getCurrentEpoch(), getLastLoggedZxid());
+  }
+
+  private static InetSocketAddress bound(NodeConfig config, int port) throws IOException {
+    return new InetSocketAddress(InetAddress.getByName(config.listen()), port);
+  }
+
+  private final class GuardedLeader extends Leader {
+    GuardedLeader(LeaderZooKeeperServer server) throws IOException {
+      super(GuardedPeer.this, server);
+    }
+
+    /** ZooKeeper looks only at the first quorum to arrive, but we may need one voter more. */
+    @Override
+    public long getEpochToPropose(long voter, long accepted)
+        throws IOException, InterruptedException {
+      return super.getEpochToPropose(voter, Math.max(accepted, witnesses.highestEpoch()));
+    }
+
+    /** Discovery cannot end without the leader's own acknowledgement, so we hold that back. */
+    @Override
+    public void waitForEpochAck(long voter, StateSummary summary)
+        throws IOException, InterruptedException {
+      if (voter == getMyId()) {
+        Term own = term;
+        if (own == null || own.leader() != voter || own.epoch() != promisedEpoch) {
+          throw new IOException("the new epoch is not on disk");
+        }
+        try {
+          guard.awaitBackers(own);
+        } catch (Guard.Opposed opposed) {
+          standAside = true;
+          throw opposed;
+        }
+      }
+      super.waitForEpochAck(voter, summary);
+    }
+
+    /** How late a follower's fsync may be. Tied to the pings, slow disks would end every term. */
+    @Override
+    public int syncTimeout() {
+      return SLOW_DISK_MS;
+    }
+  }
+}

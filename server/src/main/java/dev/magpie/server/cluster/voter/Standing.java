@@ -1,0 +1,61 @@
+package dev.magpie.server.cluster.voter;
+
+import dev.magpie.server.runtime.Peers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a voter tells the others about itself.
+ *
+ * @param clusterId that of its data directory, if it has joined one
+ * @param loaded its database is open; without one it backs nobody
+ * @param proven it has caught up since it opened its database, or an operator vouches for it
+ * @param acceptedEpoch it has promised, on disk, to follow no leader of a lower one
+ * @param term the last that it entered; kept in memory, so that a restart withdraws it
+ */
+record Standing(
+    @Nullable String clusterId,
+    boolean loaded,
+    boolean proven,
+    long acceptedEpoch,
+    @Nullable Term term) {
+
+  /** How far a voter's history reaches, in the order by which ZooKeeper elects. */
+  record Position(long epoch, long zxid) {
+    boolean isAfter(Position other) {
+      return epoch != other.epoch ? epoch > other.epoch : zxid > other.zxid;
+    }
+  }
+
+  /** A voter's promise to one leader, and where the voter stood when it gave it. */
+  record Term(long leader, long epoch, Position from) {}
+
+  /** Asks for a voter's standing; with {@code vouch}, first makes it trust its disk. */
+  record Ask(boolean vouch) implements Peers.Request<Standing> {
+    @Override
+    public Class<Standing> replyType() {
+      return Standing.class;
+    }
+  }
+
+  /** Whether it is bound to this leader, and has promised nothing later. */
+  boolean isIn(long leader, long epoch) {
+    return term != null
+        && term.leader() == leader
+        && term.epoch() == epoch
+        && acceptedEpoch == epoch;
+  }
+
+  /** Whether it is bound to the leader of this term, and holds nothing that the leader lacks. */
+  boolean backs(Term leading) {
+    return isIn(leading.leader(), leading.epoch()) && !isAheadOf(leading);
+  }
+
+  /** Whether it will never back this term, however long we wait. */
+  boolean opposes(Term leading) {
+    return acceptedEpoch >= leading.epoch() && !backs(leading);
+  }
+
+  private boolean isAheadOf(Term leading) {
+    return term != null && term.from().isAfter(leading.from());
+  }
+}

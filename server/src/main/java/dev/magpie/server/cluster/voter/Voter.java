@@ -1,0 +1,279 @@
+package dev.magpie.server.cluster.voter;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.cluster.store.Identity;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.runtime.Peers;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.zookeeper.server.ExitCode;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs this node's ZooKeeper server, and starts it again whenever it fails. */
+public final class Voter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+  private static final long ROUND_MS = 500;
+  private static final long PURGE_ROUNDS = 120;
+  private static final long MAX_BACK_OFF_MS = 4000;
+  private static final long STOP_MS = 5000;
+
+  // ZooKeeper takes these only as properties of the whole process.
+  private static final Map<String, String> TUNING =
+      Map.of(
+          "zookeeper.admin.enableServer", "false",
+          "zookeeper.jmx.log4j.disable", "true",
+          "zookeeper.cnxTimeout", "500",
+          "zookeeper.fastleader.minNotificationInterval", "50",
+          "zookeeper.fastleader.maxNotificationInterval", "500",
+          "zookeeper.leader.maxTimeToWaitForEpoch", "500",
+          "zookeeper.nio.numSelectorThreads", "1",
+          "zookeeper.nio.numWorkerThreads", "2",
+          "zookeeper.preAllocSize", "1024",
+          "zookeeper.snapCount", "10000");
+
+  // Where ZooKeeper would end the process, it fails the voter whose thread that is.
+  private static final InheritableThreadLocal<BlockingQueue<IOException>> FAILURES =
+      new InheritableThreadLocal<>();
+
+  static {
+    TUNING.forEach(System.getProperties()::putIfAbsent);
+    ServiceUtils.setSystemExitProcedure(Voter::failInsteadOfExiting);
+  }
+
+  /** The fault lies in the files, not in the disk or the network. */
+  private static final class Damaged extends IOException {
+    Damaged(String what, @Nullable Throwable cause) {
+      super(what, cause);
+    }
+  }
+
+  private final NodeConfig config;
+  private final Path dir;
+  private final @Nullable String clusterId;
+  private final Witnesses witnesses;
+  private final Thread keeper = new Thread(this::keep, "voter");
+  private volatile @Nullable GuardedPeer peer;
+  private volatile boolean vouchedFor;
+  private volatile String obstacle = "is starting";
+  private volatile boolean closed;
+  private long backOffMs = ROUND_MS;
+
+  private Voter(NodeConfig config, Peers peers) throws IOException {
+    this.config = config;
+    dir = config.dataDir().resolve("voter");
+    clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
+    witnesses = new Witnesses(config, peers, clusterId);
+  }
+
+  /** Returns at once. */
+  public static Voter start(NodeConfig config, Peers peers) throws IOException {
+    Voter voter = new Voter(config, peers);
+    peers.serve(Standing.Ask.class, ask -> CompletableFuture.completedFuture(voter.answer(ask)));
+    voter.keeper.setDaemon(true);
+    voter.keeper.start();
+    return voter;
+  }
+
+  /**
+   * Makes every voter that answers trust its disk, so that a bare quorum can go on. If one of those
+   * disks is old, metadata may be lost. Works from any node, and needs no quorum.
+   *
+   * @return the ids of the voters that were reached
+   */
+  public static CompletableFuture<List<String>> overrule(NodeConfig config, Peers peers) {
+    List<CompletableFuture<@Nullable String>> asked =
+        config.voters().stream()
+            .map(
+                voter ->
+                    peers
+                        .ask(voter.peerAddress(), new Standing.Ask(true), Witnesses.ASK_MS)
+                        .<@Nullable String>handle((its, silent) -> its == null ? null : voter.id()))
+            .toList();
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            all -> asked.stream().map(CompletableFuture::join).filter(Objects::nonNull).toList());
+  }
+
+  /** For an operator: why this voter does not serve. Empty when it does. */
+  public List<String> waitingFor() {
+    GuardedPeer now = peer;
+    return now != null && now.serving()
+        ? List.of()
+        : List.of("voter " + config.id() + " " + obstacle);
+  }
+
+  public boolean leads() {
+    GuardedPeer now = peer;
+    return now != null && now.serving() && now.getPeerState() == ServerState.LEADING;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    keeper.interrupt();
+    try {
+      keeper.join(2 * STOP_MS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Standing answer(Standing.Ask ask) {
+    GuardedPeer now = peer;
+    if (ask.vouch() && (now == null || !now.guard().proven())) {
+      LOG.warn("An operator vouches for this voter's disk");
+      vouchedFor = true;
+      if (now != null) {
+        now.guard().prove();
+      }
+    }
+    return now == null ? new Standing(clusterId, false, false, 0, null) : now.standing(clusterId);
+  }
+
+  private void keep() {
+    try {
+      while (!closed) {
+        try {
+          try {
+            runOnce();
+          } catch (Damaged damaged) {
+            replaceFiles(damaged);
+          }
+        } catch (IOException | RuntimeException e) {
+          waitBecause("has failed, and keeps trying to start again: " + e);
+          Thread.sleep(backOffMs);
+          backOffMs = Math.min(2 * backOffMs, MAX_BACK_OFF_MS);
+        }
+      }
+    } catch (InterruptedException stop) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** One life of the server, from reading its files to its first failure. */
+  private void runOnce() throws IOException, InterruptedException {
+    BlockingQueue<IOException> failures = new LinkedBlockingQueue<>();
+    FAILURES.set(failures);
+    Database.checkRoom(dir);
+    GuardedPeer fresh = new GuardedPeer(config, witnesses, failures::add);
+    load(fresh, new Database(dir, failures::add));
+    try {
+      peer = fresh;
+      if (vouchedFor) {
+        fresh.guard().prove();
+      }
+      // An election before then could not be accepted, and would only use up epochs.
+      while (!hearsEnough(fresh)) {
+        LOG.debug("Too few voters are up");
+      }
+      fresh.open(config);
+      throw watch(fresh, failures);
+    } finally {
+      peer = null;
+      Thread.interrupted();
+      fresh.shutdown();
+      fresh.join(STOP_MS);
+    }
+  }
+
+  private void load(GuardedPeer fresh, Database database) throws IOException {
+    try {
+      fresh.load(database);
+    } catch (IOException | RuntimeException e) {
+      database.close();
+      throw new Damaged(String.valueOf(e.getCause() == null ? e : e.getCause()), e);
+    }
+    if (database.hasHoles() && !vouchedFor) {
+      database.close();
+      throw new Damaged("its log has holes", null);
+    }
+  }
+
+  private IOException watch(GuardedPeer running, BlockingQueue<IOException> failures)
+      throws IOException, InterruptedException {
+    for (long round = 1; ; round++) {
+      if (running.serving()) {
+        obstacle = "is electing a leader";
+        vouchedFor = false;
+        backOffMs = ROUND_MS;
+      } else {
+        hearsEnough(running);
+      }
+      IOException failure = failures.poll(ROUND_MS, MILLISECONDS);
+      if (failure != null || !running.isAlive()) {
+        return failure == null ? new IOException("the server's thread has ended") : failure;
+      }
+      if (round % PURGE_ROUNDS == 0) {
+        Database.purge(dir);
+      }
+    }
+  }
+
+  /** Whether enough voters are up for this one to take part. If not, notes which it waits for. */
+  private boolean hearsEnough(GuardedPeer running) throws InterruptedException {
+    boolean proven = running.guard().proven();
+    int needed = witnesses.quorum() - (proven ? 1 : 0);
+    Map<String, Standing> heard = witnesses.hear(ROUND_MS, now -> now.size() >= needed);
+    if (heard.size() >= needed) {
+      obstacle = "is electing a leader";
+      return true;
+    }
+    String others = (needed - heard.size()) + " more of the voters " + witnesses.missingFrom(heard);
+    waitBecause(
+        proven
+            ? "has no quorum, and waits for " + others
+            : "has restarted and cannot know that its disk is current; it waits for "
+                + others
+                + ", or for an operator to overrule it");
+    return false;
+  }
+
+  /**
+   * Starts from nothing, but only while enough others have their data. The same fault on every
+   * voter must not make each throw away its own.
+   */
+  private void replaceFiles(Damaged damaged) throws IOException, InterruptedException {
+    int needed = vouchedFor ? 1 : witnesses.quorum();
+    Map<String, Standing> heard = witnesses.hear(4 * ROUND_MS, now -> now.size() >= needed);
+    if (heard.size() >= needed) {
+      Path aside = Database.setAside(dir);
+      LOG.warn("Moved this voter's damaged files to {} ({})", aside, damaged.getMessage());
+    } else {
+      String hope =
+          witnesses.none()
+              ? "there is no other copy"
+              : "waits for a copy from the voters " + witnesses.missingFrom(heard);
+      waitBecause("cannot use " + dir + " (" + damaged.getMessage() + "), and " + hope);
+    }
+  }
+
+  private void waitBecause(String reason) {
+    if (!reason.equals(obstacle) && !closed) {
+      LOG.info("This voter {}", reason);
+    }
+    obstacle = reason;
+  }
+
+  private static void failInsteadOfExiting(int code) {
+    String what = "ZooKeeper gave up with code " + code;
+    BlockingQueue<IOException> failures = FAILURES.get();
+    if (failures != null) {
+      failures.add(
+          code == ExitCode.QUORUM_PACKET_ERROR.getValue()
+              ? new Damaged("its log cannot be cut back to the leader's", null)
+              : new IOException(what));
+    }
+    throw new IllegalStateException(what);
+  }
+}
