@@ -26,7 +26,7 @@ final class Problems {
   static Refusal refusalOf(Throwable failure) {
     Throwable cause = Loop.cause(failure);
     if (cause instanceof Refusal refusal) {
-      return refusal;
+      return refusal.status() == Refusal.MOVED ? Refusal.unavailable(refusal.detail()) : refusal;
     }
     if (cause instanceof NoAnswer) {
       return Refusal.unavailable(String.valueOf(cause.getMessage()));

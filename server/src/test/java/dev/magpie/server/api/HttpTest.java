@@ -49,6 +49,8 @@ class HttpTest extends ServedApi {
     HttpResponse<String> unknown = call("POST", "/v1/events", batchJson(0, 1));
     problem(503, unknown);
     assertThat(unknown.headers().firstValue("Retry-After")).hasValue("1");
+    backend.saver = batch -> failedFuture(new Refusal(Refusal.MOVED, null, "not mine"));
+    problem(503, call("POST", "/v1/events", batchJson(0, 1)));
     backend.saver =
         batch -> {
           throw new Refusal(Refusal.TOO_OLD, "sequence", "too old");

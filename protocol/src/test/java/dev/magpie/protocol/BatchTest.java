@@ -1,0 +1,134 @@
+package dev.magpie.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class BatchTest {
+  static final BatchId ID = new BatchId("a", "s", 300);
+  static final List<Event> EVENTS =
+      List.of(new Event(1000, "m", "eu", 5), new Event(999, "é", "us", 128));
+
+  /** Saved logs hold these bytes, so a change needs a new version. */
+  @Test
+  void theFormatIsFixed() {
+    assertThat(HexFormat.of().formatHex(Batch.of(ID, EVENTS).bytes()))
+        .isEqualTo(
+            "01"
+                + "0161"
+                + "0173"
+                + "ac02"
+                + "00"
+                + "02026575027573"
+                + "02"
+                + "016d00d00f05"
+                + "02c3a901018001");
+  }
+
+  @Test
+  void eventsComeBackAsTheyWentIn() {
+    Random random = new Random(5);
+    long farMs = Event.TIME_LIMIT_MS - 1;
+    List<Event> events = new ArrayList<>();
+    events.add(new Event(farMs, "x".repeat(128), "r", Event.LATENCY_LIMIT_US - 1));
+    events.add(new Event(-farMs, "🐦", "r", 0));
+    for (int i = 0; i < 5000; i++) {
+      long timeMs = random.nextLong() >> random.nextInt(12, 64);
+      long latencyUs = random.nextLong() >>> random.nextInt(24, 64);
+      events.add(new Event(timeMs, "m" + random.nextInt(), "r" + random.nextInt(200), latencyUs));
+    }
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(EVENTS.get(0));
+    builder.clear();
+    events.forEach(builder::add);
+    Batch batch = Batch.parse(builder.toBytes(ID, 17));
+    assertThat(batch.events()).isEqualTo(events);
+    assertThat(batch.id()).isEqualTo(ID);
+    assertThat(batch.settledBelow()).isEqualTo(17);
+    assertThat(batch.regions()).hasSize(201).doesNotHaveDuplicates();
+    assertThat(batch.earliestMs()).isEqualTo(-farMs);
+    assertThat(batch.latestMs()).isEqualTo(farMs);
+  }
+
+  @Test
+  void anyOtherLengthIsRefused() {
+    byte[] bytes = Batch.of(ID, EVENTS).bytes();
+    for (int length = 0; length < bytes.length + 3; length++) {
+      if (length != bytes.length) {
+        assertThat(refusalOf(Arrays.copyOf(bytes, length)).status()).isEqualTo(Refusal.INVALID);
+      }
+    }
+  }
+
+  @Test
+  void aSenderCannotSlipPastTheRulesForAnEvent() {
+    assertThat(forged(0, new byte[] {(byte) 0xC0, (byte) 0xAF}, "r", 0)).isEqualTo("merchant");
+    assertThat(forged(0, new byte[0], "r", 0)).isEqualTo("merchant");
+    assertThat(forged(0, new byte[129], "r", 0)).isEqualTo("merchant");
+    assertThat(forged(0, new byte[1], "", 0)).isEqualTo("region");
+    assertThat(forged(0, new byte[1], "r", -1)).isEqualTo("latency_us");
+    assertThat(forged(0, new byte[1], "r", Event.LATENCY_LIMIT_US)).isEqualTo("latency_us");
+    assertThat(forged(Event.TIME_LIMIT_MS, new byte[1], "r", 0)).isEqualTo("time_ms");
+    assertThat(forged(-Event.TIME_LIMIT_MS, new byte[1], "r", 0)).isEqualTo("time_ms");
+    assertThat(refusalOf(new BatchBuilder().toBytes(ID, 301)).field()).isEqualTo("settled_below");
+  }
+
+  @Test
+  void sizeIsLimitedInEventsAndInBytes() {
+    Event small = EVENTS.get(0);
+    Event large = new Event(0, "x".repeat(128), "r", 0);
+    assertThat(Batch.of(ID, Collections.nCopies(Batch.MAX_EVENTS, small)).size()).isEqualTo(50_000);
+    for (List<Event> events :
+        List.of(
+            Collections.nCopies(Batch.MAX_EVENTS + 1, small),
+            Collections.nCopies(Batch.MAX_BYTES / 128, large))) {
+      assertThat(catchThrowableOfType(Refusal.class, () -> Batch.of(ID, events)).status())
+          .isEqualTo(Refusal.TOO_LARGE);
+    }
+  }
+
+  @Test
+  void everyChangeOfOneByteIsRefusedOrAValidBatch() {
+    byte[] valid = Batch.of(ID, EVENTS).bytes();
+    for (int at = 0; at < valid.length; at++) {
+      for (int value = 0; value < 256; value++) {
+        byte[] changed = valid.clone();
+        changed[at] = (byte) value;
+        BatchFuzzer.fuzzerTestOneInput(changed);
+      }
+    }
+  }
+
+  @Test
+  void aSavedBatchKeepsTheDecisionOnItsWindows() {
+    Layout layout = Layout.of(1000, 1, 1);
+    Batch batch = Batch.of(ID, EVENTS);
+    for (OpenWindows open : List.of(OpenWindows.ALL, new OpenWindows(1, 2))) {
+      SavedBatch back = SavedBatch.parse(new SavedBatch(open, batch).toBytes());
+      assertThat(back.open()).isEqualTo(open);
+      assertThat(back.batch().events()).isEqualTo(EVENTS);
+    }
+    OpenWindows open = new OpenWindows(1, 2);
+    assertThat(List.of(0, 1, 2, 3)).map(open::place).containsExactly(1L, 1L, 2L, 1L);
+    assertThat(open.redatesAny(batch, layout)).isTrue();
+    assertThat(new OpenWindows(-1, 0).redatesAny(batch, layout)).isTrue();
+    assertThat(new OpenWindows(0, 1).redatesAny(batch, layout)).isFalse();
+  }
+
+  private static String forged(long timeMs, byte[] merchant, String region, long latencyUs) {
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(timeMs, merchant, 0, merchant.length, region, latencyUs);
+    return String.valueOf(refusalOf(builder.toBytes(ID, 0)).field());
+  }
+
+  private static Refusal refusalOf(byte[] bytes) {
+    return catchThrowableOfType(Refusal.class, () -> Batch.parse(bytes));
+  }
+}
