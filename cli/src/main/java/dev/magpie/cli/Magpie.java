@@ -1,5 +1,8 @@
 package dev.magpie.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -14,6 +17,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       StatusCommand.class,
       TopCommand.class,
@@ -35,7 +39,11 @@ public final class Magpie {
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new Magpie()).setExecutionExceptionHandler(Magpie::report);
+    // Names are UTF-8 whatever the locale, which in a container is often ASCII.
+    return new CommandLine(new Magpie())
+        .setOut(new PrintWriter(System.out, true, UTF_8))
+        .setErr(new PrintWriter(System.err, true, UTF_8))
+        .setExecutionExceptionHandler(Magpie::report);
   }
 
   private static int report(Exception failure, CommandLine command, ParseResult parsed) {

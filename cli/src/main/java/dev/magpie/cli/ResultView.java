@@ -19,10 +19,10 @@ final class ResultView {
 
   private ResultView() {}
 
-  /** On a terminal each result replaces the last; in a file or a pipe it follows it. */
+  /** On a terminal each result replaces the last, under this heading. In a pipe it follows it. */
   @SuppressWarnings("SystemConsoleNull") // Java 22 to 24 have a console in a pipe too: no harm.
-  static String newPage() {
-    return System.console() == null ? "\n" : CLEAR_SCREEN;
+  static String newPage(String heading) {
+    return System.console() == null ? "\n" : CLEAR_SCREEN + heading;
   }
 
   /** Shows at most {@code rows} merchants and as many regions. */
@@ -66,7 +66,7 @@ final class ResultView {
           merchant.merchant(),
           number(merchant.count()),
           String.format(Locale.ROOT, "%.2f%%", 100.0 * merchant.count() / result.events()),
-          "[" + number(merchant.lower()) + ", " + number(merchant.upper()) + "]",
+          number(merchant.lower()) + ".." + number(merchant.upper()),
           merchant.certain() ? "certain" : "unproven");
     }
     return String.format(
@@ -89,7 +89,7 @@ final class ResultView {
       for (Percentile percentile : region.percentiles()) {
         if (WindowResult.QUANTILES.contains(percentile.q())) {
           cells.add(millis(percentile.valueUs()));
-          cells.add("[" + millis(percentile.lowerUs()) + ", " + millis(percentile.upperUs()) + "]");
+          cells.add(millis(percentile.lowerUs()) + ".." + millis(percentile.upperUs()));
         }
       }
       table.add(cells.toArray());

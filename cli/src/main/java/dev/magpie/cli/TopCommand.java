@@ -50,10 +50,10 @@ final class TopCommand implements Callable<Integer> {
             .map(result -> ResultFeed.from(cluster.urls(), result.window()))
             .orElseGet(() -> ResultFeed.live(cluster.urls()))) {
       // Asking for errors also flushes, and a closed pipe ends the command.
-      while (!out.checkError() && !System.out.checkError()) {
+      while (!out.checkError()) {
         Optional<ResultFeed.Arrival> next = feed.next(patienceMs);
         if (next.isPresent()) {
-          out.print(ResultView.newPage() + ResultView.render(next.get().result(), rows));
+          out.print(ResultView.newPage("") + ResultView.render(next.get().result(), rows));
         } else {
           spec.commandLine().getErr().println("The next result is overdue. " + feed.trouble());
         }
