@@ -20,7 +20,7 @@ public final class CounterTable {
   /** Sized for a shard that sees some hundred thousand events in a window. */
   public static final int DEFAULT_CAPACITY = 6144;
 
-  /** How many entries a shard should ship: about 20 KB of 21-byte names. */
+  /** How many entries a shard should ship: 19 to 25 KB of 21-byte names. */
   public static final int DEFAULT_KEEP = 1024;
 
   private static final int CELLS_PER_ENTRY = 4;

@@ -62,6 +62,7 @@ class CounterPropertiesTest {
       CounterSummary summary = table.summarize(column, scenario.columns(), keep);
       int held = Math.min(keep, table.guaranteedCapacity() / 2);
       leaves.add(checked(summary, truthOf(events), held + 1, random));
+      assertThat(table.total()).isEqualTo(events.size());
       assertThat(table.memoryBytes()).isLessThanOrEqualTo(table.maxMemoryBytes());
       assertThat(summary.size()).isLessThanOrEqualTo(keep);
       assertThat(summary.isWithinColumn(column)).isTrue();

@@ -61,6 +61,7 @@ final class Truth {
       assertTrue(line.upper() - line.lower() <= maxError, () -> line + " is too wide");
       assertTrue(!line.certain() || count >= kth, () -> line + " is below " + kth);
       assertTrue(line.count() <= previous, () -> line + " is out of order");
+      assertTrue(line.lower() <= line.count() && line.count() <= line.upper());
       previous = line.count();
     }
     assertThat(top.entries().size()).isLessThanOrEqualTo(k);
