@@ -27,6 +27,11 @@ public final class SentBatch {
     this.position = position;
   }
 
+  /** One that no client has sent, for trying a listener out. */
+  public static SentBatch of(Batch batch) {
+    return new SentBatch(batch.id(), batch.bytes(), batch.size(), batch.earliestMs(), 0);
+  }
+
   public BatchId id() {
     return id;
   }
