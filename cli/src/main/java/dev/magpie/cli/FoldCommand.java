@@ -1,6 +1,6 @@
 package dev.magpie.cli;
 
-import dev.magpie.lab.csv.ProgressStream;
+import dev.magpie.lab.csv.Progress;
 import dev.magpie.lab.offline.FileFold;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
@@ -40,7 +40,7 @@ final class FoldCommand implements Callable<Integer> {
     // System.out would hide a full disk or a closed pipe.
     OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
     FileFold.run(
-        ProgressStream.open(file, notes),
+        new Progress(notes).open(file),
         layout,
         settings,
         result -> {

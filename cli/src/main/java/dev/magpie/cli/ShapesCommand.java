@@ -1,7 +1,8 @@
 package dev.magpie.cli;
 
 import dev.magpie.lab.csv.EventCsv;
-import dev.magpie.lab.csv.ProgressStream;
+import dev.magpie.lab.csv.Progress;
+import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.shapes.Measurement;
 import dev.magpie.lab.shapes.Sample;
 import dev.magpie.lab.shapes.ShapePlot;
@@ -14,7 +15,6 @@ import dev.magpie.summary.Contribution;
 import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.tree.TreeShape;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -163,8 +163,7 @@ final class ShapesCommand implements Callable<Integer> {
   }
 
   private Sample read(Path csv) throws IOException {
-    try (EventCsv.Reader rows =
-        new EventCsv.Reader(ProgressStream.open(csv, ShapesCommand::note))) {
+    try (EventCsv.Reader rows = new EventCsv.Reader(new Progress(ShapesCommand::note).open(csv))) {
       Sample sample = Sample.read(rows, events == null ? FILE_EVENTS : events);
       if (rows.next() != null) {
         note("using only the first " + sample.size() + " events; --events sets the limit");
@@ -192,9 +191,8 @@ final class ShapesCommand implements Callable<Integer> {
     @Override
     public Integer convert(String text) {
       try {
-        return new BigDecimal(text.replaceFirst("[kK]$", "e3").replaceFirst("M$", "e6"))
-            .intValueExact();
-      } catch (NumberFormatException | ArithmeticException bad) {
+        return Math.toIntExact(LoadPlan.parseRate(text));
+      } catch (IllegalArgumentException | ArithmeticException bad) {
         throw new TypeConversionException("'" + text + "' is not a count like 30000, 30k or 3M");
       }
     }

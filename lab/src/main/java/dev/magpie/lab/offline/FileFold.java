@@ -1,6 +1,7 @@
 package dev.magpie.lab.offline;
 
 import dev.magpie.lab.csv.EventCsv;
+import dev.magpie.lab.csv.Progress;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
@@ -34,6 +35,9 @@ public final class FileFold {
   private final FoldSettings settings;
   private final Sink results;
   private final Consumer<String> notes;
+  private final Progress progress;
+  private long readEvents;
+  private long foldedEvents;
   private @Nullable WindowFold open;
 
   private FileFold(Layout layout, FoldSettings settings, Sink results, Consumer<String> notes) {
@@ -41,6 +45,7 @@ public final class FileFold {
     this.settings = settings;
     this.results = results;
     this.notes = notes;
+    this.progress = new Progress(notes);
   }
 
   /**
@@ -58,6 +63,7 @@ public final class FileFold {
     try (WindowSorter sorter = new WindowSorter(SORT_BYTES);
         EventCsv.Reader rows = new EventCsv.Reader(csv)) {
       for (EventCsv.Row row = rows.next(); row != null; row = rows.next()) {
+        readEvents++;
         Event event = row.event();
         int shard = layout.shardOf(row.source(), event.merchant());
         sorter.add(
@@ -83,7 +89,9 @@ public final class FileFold {
       byte[] merchant = events.readBytes((int) events.readVarint());
       shard.add(
           merchant, 0, merchant.length, shard.region(events.readString()), events.readVarint());
+      foldedEvents++;
     }
+    progress.report(() -> "folded " + foldedEvents + " of " + readEvents + " events");
   }
 
   private WindowFold advanceTo(long window) throws IOException {

@@ -5,7 +5,6 @@ import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.Stage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -33,14 +32,15 @@ final class WindowFold {
   }
 
   Contribution root() {
-    List<Contribution> groups = new ArrayList<>();
-    for (int group = 0; group < layout.groups(); group++) {
-      List<Contribution> sealed =
-          shards.subList(layout.firstShardOf(group), layout.firstShardOf(group + 1)).stream()
-              .map(shard -> shard.seal(window))
-              .toList();
-      groups.add(Contribution.fold(sealed, settings, Stage.GROUP));
-    }
+    List<Contribution> groups =
+        IntStream.range(0, layout.groups()).parallel().mapToObj(this::group).toList();
     return Contribution.fold(groups, settings, Stage.ROOT);
+  }
+
+  private Contribution group(int group) {
+    List<ShardRecorder> members =
+        shards.subList(layout.firstShardOf(group), layout.firstShardOf(group + 1));
+    return Contribution.fold(
+        members.stream().map(shard -> shard.seal(window)).toList(), settings, Stage.GROUP);
   }
 }

@@ -53,7 +53,7 @@ class FileFoldTest {
       assertThat(result.complete()).isTrue();
       assertThat(ResultChecker.check(layout, result, tally).violations()).isEmpty();
     }
-    assertThat(notes).isEmpty();
+    assertThat(notes).noneMatch(note -> note.contains("empty windows"));
   }
 
   @Test
@@ -67,7 +67,7 @@ class FileFoldTest {
     byte[] csv = "20000000,s,m,r,1\n0,s,m,r,1".getBytes(UTF_8);
     assertThat(fold(csv, Layout.of(1000, 1, 1))).hasSize(20_001);
     assertThat(notes)
-        .containsExactly("no events from time_ms 1000 to 20000000: writing 19999 empty windows");
+        .contains("no events from time_ms 1000 to 20000000: writing 19999 empty windows");
   }
 
   private List<WindowResult> fold(byte[] csv, Layout layout) throws IOException {

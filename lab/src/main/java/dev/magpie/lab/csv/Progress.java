@@ -1,0 +1,50 @@
+package dev.magpie.lab.csv;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Says at most every two seconds how far the work on a file is; a short one passes in silence. */
+public final class Progress {
+  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Consumer<String> notes;
+  private long lastReportNanos = System.nanoTime();
+
+  public Progress(Consumer<String> notes) {
+    this.notes = notes;
+  }
+
+  public void report(Supplier<String> state) {
+    if (System.nanoTime() - lastReportNanos >= PERIOD_NANOS) {
+      lastReportNanos = System.nanoTime();
+      notes.accept(state.get());
+    }
+  }
+
+  /** As {@link EventCsv#open}, and reports how much has been read. */
+  public InputStream open(Path file) throws IOException {
+    long size = Files.isRegularFile(file) ? Files.size(file) : 0;
+    return new FilterInputStream(EventCsv.open(file)) {
+      private long done;
+
+      @Override
+      public int read(byte[] target, int offset, int length) throws IOException {
+        int count = in.read(target, offset, length);
+        done += Math.max(count, 0);
+        report(
+            () ->
+                "read "
+                    + done / 1_000_000
+                    + " MB"
+                    + (size > 0 ? " (" + 100 * done / size + "%)" : ""));
+        return count;
+      }
+    };
+  }
+}
