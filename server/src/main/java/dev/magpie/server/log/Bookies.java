@@ -1,0 +1,259 @@
+package dev.magpie.server.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.api.WriteFlag;
+import org.apache.bookkeeper.common.util.OrderedExecutor;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookieAddressResolver;
+import org.apache.bookkeeper.proto.BookieClient;
+import org.apache.bookkeeper.proto.BookieClientImpl;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.bookkeeper.util.ByteBufList;
+import org.apache.bookkeeper.util.EventLoopUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests to single bookies, through BookKeeper's client. Thread-safe. No future fails, and each
+ * completes within a few seconds.
+ */
+final class Bookies implements AutoCloseable {
+  static final int MAX_FRAME_BYTES = LogStore.MAX_ENTRY_BYTES + (1 << 20);
+  static final long LAST_ENTRY = BookieProtocol.LAST_ADD_CONFIRMED;
+  private static final int READ_BYTES = 2 << 20;
+  private static final int TIMEOUT_SECONDS = 4;
+
+  /** What became of an append. */
+  enum Added {
+    SYNCED,
+    /** The ledger is being taken over. */
+    FENCED,
+    /** This bookie will take no more of this ledger. */
+    REFUSED,
+    /** It may be tried again. */
+    FAILED
+  }
+
+  /** What a fenced bookie knows of an entry. */
+  enum Knows {
+    HAS_IT,
+    NEVER_HAD_IT,
+    /** It does not have it, and will not take it, but may have had it once. */
+    MAY_HAVE_LOST_IT,
+    NO_ANSWER
+  }
+
+  record Answer(Knows knows, @Nullable Entry entry) {}
+
+  private record Target(BookieId id, byte[] key) {}
+
+  private final Function<String, byte[]> keyOf;
+  private final Map<String, Target> targets = new ConcurrentHashMap<>();
+  private final EventLoopGroup sockets;
+  private final OrderedExecutor callbacks;
+  private final ScheduledExecutorService timeouts;
+  private final BookieClient client;
+
+  Bookies(BookieAddressResolver resolver, Function<String, byte[]> keyOf) {
+    this.keyOf = keyOf;
+    ClientConfiguration conf = configuration();
+    // The client leaks a batch that comes after its own timeout, so we time reads ourselves.
+    conf.setReadEntryTimeout(600);
+    sockets = EventLoopUtil.getClientEventLoopGroup(conf, new DefaultThreadFactory("log-io", true));
+    callbacks =
+        OrderedExecutor.newBuilder()
+            .name("log-answers")
+            .threadFactory(new DefaultThreadFactory("log-answers", true))
+            .numThreads(2)
+            .build();
+    timeouts =
+        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-timeouts", true));
+    try {
+      client =
+          new BookieClientImpl(
+              conf,
+              sockets,
+              PooledByteBufAllocator.DEFAULT,
+              callbacks,
+              timeouts,
+              NullStatsLogger.INSTANCE,
+              resolver);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static ClientConfiguration configuration() {
+    ClientConfiguration conf = new ClientConfiguration();
+    conf.setUseV2WireProtocol(true);
+    conf.setNettyMaxFrameSizeBytes(MAX_FRAME_BYTES);
+    conf.setNumIOThreads(Math.min(2, (Runtime.getRuntime().availableProcessors() + 1) / 2));
+    conf.setAddEntryTimeout(TIMEOUT_SECONDS);
+    conf.setReadEntryTimeout(TIMEOUT_SECONDS);
+    conf.setTimeoutMonitorIntervalSec(1);
+    conf.setClientConnectTimeoutMillis(1000);
+    // After a partition, a new connection works sooner than the old one's next retransmission.
+    conf.setTcpUserTimeoutMillis(TIMEOUT_SECONDS * 1000);
+    // Appends fail at once above this mark, which bounds what a paused bookie costs in memory.
+    conf.setClientWriteBufferLowWaterMark(24 << 20);
+    conf.setClientWriteBufferHighWaterMark(32 << 20);
+    return conf;
+  }
+
+  CompletableFuture<Added> append(String node, Entry entry) {
+    return add(node, entry, BookieProtocol.FLAG_NONE);
+  }
+
+  /** Stores an entry that was read from another copy, in spite of fences. */
+  CompletableFuture<Added> restore(String node, Entry entry) {
+    return add(node, entry, BookieProtocol.FLAG_RECOVERY_ADD);
+  }
+
+  /**
+   * Every single-entry read that we send fences. The protocol matches answers by entry alone, so
+   * the late answer to a read that did not could be taken for the answer to one that did.
+   */
+  CompletableFuture<Answer> fenceAndRead(String node, long ledger, long entryId) {
+    Target target = targetOf(node);
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    client.readEntry(
+        target.id(),
+        ledger,
+        entryId,
+        (code, l, e, bytes, context) -> answer.complete(answerOf(code, ledger, entryId, bytes)),
+        null,
+        BookieProtocol.FLAG_DO_FENCING,
+        target.key());
+    return answer.completeOnTimeout(new Answer(Knows.NO_ANSWER, null), TIMEOUT_SECONDS, SECONDS);
+  }
+
+  /** As many intact entries of {@code [from, to)} as the bookie gives in a row, maybe none. */
+  CompletableFuture<List<Entry>> read(String node, long ledger, long from, long to) {
+    CompletableFuture<List<Entry>> entries = new CompletableFuture<>();
+    client.batchReadEntries(
+        targetOf(node).id(),
+        ledger,
+        from,
+        (int) Math.min(to - from, 10_000),
+        READ_BYTES,
+        (code, l, e, list, context) -> {
+          entries.complete(code == BKException.Code.OK ? parse(list, ledger, from) : List.of());
+          // A batch comes with one more reference than the client releases.
+          if (list != null && list.refCnt() > 1) {
+            list.release();
+          }
+        },
+        null,
+        BookieProtocol.FLAG_NONE);
+    return entries.completeOnTimeout(List.of(), TIMEOUT_SECONDS, SECONDS);
+  }
+
+  CompletableFuture<Long> freeBytes(String node) {
+    long freeDiskSpace = 2; // The protocol's flag for it.
+    CompletableFuture<Long> free = new CompletableFuture<>();
+    client.getBookieInfo(
+        targetOf(node).id(),
+        freeDiskSpace,
+        (code, info, context) ->
+            free.complete(code == BKException.Code.OK ? info.getFreeDiskSpace() : -1),
+        null);
+    return free.completeOnTimeout(-1L, TIMEOUT_SECONDS, SECONDS);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    timeouts.shutdownNow();
+    sockets
+        .shutdownGracefully(100, 1000, MILLISECONDS)
+        .addListener(stopped -> callbacks.shutdown());
+  }
+
+  private CompletableFuture<Added> add(String node, Entry entry, short flags) {
+    Target target = targetOf(node);
+    int length = Integer.BYTES + target.key().length + entry.size();
+    ByteBuf frame = PooledByteBufAllocator.DEFAULT.directBuffer(Integer.BYTES + length);
+    CompletableFuture<Added> added = new CompletableFuture<>();
+    try {
+      frame.writeInt(length);
+      frame.writeInt(
+          BookieProtocol.PacketHeader.toInt(
+              BookieProtocol.CURRENT_PROTOCOL_VERSION, BookieProtocol.ADDENTRY, flags));
+      entry.writeTo(frame.writeBytes(target.key()));
+      client.addEntry(
+          target.id(),
+          entry.ledger(),
+          target.key(),
+          entry.id(),
+          frame,
+          (code, l, e, bookie, context) -> added.complete(addedOf(code)),
+          null,
+          flags,
+          true,
+          WriteFlag.NONE);
+    } finally {
+      frame.release();
+    }
+    return added;
+  }
+
+  private Target targetOf(String node) {
+    return targets.computeIfAbsent(node, n -> new Target(BookieId.parse(n), keyOf.apply(n)));
+  }
+
+  private static Added addedOf(int code) {
+    return switch (code) {
+      case BKException.Code.OK -> Added.SYNCED;
+      case BKException.Code.LedgerFencedException -> Added.FENCED;
+      case BKException.Code.UnauthorizedAccessException -> Added.REFUSED;
+      default -> Added.FAILED;
+    };
+  }
+
+  private static Answer answerOf(int code, long ledger, long entryId, ByteBuf bytes) {
+    Entry entry = code == BKException.Code.OK ? Entry.parse(bytes) : null;
+    if (entry != null
+        && entry.ledger() == ledger
+        && (entry.id() == entryId || entryId == LAST_ENTRY)) {
+      return new Answer(Knows.HAS_IT, entry);
+    }
+    // A bookie checks what it reads from its disk, so other damage happened on the way.
+    return new Answer(
+        switch (code) {
+          case BKException.Code.NoSuchEntryException -> Knows.NEVER_HAD_IT;
+          case BKException.Code.DataUnknownException -> Knows.MAY_HAVE_LOST_IT;
+          default -> Knows.NO_ANSWER;
+        },
+        null);
+  }
+
+  private static List<Entry> parse(ByteBufList list, long ledger, long from) {
+    List<Entry> entries = new ArrayList<>(list.size());
+    for (int i = 0; i < list.size(); i++) {
+      Entry entry = Entry.parse(list.getBuffer(i));
+      if (entry == null || entry.ledger() != ledger || entry.id() != from + i) {
+        break;
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+}

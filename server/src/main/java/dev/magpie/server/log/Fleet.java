@@ -1,0 +1,47 @@
+package dev.magpie.server.log;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The bookies that hold the logs: the cluster's own, or an external BookKeeper's. Thread-safe. */
+interface Fleet extends AutoCloseable {
+  /**
+   * A bookie.
+   *
+   * @param local it runs in this process
+   * @param leaving it is about to stop
+   */
+  record Site(String node, String machine, boolean local, boolean leaving) {}
+
+  /**
+   * What a bookie says of itself.
+   *
+   * @param trustedFrom it takes no appends to ledgers below this id
+   */
+  record Report(long trustedFrom, boolean hasRoom) {}
+
+  Bookies bookies();
+
+  /** All that are known, up or not. */
+  List<Site> sites();
+
+  CompletableFuture<Report> probe(String node);
+
+  /** A new ledger, with a higher id than any that was made before the call. */
+  CompletableFuture<Long> create(String log, List<String> members);
+
+  /**
+   * Stops the segment's writer, and gives an index at which the segment may be closed: all below it
+   * is durable, and the writer will never be told that of an entry from it on.
+   */
+  CompletableFuture<Long> recover(Segment open);
+
+  /** Where to look for a segment's entries. */
+  CompletableFuture<List<String>> holders(Segment segment);
+
+  /** Tells it of a change to a manifest, so that it can close and delete ledgers. */
+  void changed(String log, Manifest manifest);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,264 @@
+package dev.magpie.server.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.server.log.Fleet.Report;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.bookkeeper.bookie.Bookie;
+import org.apache.bookkeeper.bookie.BookieException;
+import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.discover.BookieServiceInfo;
+import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bookie that does not trust its disk to remember.
+ *
+ * <p>It takes appends only for ledgers that were created while it has been running. For those it
+ * keeps the fence, and which entries it has taken, in memory; "never had it" is said from there
+ * alone. Of an older ledger it serves what it finds intact, and otherwise says that it cannot know.
+ */
+final class GuardedBookie extends BookieImpl {
+  /** Not a ledger: reading it gives the bookie's {@link Report}. */
+  static final long REPORT_LEDGER = 0;
+
+  private static final byte[] STORED_KEY = {1};
+
+  /** What this run has seen of a ledger. Its lock orders appends and fences. */
+  private static final class Witness {
+    final BitSet taken = new BitSet();
+    boolean fenced;
+  }
+
+  private final FailStopStorage storage;
+  private final Disk disk;
+  private final byte[] key;
+  private final long trustedFrom;
+  private final Map<Long, Witness> witnessed = new ConcurrentHashMap<>();
+  // By log number, the newest ledger that was deleted. Its fence has gone with it.
+  private final Map<Integer, Long> deletedUpTo = new ConcurrentHashMap<>();
+  private final Set<Long> foundWanting = ConcurrentHashMap.newKeySet();
+  private boolean started;
+
+  GuardedBookie(
+      ServerConfiguration conf,
+      FailStopStorage storage,
+      LedgerDirsManager dirs,
+      Disk disk,
+      byte[] key,
+      long trustedFrom)
+      throws IOException, InterruptedException, BookieException {
+    super(
+        conf,
+        null,
+        storage,
+        dirs.getDiskChecker(),
+        dirs,
+        dirs,
+        NullStatsLogger.INSTANCE,
+        PooledByteBufAllocator.DEFAULT,
+        BookieServiceInfo.NO_INFO);
+    this.storage = storage;
+    this.disk = disk;
+    this.key = key;
+    this.trustedFrom = trustedFrom;
+  }
+
+  /** Only once, though the server calls it again. */
+  @Override
+  public synchronized void start() {
+    if (!started) {
+      started = true;
+      super.start();
+    }
+  }
+
+  @Override
+  public void addEntry(
+      ByteBuf entry, boolean ackBeforeSync, WriteCallback callback, Object context, byte[] to)
+      throws IOException, BookieException, InterruptedException {
+    try {
+      admit(entry, to);
+      Witness witness = witnessOf(Entry.ledgerOf(entry));
+      if (witness == null) {
+        throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
+      }
+      synchronized (witness) {
+        if (witness.fenced) {
+          throw BookieException.create(BookieException.Code.LedgerFencedException);
+        }
+        store(witness, entry, callback, context);
+      }
+    } finally {
+      entry.release();
+    }
+  }
+
+  @Override
+  public void recoveryAddEntry(ByteBuf entry, WriteCallback callback, Object context, byte[] to)
+      throws IOException, BookieException, InterruptedException {
+    try {
+      admit(entry, to);
+      Witness witness =
+          Objects.requireNonNullElseGet(witnessOf(Entry.ledgerOf(entry)), Witness::new);
+      synchronized (witness) {
+        store(witness, entry, callback, context);
+      }
+    } finally {
+      entry.release();
+    }
+  }
+
+  /** Needs no disk, and so works on a full one: a restart stops the ledger's writer as well. */
+  @Override
+  public CompletableFuture<Boolean> fenceLedger(long ledger, byte[] to) throws BookieException {
+    checkAddressee(to);
+    Witness witness = witnessOf(ledger);
+    if (witness != null) {
+      synchronized (witness) {
+        witness.fenced = true;
+      }
+    }
+    return completedFuture(true);
+  }
+
+  @Override
+  public ByteBuf readEntry(long ledger, long entryId) throws IOException, BookieException {
+    if (ledger == REPORT_LEDGER) {
+      byte[] report = Json.toBytes(new Report(trustedFrom, disk.hasRoom()));
+      return Entry.of(ledger, entryId, -1, 0, report).writeTo(Unpooled.buffer());
+    }
+    Witness witness = isTrusted(ledger) ? witnessed.get(ledger) : null;
+    if (witness != null) {
+      synchronized (witness) {
+        if (entryId == Bookies.LAST_ENTRY
+            ? witness.taken.isEmpty()
+            : !witness.taken.get(Math.toIntExact(entryId))) {
+          throw new Bookie.NoEntryException(ledger, entryId);
+        }
+      }
+    }
+    ByteBuf entry = readIntact(ledger, entryId);
+    if (entry == null) {
+      foundWanting.add(ledger);
+      throw BookieException.create(BookieException.Code.DataUnknownException);
+    }
+    return entry;
+  }
+
+  boolean isTrusted(long ledger) {
+    return ledger >= trustedFrom
+        && ledger > deletedUpTo.getOrDefault(LedgerIds.logNumberOf(ledger), 0L);
+  }
+
+  /** Whether this run has itself taken all of the ledger's first entries. */
+  boolean hasTakenAll(long ledger, long entries) {
+    Witness witness = witnessed.get(ledger);
+    if (witness == null) {
+      return false;
+    }
+    synchronized (witness) {
+      return witness.taken.nextClearBit(0) >= entries;
+    }
+  }
+
+  /** The size of the entry on this disk, or -1 if it is missing or damaged. */
+  int check(long ledger, long entryId) throws IOException {
+    ByteBuf entry = readIntact(ledger, entryId);
+    if (entry == null) {
+      return -1;
+    }
+    int size = entry.readableBytes();
+    entry.release();
+    return size;
+  }
+
+  /** The ledgers of which a reader has asked for something that is not intact here. */
+  Set<Long> takeFoundWanting() {
+    Set<Long> ledgers = Set.copyOf(foundWanting);
+    foundWanting.removeAll(ledgers);
+    return ledgers;
+  }
+
+  Set<Long> ledgers() throws IOException {
+    Set<Long> ledgers = new HashSet<>(witnessed.keySet());
+    storage.getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(ledgers::add);
+    return ledgers;
+  }
+
+  void delete(long ledger) throws IOException {
+    deletedUpTo.merge(LedgerIds.logNumberOf(ledger), ledger, Math::max);
+    witnessed.remove(ledger);
+    storage.deleteLedger(ledger);
+  }
+
+  /**
+   * Deletes files that hold nothing, and rewrites nearly empty ones; if thorough, half-empty too.
+   */
+  void reclaim(boolean thorough) {
+    storage.forceGC(thorough, true);
+  }
+
+  private @Nullable Witness witnessOf(long ledger) {
+    // Asked inside, so that a witness that is being deleted is not made anew without its fence.
+    Witness witness = witnessed.computeIfAbsent(ledger, id -> isTrusted(id) ? new Witness() : null);
+    return isTrusted(ledger) ? witness : null;
+  }
+
+  private void checkAddressee(byte[] to) throws BookieException {
+    if (!Arrays.equals(to, key)) {
+      throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
+    }
+  }
+
+  private void admit(ByteBuf entry, byte[] to) throws IOException, BookieException {
+    checkAddressee(to);
+    if (storage.failure() != null || !disk.admit(entry.readableBytes())) {
+      throw new IOException("the disk is full or failing");
+    }
+    if (!Entry.isIntact(entry)) {
+      throw new IOException("the entry was damaged on its way");
+    }
+  }
+
+  private void store(Witness witness, ByteBuf entry, WriteCallback callback, Object context)
+      throws IOException, BookieException, InterruptedException {
+    witness.taken.set(Math.toIntExact(Entry.idOf(entry)));
+    // A recovery add is a synced add that leaves fencing to its caller.
+    super.recoveryAddEntry(entry.retain(), callback, context, STORED_KEY);
+  }
+
+  private @Nullable ByteBuf readIntact(long ledger, long entryId) throws IOException {
+    try {
+      ByteBuf entry = super.readEntry(ledger, entryId);
+      if (Entry.isIntact(entry)
+          && Entry.ledgerOf(entry) == ledger
+          && (entryId == Bookies.LAST_ENTRY || Entry.idOf(entry) == entryId)) {
+        return entry;
+      }
+      entry.release();
+      return null;
+    } catch (IOException | BookieException | RuntimeException e) {
+      if (stateManager.isShuttingDown()) {
+        // This says nothing of what is on the disk.
+        throw new IOException("the store is stopping", e);
+      }
+      return null;
+    }
+  }
+}

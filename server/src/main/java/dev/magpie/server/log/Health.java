@@ -1,0 +1,206 @@
+package dev.magpie.server.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.log.Fleet.Report;
+import dev.magpie.server.log.Fleet.Site;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How each bookie seems from here, and so where new ledgers should go. It guides work, and nothing
+ * relies on it for being right. Thread-safe.
+ */
+final class Health implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Health.class);
+  private static final long PROBE_MS = 100;
+  // Bookies that this node does not use are probed in turns, so that the cost does not grow.
+  private static final int IDLE_PROBES_AT_ONCE = 4;
+  private static final long IN_USE_MS = 5000;
+  private static final long LATE_MS = 150;
+  private static final long DOWN_MS = 1000;
+  private static final long SLOW_FOR_MS = 10_000;
+
+  /** One bookie's state. */
+  static final class Node {
+    private volatile @Nullable Report report;
+    private volatile boolean probing;
+    private volatile boolean leaving;
+    private volatile boolean everHeard;
+    private volatile long probedAt;
+    private volatile long heardAt = System.nanoTime();
+    private volatile long usedAt = System.nanoTime();
+    private volatile long slowUntil = System.nanoTime();
+
+    boolean isUp() {
+      return report != null && !isSilentFor(DOWN_MS);
+    }
+
+    boolean isFull() {
+      Report last = report;
+      return last != null && !last.hasRoom();
+    }
+
+    boolean refuses(long ledger) {
+      Report last = report;
+      return last != null && ledger < last.trustedFrom();
+    }
+
+    boolean isFit() {
+      return isUp() && !isFull() && !leaving && System.nanoTime() - slowUntil >= 0;
+    }
+
+    boolean isAwayFor(Duration time) {
+      return report == null && Futures.millisSince(heardAt) > time.toMillis();
+    }
+
+    void markSlow() {
+      slowUntil = System.nanoTime() + MILLISECONDS.toNanos(SLOW_FOR_MS);
+    }
+
+    private boolean isSilentFor(long millis) {
+      return probing && Futures.millisSince(probedAt) > millis;
+    }
+
+    /** Lower is better. */
+    private int rank() {
+      if (!isUp()) {
+        return 4;
+      }
+      return isFull() ? 3 : !isFit() ? 2 : isSilentFor(LATE_MS) ? 1 : 0;
+    }
+  }
+
+  private final Fleet fleet;
+  private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+  // Its own thread, because a probe is what connects, and so may have to look up a name.
+  private final ScheduledExecutorService prober =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-probes", true));
+  private volatile List<Site> sites = List.of();
+  private volatile String local = "";
+  private int turn;
+
+  Health(Fleet fleet) {
+    this.fleet = fleet;
+    prober.scheduleWithFixedDelay(this::probe, 0, PROBE_MS, MILLISECONDS);
+  }
+
+  List<Site> sites() {
+    return sites;
+  }
+
+  Node of(String node) {
+    return nodes.computeIfAbsent(node, unused -> new Node());
+  }
+
+  /** Has the bookie probed at the full rate for the next few seconds. */
+  void use(String node) {
+    of(node).usedAt = System.nanoTime();
+  }
+
+  /** The order in which to ask them for a read. */
+  List<String> byPromise(List<String> members) {
+    members.forEach(this::use);
+    return sorted(
+        members, n -> !of(n).isUp() ? 3 : of(n).isSilentFor(LATE_MS) ? 2 : n.equals(local) ? 0 : 1);
+  }
+
+  /**
+   * The best members for a new ledger, each on its own machine, or fewer if there are too few
+   * machines. An absent one is better than none: it fetches its copy when it returns.
+   */
+  List<String> choose(int copies) {
+    Set<String> machines = new HashSet<>();
+    return sorted(sites, site -> 2 * of(site.node()).rank() + (site.local() ? 0 : 1)).stream()
+        .filter(site -> machines.add(site.machine()))
+        .limit(copies)
+        .map(Site::node)
+        .toList();
+  }
+
+  /** Why a ledger with these members could not be written now, or null if it could. */
+  @Nullable String obstacle(List<String> members, int copies) {
+    if (members.size() < copies) {
+      return "waiting for storage nodes on %d different machines; %d have joined"
+          .formatted(copies, members.size());
+    }
+    List<String> down = members.stream().filter(node -> !of(node).isUp()).toList();
+    return copies - down.size() < LogSettings.quorumOf(copies)
+        ? "waiting for storage node " + String.join(" or ", down)
+        : null;
+  }
+
+  @Override
+  public void close() {
+    prober.shutdownNow();
+  }
+
+  /** Ties fall at random. Ranks are taken first, since they change while they are compared. */
+  private static <T> List<T> sorted(List<T> items, ToIntFunction<T> rank) {
+    Map<T, Integer> ranks = new HashMap<>();
+    items.forEach(item -> ranks.put(item, rank.applyAsInt(item)));
+    List<T> list = new ArrayList<>(items);
+    Collections.shuffle(list, ThreadLocalRandom.current());
+    list.sort(Comparator.comparing(ranks::get));
+    return list;
+  }
+
+  private void probe() {
+    try {
+      List<Site> all = fleet.sites();
+      sites = all;
+      turn = (turn + IDLE_PROBES_AT_ONCE) % Math.max(1, all.size());
+      for (int i = 0; i < all.size(); i++) {
+        Site site = all.get(i);
+        Node node = of(site.node());
+        node.leaving = site.leaving();
+        if (site.local()) {
+          local = site.node();
+        }
+        boolean due =
+            Futures.millisSince(node.usedAt) < IN_USE_MS
+                || Math.floorMod(i - turn, all.size()) < IDLE_PROBES_AT_ONCE;
+        if (due && !node.probing) {
+          probe(site.node(), node);
+        }
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("Could not probe the storage nodes", e);
+    }
+  }
+
+  private void probe(String name, Node node) {
+    node.probedAt = System.nanoTime();
+    CompletableFuture<Report> answer = fleet.probe(name);
+    node.probing = true;
+    answer.whenComplete(
+        (report, failure) -> {
+          if (node.everHeard && (report == null) != (node.report == null) && !prober.isShutdown()) {
+            LOG.info("Storage node {} {}", name, report == null ? "does not answer" : "is back");
+          }
+          if (report != null) {
+            node.heardAt = System.nanoTime();
+            node.everHeard = true;
+          }
+          node.report = report;
+          node.probing = false;
+        });
+  }
+}

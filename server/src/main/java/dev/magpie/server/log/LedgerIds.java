@@ -1,0 +1,134 @@
+package dev.magpie.server.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Documents.Document;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands out ledger ids from a counter in the metadata store, so that an id asked for after another
+ * was handed out is higher. An id's last five digits number its log. Thread-safe.
+ */
+final class LedgerIds {
+  private static final String NAME = "storage/ledger-ids";
+  private static final int MAX_LOGS = 100_000;
+
+  /**
+   * The stored counter.
+   *
+   * @param logs in the order of their numbers
+   */
+  record Counter(long next, List<String> logs) {
+    static Counter parse(Document document) {
+      return document.version() == Documents.ABSENT
+          ? new Counter(1, List.of())
+          : Json.read(document.bytes(), Counter.class);
+    }
+
+    /** Every id handed out so far is below this one. */
+    long limit() {
+      return next * MAX_LOGS;
+    }
+  }
+
+  private record Request(@Nullable String log, CompletableFuture<Long> id) {}
+
+  private final Documents documents;
+  // One write serves all who are waiting: a node takes over many logs at once.
+  private List<Request> waiting = new ArrayList<>();
+  private boolean writing;
+
+  LedgerIds(Documents documents) {
+    this.documents = documents;
+  }
+
+  static int logNumberOf(long ledger) {
+    return (int) (ledger % MAX_LOGS);
+  }
+
+  CompletableFuture<Long> next(String log) {
+    return ask(log);
+  }
+
+  /** A number above every id handed out before the call, and below every id asked for after it. */
+  CompletableFuture<Long> boundary() {
+    return ask(null);
+  }
+
+  CompletableFuture<Counter> read(boolean latest) {
+    return (latest ? documents.readLatest(NAME) : documents.read(NAME)).thenApply(Counter::parse);
+  }
+
+  private CompletableFuture<Long> ask(@Nullable String log) {
+    Request request = new Request(log, new CompletableFuture<>());
+    synchronized (this) {
+      waiting.add(request);
+      if (writing) {
+        return request.id();
+      }
+      writing = true;
+    }
+    serveWaiting();
+    return request.id();
+  }
+
+  private void serveWaiting() {
+    List<Request> requests;
+    synchronized (this) {
+      requests = waiting;
+      waiting = new ArrayList<>();
+      writing = !requests.isEmpty();
+      if (!writing) {
+        return;
+      }
+    }
+    serve(requests, 1)
+        .whenComplete(
+            (unused, failure) -> {
+              if (failure != null) {
+                requests.forEach(request -> request.id().completeExceptionally(failure));
+              }
+              serveWaiting();
+            });
+  }
+
+  private CompletableFuture<Void> serve(List<Request> requests, int attempt) {
+    return documents.read(NAME).thenCompose(document -> advance(document, requests, attempt));
+  }
+
+  private CompletableFuture<Void> advance(Document document, List<Request> requests, int attempt) {
+    Counter old = Counter.parse(document);
+    List<String> logs = new ArrayList<>(old.logs());
+    long next = old.next();
+    long[] ids = new long[requests.size()];
+    for (int i = 0; i < ids.length; i++) {
+      String log = requests.get(i).log();
+      if (log != null && !logs.contains(log)) {
+        logs.add(log);
+      }
+      ids[i] = next++ * MAX_LOGS + (log == null ? 0 : logs.indexOf(log));
+    }
+    if (logs.size() > MAX_LOGS) {
+      return Futures.failure("a cluster can have " + MAX_LOGS + " logs at most");
+    }
+    return documents
+        .write(NAME, Json.toBytes(new Counter(next, logs)), document.version())
+        .thenCompose(
+            written -> {
+              if (!written) {
+                return Futures.after(ThreadLocalRandom.current().nextInt(Math.min(attempt, 50)))
+                    .thenCompose(unused -> serve(requests, attempt + 1));
+              }
+              for (int i = 0; i < ids.length; i++) {
+                requests.get(i).id().complete(ids[i]);
+              }
+              return completedFuture(null);
+            });
+  }
+}

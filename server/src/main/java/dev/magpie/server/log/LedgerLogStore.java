@@ -1,0 +1,210 @@
+package dev.magpie.server.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.log.Manifests.Versioned;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** Logs as lists of BookKeeper ledgers. docs/storage.md has the protocol and why it is safe. */
+public final class LedgerLogStore implements LogStore, AutoCloseable {
+  private static final long RETRY_FOR_MS = 1500;
+  private static final long RETRY_AFTER_MS = 50;
+  private static final long GIVE_UP_MS = 20_000;
+  private static final long PROBLEM_SHOWN_MS = 15_000;
+
+  private record Problem(String message, long at) {}
+
+  private final Fleet fleet;
+  private final Health health;
+  private final Manifests manifests;
+  private final SegmentReader reader;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log", true));
+  private final SegmentWriter.Context context;
+  private final Map<String, Problem> problems = new ConcurrentHashMap<>();
+
+  private LedgerLogStore(Fleet fleet, Documents documents, LogSettings settings) {
+    this.fleet = fleet;
+    this.health = new Health(fleet);
+    this.manifests = new Manifests(documents);
+    this.reader = new SegmentReader(fleet, health);
+    Ledgers ledgers = new Ledgers(fleet, health, settings.copies(), thread);
+    this.context =
+        new SegmentWriter.Context(
+            settings, manifests, ledgers, fleet, thread, ConcurrentHashMap.newKeySet());
+  }
+
+  /** Keeps the logs on the cluster's own {@link StorageNode}s. */
+  public static LedgerLogStore embedded(
+      String nodeId,
+      String clusterId,
+      Directory directory,
+      Documents documents,
+      LogSettings settings) {
+    return new LedgerLogStore(
+        new OwnFleet(nodeId, clusterId, directory, documents), documents, settings);
+  }
+
+  /** Keeps them in the BookKeeper with this metadata URI, such as {@code zk://host/ledgers}. */
+  public static LedgerLogStore external(
+      String metadataUri, String clusterId, Documents documents, LogSettings settings)
+      throws IOException {
+    return new LedgerLogStore(new ExternalFleet(metadataUri, clusterId), documents, settings);
+  }
+
+  @Override
+  public CompletableFuture<LogWriter> takeOver(String log, long epoch) {
+    CompletableFuture<LogWriter> attempt = takeOver(log, epoch, System.nanoTime());
+    return Futures.within(GIVE_UP_MS, attempt, () -> "waiting for slow storage nodes")
+        .whenComplete((writer, failure) -> problems.remove(log))
+        .exceptionallyCompose(
+            failure -> {
+              String message = "log " + log + ": " + Futures.messageOf(failure);
+              attempt.thenAccept(LogWriter::close);
+              problems.put(log, new Problem(message, System.nanoTime()));
+              return Futures.failure(message);
+            });
+  }
+
+  @Override
+  public CompletableFuture<List<byte[]>> read(String log, long from, long to) {
+    if (from >= to) {
+      return completedFuture(List.of());
+    }
+    // The second try is for a segment that was trimmed or moved since its manifest was read.
+    return manifests
+        .covering(log, to)
+        .thenCompose(
+            known ->
+                read(known, from, to)
+                    .exceptionallyCompose(
+                        failure ->
+                            manifests
+                                .readLatest(log)
+                                .thenCompose(v -> read(v.manifest(), from, to))))
+        .exceptionallyCompose(
+            failure -> Futures.failure("log " + log + ": " + Futures.messageOf(failure)));
+  }
+
+  @Override
+  public CompletableFuture<Long> firstIndex(String log) {
+    return manifests.read(log).thenApply(known -> known.manifest().firstIndex());
+  }
+
+  @Override
+  public CompletableFuture<Void> trim(String log, long before) {
+    return manifests
+        .update(log, manifest -> manifest.trimmedBefore(before))
+        .thenAccept(manifest -> fleet.changed(log, manifest));
+  }
+
+  /**
+   * The operator's overrule: gives up what this storage node held, so that takeovers and repair
+   * stop waiting for it. Acknowledged entries that only it held are lost, and nothing will say
+   * which.
+   */
+  public CompletableFuture<Void> declareLost(String node) {
+    if (!(fleet instanceof OwnFleet own)) {
+      return Futures.failure("an external BookKeeper looks after its own bookies");
+    }
+    if (own.sites().stream().noneMatch(site -> site.node().equals(node))) {
+      return Futures.failure("the cluster has no storage node named " + node);
+    }
+    return own.writeOffs().set(node, Long.MAX_VALUE);
+  }
+
+  /** Why this node's recent takeovers have failed, in plain words. */
+  public List<String> waitingFor() {
+    problems.values().removeIf(problem -> Futures.millisSince(problem.at()) > PROBLEM_SHOWN_MS);
+    return problems.values().stream().map(Problem::message).sorted().toList();
+  }
+
+  @Override
+  public void close() {
+    context.writers().forEach(SegmentWriter::close);
+    thread.shutdown();
+    health.close();
+    fleet.close();
+  }
+
+  Fleet fleet() {
+    return fleet;
+  }
+
+  Health health() {
+    return health;
+  }
+
+  Manifests manifests() {
+    return manifests;
+  }
+
+  SegmentReader reader() {
+    return reader;
+  }
+
+  private CompletableFuture<LogWriter> takeOver(String log, long epoch, long began) {
+    return manifests
+        .readLatest(log)
+        .thenCompose(
+            old -> {
+              if (old.manifest().epoch() > epoch) {
+                return Futures.failure("epoch " + old.manifest().epoch() + " has taken it over");
+              }
+              return succeed(log, epoch, old)
+                  .exceptionallyCompose(
+                      failure ->
+                          Futures.millisSince(began) > RETRY_FOR_MS
+                              ? failedFuture(failure)
+                              : Futures.after(RETRY_AFTER_MS)
+                                  .thenCompose(unused -> takeOver(log, epoch, began)));
+            });
+  }
+
+  /** One compare-and-set closes the old segment, opens the new one and raises the epoch. */
+  private CompletableFuture<LogWriter> succeed(String log, long epoch, Versioned old) {
+    Segment open = old.manifest().open();
+    CompletableFuture<Long> end = open == null ? completedFuture(0L) : fleet.recover(open);
+    CompletableFuture<LedgerWriter> opened = context.ledgers().open(log);
+    return end.thenCompose(
+        first ->
+            opened.thenCompose(
+                ledger -> {
+                  Segment segment = new Segment(ledger.ledger(), first, ledger.members());
+                  Manifest manifest = old.manifest().continuedBy(segment, epoch);
+                  return manifests
+                      .replace(log, old, manifest)
+                      .thenApplyAsync(
+                          written -> {
+                            if (!written) {
+                              throw new LogException("another node is changing its segments");
+                            }
+                            fleet.changed(log, manifest);
+                            return new SegmentWriter(context, log, segment, ledger);
+                          },
+                          thread);
+                }));
+  }
+
+  private CompletableFuture<List<byte[]>> read(Manifest manifest, long from, long to) {
+    int place = manifest.placeOf(from);
+    if (place < 0) {
+      return Futures.failure("entry " + from + " is trimmed");
+    }
+    Segment segment = manifest.segments().get(place);
+    long end = Math.min(to, manifest.endOf(place));
+    return reader
+        .read(segment, segment.entryOf(from), segment.entryOf(end))
+        .thenApply(entries -> entries.stream().map(Entry::payload).toList());
+  }
+}

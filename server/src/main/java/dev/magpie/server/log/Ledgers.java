@@ -1,0 +1,71 @@
+package dev.magpie.server.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+
+/** Starts ledgers on the best members. */
+final class Ledgers {
+  private static final long OPEN_MS = 3000;
+  private static final long TICK_MS = 50;
+
+  private final Fleet fleet;
+  private final Health health;
+  private final int copies;
+  private final ScheduledExecutorService thread;
+
+  Ledgers(Fleet fleet, Health health, int copies, ScheduledExecutorService thread) {
+    this.fleet = fleet;
+    this.health = health;
+    this.copies = copies;
+    this.thread = thread;
+  }
+
+  /** Gives a ledger whose marker is durable. If no manifest comes to list it, it is garbage. */
+  CompletableFuture<LedgerWriter> open(String log) {
+    List<String> members = health.choose(copies);
+    String obstacle = health.obstacle(members, copies);
+    if (obstacle != null) {
+      return Futures.failure(obstacle);
+    }
+    return fleet
+        .create(log, members)
+        .thenComposeAsync(
+            id -> await(new LedgerWriter(log, id, members, fleet.bookies(), health, thread)),
+            thread);
+  }
+
+  /** Whether a new ledger would be better off than this one. */
+  boolean canImprove(LedgerWriter ledger) {
+    if (ledger.fitMembers() == copies) {
+      return false;
+    }
+    List<Health.Node> best = health.choose(copies).stream().map(health::of).toList();
+    return ledger.hasRestartedMember()
+        || ledger.liveMembers() < LogSettings.quorumOf(copies)
+        || best.stream().filter(Health.Node::isFit).count() > ledger.fitMembers();
+  }
+
+  private CompletableFuture<LedgerWriter> await(LedgerWriter ledger) {
+    long began = System.nanoTime();
+    CompletableFuture<Void> opened = ledger.opened();
+    Runnable tick =
+        () -> {
+          ledger.tick();
+          if (Futures.millisSince(began) > OPEN_MS
+              || ledger.liveMembers() < LogSettings.quorumOf(copies)) {
+            opened.completeExceptionally(
+                new LogException(
+                    "waiting for storage node %s to accept writes"
+                        .formatted(String.join(" or ", ledger.laggards()))));
+          }
+        };
+    ScheduledFuture<?> ticks = thread.scheduleWithFixedDelay(tick, TICK_MS, TICK_MS, MILLISECONDS);
+    return opened
+        .whenComplete((unused, failure) -> ticks.cancel(false))
+        .thenApply(unused -> ledger);
+  }
+}

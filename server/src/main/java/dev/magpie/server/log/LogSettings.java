@@ -1,0 +1,27 @@
+package dev.magpie.server.log;
+
+import java.time.Duration;
+import java.util.function.Function;
+
+/**
+ * How logs are written.
+ *
+ * @param copies on how many machines: 3, or fewer for a cluster that has no more. An entry is
+ *     acknowledged at two, so with 2 both must be up, and with 1 it is not durable on two machines.
+ * @param segmentBytes a segment ends at about this size
+ * @param segmentAge or at this age, by the log's name. Only whole segments are trimmed.
+ */
+public record LogSettings(int copies, long segmentBytes, Function<String, Duration> segmentAge) {
+  public static final long SEGMENT_BYTES = 256 << 20;
+
+  public LogSettings {
+    if (copies < 1 || copies > 3) {
+      throw new IllegalArgumentException("copies must be 1, 2 or 3: " + copies);
+    }
+  }
+
+  /** How many of a ledger's members must have an entry before it is acknowledged. */
+  static int quorumOf(int members) {
+    return Math.min(2, members);
+  }
+}

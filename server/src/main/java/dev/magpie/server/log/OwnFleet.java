@@ -1,0 +1,138 @@
+package dev.magpie.server.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Role;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.net.BookieSocketAddress;
+import org.apache.bookkeeper.proto.BookieAddressResolver;
+import org.apache.bookkeeper.proto.BookieProtocol;
+
+/** The cluster's storage nodes. They read the manifests themselves, to repair and to delete. */
+final class OwnFleet implements Fleet {
+  private final String self;
+  private final String clusterId;
+  private final Directory directory;
+  private final Bookies bookies;
+  private final LedgerIds ids;
+  private final WriteOffs writeOffs;
+
+  OwnFleet(String self, String clusterId, Directory directory, Documents documents) {
+    this.self = self;
+    this.clusterId = clusterId;
+    this.directory = directory;
+    this.bookies = new Bookies(this::resolve, this::keyOf);
+    this.ids = new LedgerIds(documents);
+    this.writeOffs = new WriteOffs(documents);
+  }
+
+  String self() {
+    return self;
+  }
+
+  String clusterId() {
+    return clusterId;
+  }
+
+  LedgerIds ids() {
+    return ids;
+  }
+
+  WriteOffs writeOffs() {
+    return writeOffs;
+  }
+
+  /**
+   * Names the addressee in each append and fence, in the place of BookKeeper's master key. An
+   * address may have passed to another node, which must not be counted twice.
+   */
+  byte[] keyOf(String node) {
+    try {
+      byte[] hash =
+          MessageDigest.getInstance("SHA-256").digest((clusterId + "/" + node).getBytes(UTF_8));
+      return Arrays.copyOf(hash, BookieProtocol.MASTER_KEY_LENGTH);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  @Override
+  public Bookies bookies() {
+    return bookies;
+  }
+
+  @Override
+  public List<Site> sites() {
+    return directory.view().members().values().stream()
+        .filter(member -> member.has(Role.STORAGE))
+        .map(m -> new Site(m.id(), m.machine(), m.id().equals(self), m.leaving()))
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<Report> probe(String node) {
+    return bookies
+        .fenceAndRead(node, GuardedBookie.REPORT_LEDGER, 0)
+        .thenCompose(
+            answer ->
+                answer.entry() == null
+                    ? Futures.failure(node + " does not answer")
+                    : completedFuture(Json.read(answer.entry().payload(), Report.class)));
+  }
+
+  @Override
+  public CompletableFuture<Long> create(String log, List<String> members) {
+    return ids.next(log);
+  }
+
+  @Override
+  public CompletableFuture<Long> recover(Segment open) {
+    // The write-offs cost a read, and matter only if somebody does not answer.
+    return new Recovery(bookies, open, WriteOffs.Listing.NONE)
+        .run()
+        .exceptionallyCompose(
+            failure ->
+                writeOffs
+                    .read()
+                    .thenCompose(
+                        listing ->
+                            open.members().stream().anyMatch(m -> listing.covers(m, open.ledger()))
+                                ? new Recovery(bookies, open, listing).run()
+                                : failedFuture(failure)));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> holders(Segment segment) {
+    return completedFuture(segment.members());
+  }
+
+  @Override
+  public void changed(String log, Manifest manifest) {}
+
+  @Override
+  public void close() {
+    bookies.close();
+  }
+
+  private BookieSocketAddress resolve(BookieId id) {
+    Member member = directory.view().members().get(id.getId());
+    if (member == null || !member.has(Role.STORAGE)) {
+      throw new BookieAddressResolver.BookieIdNotResolvedException(id, null);
+    }
+    String address = member.storageAddress();
+    int colon = address.lastIndexOf(':');
+    return new BookieSocketAddress(
+        address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
+  }
+}

@@ -1,0 +1,335 @@
+package dev.magpie.server.log;
+
+import dev.magpie.server.log.Fleet.Site;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes one bookie's disk agree with the manifests: deletes what no log needs, and sees to a whole,
+ * intact copy of every closed segment of which the node is a member. It remembers nothing across a
+ * restart, so then it checks every entry again. Runs on its own thread.
+ */
+final class Repair implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
+  private static final long ROUND_MS = 1000;
+  private static final long RETRY_MS = 3000;
+  private static final long BYTES_PER_SECOND = 64 << 20;
+  private static final long SCRUB_BYTES_PER_ROUND = 1 << 20;
+  private static final long QUIET_MS = 20_000;
+
+  /**
+   * A closed segment.
+   *
+   * @param entries how many its ledger must hold, with the marker
+   */
+  private record Closed(String log, Segment segment, long entries) {
+    long ledger() {
+      return segment.ledger();
+    }
+  }
+
+  private record Setback(String message, long at) {}
+
+  private final LedgerLogStore store;
+  private final OwnFleet fleet;
+  private final GuardedBookie bookie;
+  private final Disk disk;
+  private final Duration replaceAfter;
+  private final Thread thread = new Thread(this::run, "storage-repair");
+  private final CompletableFuture<Void> closing = new CompletableFuture<>();
+  // By ledger: its entries below this id are known to be intact here.
+  private final Map<Long, Long> intactBelow = new HashMap<>();
+  private final Map<Long, Setback> setbacks = new HashMap<>();
+  private boolean surveyed;
+  private long bytesThisRound;
+  private long roundBegan;
+  private long deletedAt = System.nanoTime();
+  private boolean compacted;
+  private long scrubLedger;
+  private long scrubEntry;
+  private volatile int shortSegments = 1;
+  private volatile List<String> problems = List.of();
+
+  Repair(
+      LedgerLogStore store,
+      OwnFleet fleet,
+      GuardedBookie bookie,
+      Disk disk,
+      Duration replaceAfter) {
+    this.store = store;
+    this.fleet = fleet;
+    this.bookie = bookie;
+    this.disk = disk;
+    this.replaceAfter = replaceAfter;
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  int shortSegments() {
+    return shortSegments;
+  }
+
+  List<String> problems() {
+    return problems;
+  }
+
+  /** Does not interrupt the thread, which would close the file that it is reading. */
+  @Override
+  public void close() {
+    closing.complete(null);
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void run() {
+    while (!closing.isDone()) {
+      roundBegan = System.nanoTime();
+      bytesThisRound = 0;
+      try {
+        round();
+      } catch (IOException | RuntimeException e) {
+        LOG.debug("Repair is held up", e);
+        problems = List.of("cannot repair: " + Futures.messageOf(e));
+      }
+      pause(ROUND_MS - Futures.millisSince(roundBegan));
+    }
+  }
+
+  private void round() throws IOException {
+    List<String> logs = await(fleet.ids().read(!surveyed)).logs();
+    Manifests all = store.manifests();
+    List<Manifest> manifests =
+        logs.stream().map(log -> surveyed ? all.read(log) : all.readLatest(log)).toList().stream()
+            .map(read -> await(read).manifest())
+            .toList();
+    surveyed = true;
+    collectGarbage(manifests);
+    WriteOffs.Listing writeOffs = await(fleet.writeOffs().read());
+    if (writeOffs.isGone(fleet.self())) {
+      await(fleet.writeOffs().set(fleet.self(), await(fleet.ids().boundary())));
+    }
+
+    List<Closed> closed = closedSegments(logs, manifests);
+    Set<Long> listed = closed.stream().map(Closed::ledger).collect(Collectors.toSet());
+    intactBelow.keySet().retainAll(listed);
+    setbacks.keySet().retainAll(listed);
+    List<Closed> mine = closed.stream().filter(c -> isMine(c.segment())).toList();
+    for (long ledger : bookie.takeFoundWanting()) {
+      intactBelow.computeIfPresent(ledger, (id, n) -> setbacks.containsKey(id) ? n : 0);
+    }
+    for (Closed segment : mine) {
+      intactBelow.computeIfAbsent(
+          segment.ledger(),
+          id -> bookie.hasTakenAll(id, segment.entries()) ? segment.entries() : 0);
+      complete(segment);
+    }
+    List<Closed> orphans = adopt(closed, writeOffs);
+    scrub(mine);
+
+    long missing =
+        mine.stream().filter(segment -> !isWhole(segment)).count()
+            + orphans.size()
+            + manifests.stream().map(Manifest::open).filter(this::isOpenAndDoubtful).count();
+    shortSegments = (int) missing;
+    problems = setbacks.values().stream().map(Setback::message).sorted().limit(3).toList();
+    if (missing == 0) {
+      Disk.delete(disk.setAside());
+    }
+  }
+
+  private void collectGarbage(List<Manifest> manifests) throws IOException {
+    List<LongPredicate> garbage = manifests.stream().map(Manifest::garbage).toList();
+    for (long ledger : bookie.ledgers()) {
+      int log = LedgerIds.logNumberOf(ledger);
+      if (log < garbage.size() && garbage.get(log).test(ledger)) {
+        bookie.delete(ledger);
+        deletedAt = System.nanoTime();
+        compacted = false;
+      }
+    }
+    // While trims keep coming, a half-empty file will soon be empty, and is not worth rewriting.
+    if (!compacted) {
+      compacted = Futures.millisSince(deletedAt) > QUIET_MS;
+      bookie.reclaim((compacted || !disk.hasRoom()) && !disk.isNearlyFull());
+    }
+  }
+
+  /** Newest first, since those are the likeliest to be missing and the first to be read. */
+  private static List<Closed> closedSegments(List<String> logs, List<Manifest> manifests) {
+    List<Closed> closed = new ArrayList<>();
+    for (int log = 0; log < logs.size(); log++) {
+      Manifest manifest = manifests.get(log);
+      for (int place = 0; place < manifest.segments().size() - 1; place++) {
+        Segment segment = manifest.segments().get(place);
+        closed.add(new Closed(logs.get(log), segment, segment.entryOf(manifest.endOf(place))));
+      }
+    }
+    closed.sort(Comparator.comparingLong(Closed::ledger).reversed());
+    return closed;
+  }
+
+  private boolean isMine(Segment segment) {
+    return segment.members().contains(fleet.self());
+  }
+
+  private boolean isOpenAndDoubtful(@Nullable Segment open) {
+    return open != null && isMine(open) && !bookie.isTrusted(open.ledger());
+  }
+
+  private boolean isWhole(Closed segment) {
+    return intactBelow.getOrDefault(segment.ledger(), 0L) >= segment.entries();
+  }
+
+  /** Checks and fetches until the copy is whole, or the round's time is up. */
+  private void complete(Closed segment) throws IOException {
+    long ledger = segment.ledger();
+    Setback setback = setbacks.get(ledger);
+    if (setback != null && Futures.millisSince(setback.at()) < RETRY_MS) {
+      return;
+    }
+    try {
+      while (!isWhole(segment) && hasTime()) {
+        long entry = intactBelow.getOrDefault(ledger, 0L);
+        int size = bookie.check(ledger, entry);
+        intactBelow.put(ledger, entry + (size < 0 ? fetch(segment, entry) : 1));
+        setbacks.remove(ledger);
+        spend(Math.max(0, size));
+      }
+    } catch (CompletionException | LogException e) {
+      String message = "cannot repair log " + segment.log() + ": " + Futures.messageOf(e);
+      setbacks.put(ledger, new Setback(message, System.nanoTime()));
+    }
+  }
+
+  /** Copies some entries from another member, and says how many. */
+  private int fetch(Closed segment, long from) {
+    if (!disk.hasRoom()) {
+      throw new LogException("the disk has no room");
+    }
+    List<Entry> entries = await(store.reader().read(segment.segment(), from, segment.entries()));
+    List<CompletableFuture<Bookies.Added>> copies =
+        entries.stream().map(entry -> fleet.bookies().restore(fleet.self(), entry)).toList();
+    if (!copies.stream().allMatch(copy -> await(copy) == Bookies.Added.SYNCED)) {
+      throw new LogException("the disk does not take the copy");
+    }
+    spend(entries.stream().mapToLong(Entry::size).sum());
+    return entries.size();
+  }
+
+  /** Takes the place of members that are gone: copy first, manifest second. Gives those left. */
+  private List<Closed> adopt(List<Closed> closed, WriteOffs.Listing writeOffs) throws IOException {
+    List<Closed> unfinished = new ArrayList<>();
+    for (Closed orphan : closed) {
+      Segment segment = orphan.segment();
+      List<String> members = new ArrayList<>(segment.members());
+      Optional<String> gone = members.stream().filter(n -> isGone(n, writeOffs)).findFirst();
+      gone.ifPresent(members::remove);
+      if (gone.isEmpty() || isMine(segment) || !isHeir(segment.ledger(), members)) {
+        if (!isMine(segment)) {
+          setbacks.remove(segment.ledger());
+        }
+        continue;
+      }
+      complete(orphan);
+      if (isWhole(orphan)) {
+        members.add(fleet.self());
+        await(store.manifests().update(orphan.log(), m -> m.withMembers(segment, members)));
+      } else {
+        unfinished.add(orphan);
+      }
+    }
+    return unfinished;
+  }
+
+  private boolean isGone(String node, WriteOffs.Listing writeOffs) {
+    return store.health().of(node).isAwayFor(writeOffs.isGone(node) ? Duration.ZERO : replaceAfter);
+  }
+
+  /** Each ledger has its own order of heirs, so the work is shared and seldom done twice. */
+  private boolean isHeir(long ledger, List<String> remaining) {
+    List<Site> sites = store.health().sites();
+    Set<String> taken =
+        sites.stream()
+            .filter(site -> remaining.contains(site.node()))
+            .map(Site::machine)
+            .collect(Collectors.toSet());
+    List<Site> heirs =
+        sites.stream()
+            .filter(
+                site -> !taken.contains(site.machine()) && store.health().of(site.node()).isFit())
+            .toList();
+    return !heirs.isEmpty() && heirs.get(new Random(ledger).nextInt(heirs.size())).local();
+  }
+
+  /** Reads a little more of what it holds in each round, to find damage that no reader has met. */
+  private void scrub(List<Closed> mine) throws IOException {
+    Closed segment =
+        mine.stream().filter(c -> c.ledger() <= scrubLedger && isWhole(c)).findFirst().orElse(null);
+    if (segment == null) {
+      scrubLedger = Long.MAX_VALUE;
+      return;
+    }
+    if (segment.ledger() != scrubLedger) {
+      scrubLedger = segment.ledger();
+      scrubEntry = 0;
+    }
+    for (long read = 0; read < SCRUB_BYTES_PER_ROUND && scrubEntry < segment.entries(); ) {
+      int size = bookie.check(scrubLedger, scrubEntry);
+      if (size < 0) {
+        LOG.warn("Found damage in this node's copy of log {}; fetching it again", segment.log());
+        intactBelow.put(scrubLedger, scrubEntry);
+        return;
+      }
+      scrubEntry++;
+      read += Math.max(size, 4096);
+    }
+    if (scrubEntry == segment.entries()) {
+      scrubLedger--;
+    }
+  }
+
+  private boolean hasTime() {
+    return !closing.isDone() && (bytesThisRound == 0 || Futures.millisSince(roundBegan) < ROUND_MS);
+  }
+
+  private void spend(long bytes) {
+    bytesThisRound += bytes;
+    pause(bytesThisRound * 1000 / BYTES_PER_SECOND - Futures.millisSince(roundBegan));
+  }
+
+  private void pause(long millis) {
+    if (millis > 0) {
+      await(Futures.after(millis), closing);
+    }
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    await(future, closing);
+    if (!future.isDone()) {
+      throw new LogException("the node is stopping");
+    }
+    return future.join();
+  }
+
+  private static void await(CompletableFuture<?> one, CompletableFuture<?> other) {
+    CompletableFuture.anyOf(one, other).join();
+  }
+}
