@@ -1,0 +1,92 @@
+package dev.magpie.lab.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SavedBatch;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Answers that a healthy node never gives. */
+class ClusterApiTest {
+  private final List<HttpServer> servers = new ArrayList<>();
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void aReplayWithoutItsEndIsNeverTakenForWhole() throws IOException {
+    byte[] whole = replayOfOneBatch();
+    for (int length : List.of(0, 10, whole.length - Integer.BYTES)) {
+      ClusterApi cut = new ClusterApi(List.of(serve(200, Arrays.copyOf(whole, length))));
+      assertThatThrownBy(() -> cut.readOnce(ClusterApiTest::replay))
+          .hasMessageContaining("broke off");
+    }
+  }
+
+  @Test
+  void aFailedReadStartsAfreshOnTheNextNode() throws IOException {
+    byte[] whole = replayOfOneBatch();
+    URI cut = serve(200, Arrays.copyOf(whole, whole.length - 1));
+    URI busy = serve(503, "{\"detail\":\"joining\"}".getBytes(UTF_8));
+    URI good = serve(200, whole);
+    ClusterApi cluster = new ClusterApi(List.of(cut, busy, good));
+    List<SavedBatch> batches = cluster.readOnce(ClusterApiTest::replay);
+    assertThat(batches).hasSize(1);
+    assertThat(cluster.urls()).startsWith(good);
+  }
+
+  @Test
+  void aFinalRefusalIsNotTriedElsewhere() throws IOException {
+    URI expired = serve(410, "{\"detail\":\"expired\"}".getBytes(UTF_8));
+    ClusterApi cluster = new ClusterApi(List.of(expired, serve(200, replayOfOneBatch())));
+    assertThatThrownBy(() -> cluster.readOnce(ClusterApiTest::replay))
+        .isInstanceOf(Refusal.class)
+        .hasMessage("expired");
+  }
+
+  private static List<SavedBatch> replay(NodeApi node) throws IOException {
+    List<SavedBatch> batches = new ArrayList<>();
+    node.replay(0, 7, 7, batches::add);
+    return batches;
+  }
+
+  private static byte[] replayOfOneBatch() {
+    Batch batch = Batch.of(new BatchId("api", "s", 0), List.of(new Event(7000, "m", "eu", 1)));
+    byte[] saved = new SavedBatch(OpenWindows.ALL, batch).toBytes();
+    return ByteBuffer.allocate(saved.length + 8).putInt(saved.length).put(saved).putInt(0).array();
+  }
+
+  private URI serve(int status, byte[] body) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add("Content-Type", "application/json");
+          exchange.sendResponseHeaders(status, 0);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    servers.add(server);
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+}
