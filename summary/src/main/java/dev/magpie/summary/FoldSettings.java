@@ -15,14 +15,14 @@ public record FoldSettings(int shards, int spread, String counterTree, String la
   public static final String AUTO = "auto";
 
   /**
-   * Each level of merges can add n / keep to a count's error, whatever its fan-in, so the least
-   * depth is best. The fan-in is capped only because a merge holds all its inputs.
+   * Adding counter summaries loses nothing; only the cut after a merge does. So a merchant should
+   * pass few cuts, among parts of like weight. Fan-in is capped as a merge holds all its inputs.
    */
   private static final TreeShape COUNTER_POLICY = new TreeShape.Kary(16);
 
   /**
    * A latency summary shrinks only by spending rank slack, and a merge finds fresh slack only in an
-   * input that has not been merged before. A chain has such an input at every step.
+   * input that has not been merged before. A chain has one at every step, and holds only two.
    */
   private static final TreeShape LATENCY_POLICY = new TreeShape.Chain();
 

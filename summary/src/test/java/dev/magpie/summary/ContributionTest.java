@@ -12,6 +12,7 @@ import dev.magpie.summary.latency.Percentile;
 import dev.magpie.summary.wire.DamagedBytesException;
 import dev.magpie.summary.wire.Forgery;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -120,6 +121,19 @@ class ContributionTest {
   }
 
   @Test
+  void aFloodOfNewMerchantsStopsAtTheCounterTablesCap() {
+    ShardRecorder shard = new ShardRecorder(SETTINGS, 0);
+    LatencyRecorder latencies = new LatencyRecorder();
+    assertThat(shard.memoryBytes()).isLessThan(1000);
+    for (int i = 0; i < 500_000; i++) {
+      shard.add("x".repeat(i % 120) + i, "r", i);
+      latencies.add(i);
+    }
+    long cap = new CounterTable(CounterTable.DEFAULT_CAPACITY).maxMemoryBytes();
+    assertThat(shard.memoryBytes() - latencies.heapBytes()).isBetween(cap * 3 / 4, cap);
+  }
+
+  @Test
   void forgedPartsThatContradictEachOtherAreRefused() {
     LatencySummary none = LatencySummary.empty(LatencySettings.DEFAULT);
     LatencySummary one = oneLatency(LatencySettings.DEFAULT);
@@ -131,6 +145,13 @@ class ContributionTest {
     LatencySummary coarse =
         oneLatency(LatencySettings.DEFAULT.with(LatencySettings.Parts.RANKS_ONLY));
     assertDamaged(forge(0, 0, 16, 1, Map.of("a", coarse)), "other settings");
+
+    // After the envelope, the settings and the window come the shard set and both depths.
+    byte[] valid = forge(0, 0, 16, 0, Map.of());
+    int shardSet = 16;
+    assertThat(Arrays.copyOfRange(valid, shardSet, shardSet + 4)).containsExactly(1, 1, 0, 0);
+    assertDamaged(withByte(valid, shardSet + 1, 0), "padded");
+    assertDamaged(withByte(valid, shardSet + 3, 1), "latency tree's depth");
 
     byte[] twins = forge(0, 0, 16, 2, Map.of("x", one, "y", one));
     for (int i = 0; i < twins.length; i++) {
@@ -190,6 +211,12 @@ class ContributionTest {
             new RegionLatencies(new TreeMap<>(regions)),
             0)
         .toBytes();
+  }
+
+  private static byte[] withByte(byte[] bytes, int index, int value) {
+    byte[] changed = bytes.clone();
+    changed[index] = (byte) value;
+    return Forgery.withValidChecksum(changed);
   }
 
   private static LatencySummary oneLatency(LatencySettings settings) {

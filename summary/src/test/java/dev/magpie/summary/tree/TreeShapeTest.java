@@ -22,6 +22,8 @@ class TreeShapeTest {
     "kary:4,           ((0 1 2) (3 4 5)),     2, 3",
     "huffman,          (((3 ((0 5) 2)) 4) 1), 5, 2",
     "flat,             (0 1 2 3 4 5),         1, 6",
+    "huffman/3/flat,   (((0 2) 1) ((5 3) 4)), 3, 2",
+    "heaviest-first/3/flat, (((1 2) 0) ((4 3) 5)), 3, 2",
     "flat/4/chain,     ((0 1 2 3) (4 5)),     2, 4",
     "chain/2/huffman,  (((2 3) (4 5)) (0 1)), 3, 2"
   })

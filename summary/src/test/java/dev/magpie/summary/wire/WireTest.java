@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WireTest {
@@ -21,6 +22,8 @@ class WireTest {
       out.writeSignedVarint((2L << bit) - 1);
     }
     out.writeString("é".repeat(5000));
+    out.writeString("");
+    IntStream.range(0, 20_000).forEach(out::writeByte);
     WireReader in = new WireReader(out.toByteArray());
     for (int bit = 0; bit < 63; bit++) {
       assertThat(in.readVarint()).isEqualTo(1L << bit);
@@ -29,6 +32,8 @@ class WireTest {
       assertThat(in.readSignedVarint()).isEqualTo((2L << bit) - 1);
     }
     assertThat(in.readString()).isEqualTo("é".repeat(5000));
+    assertThat(in.readString()).isEmpty();
+    IntStream.range(0, 20_000).forEach(i -> assertThat(in.readByte()).isEqualTo(i % 256));
     assertThat(in.remaining()).isZero();
   }
 
