@@ -151,6 +151,8 @@ class NettyPeersTest {
           new ArrayList<>(List.of(asker.ask(address, echo, LONG_MS)));
       try (Socket bulky = mute.accept()) {
         for (int i = 0; i < 8; i++) {
+          // Alive but not reading, so that the link is not dropped for silence first.
+          bulky.getOutputStream().write(new byte[] {0, 0, 0, 1, PeerFrames.HEARTBEAT});
           calls.add(asker.ask(address, echo, LONG_MS));
         }
         assertThat(failureOf(calls.get(8))).hasMessageContaining("too much");
