@@ -6,6 +6,7 @@ package dev.magpie.lab.shapes;
  * @param shardBytes the most that one shard ships
  * @param peakBytes the most heap held at once by a merge's inputs, its result and the inner nodes
  *     that wait for a later merge
+ * @param foldMs the CPU time of the folding thread, which leaves out garbage collection
  */
 public record Measurement(
     Family family,

@@ -4,6 +4,8 @@ import dev.magpie.lab.shapes.Measurement.Family;
 import dev.magpie.protocol.Layout;
 import dev.magpie.summary.tree.MergePlan;
 import dev.magpie.summary.tree.TreeShape;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +32,8 @@ public record ShapeStudy(
     int mergeKeep) {
   public static final List<String> SUMMARIES =
       Stream.concat(CountSubjects.NAMES.stream(), LatencySubjects.NAMES.stream()).toList();
+
+  private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
 
   public ShapeStudy {
     for (String summary : summaries) {
@@ -90,9 +94,9 @@ public record ShapeStudy(
       MergePlan plan = tree.plan(weights);
       // This first run also warms the code up for the timed one.
       long peakBytes = new PeakMeter<>(subject).measure(plan, leaves);
-      long start = System.nanoTime();
+      long start = CPU.getCurrentThreadCpuTime();
       T root = plan.execute(leaves, subject::merge);
-      double foldMs = (System.nanoTime() - start) / 1e6;
+      double foldMs = (CPU.getCurrentThreadCpuTime() - start) / 1e6;
       rows.add(
           new Measurement(
               family,
