@@ -62,7 +62,6 @@ final class Outbox {
   private final Deque<Draft> ready = new ArrayDeque<>();
   private @Nullable Draft open;
   private @Nullable Draft spare;
-  private @Nullable String checkedRegion;
   private boolean closed;
 
   private long accepted;
@@ -90,9 +89,7 @@ final class Outbox {
         throw Refusal.invalid(merchant == null ? "merchant" : "region", "must not be null");
       }
       Event.checkNumbers(timeMs, latencyUs);
-      if (!region.equals(checkedRegion)) {
-        checkedRegion = Names.check("region", region);
-      }
+      Names.check("region", region);
       length = merchant.length();
       if (!copyAscii(merchant)) {
         name = Names.check("merchant", merchant).getBytes(UTF_8);

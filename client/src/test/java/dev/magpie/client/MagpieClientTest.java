@@ -40,10 +40,12 @@ class MagpieClientTest {
   void eventsFromManyThreadsArriveOnce() throws IOException {
     try (ScriptedNode node = new ScriptedNode(batch -> save(batch, null));
         MagpieClient client = MagpieClient.builder("s", node.url()).build()) {
-      IntStream.range(0, 200_000).parallel().forEach(i -> client.record("m" + i, "r" + i % 3, i));
+      IntStream.range(0, 200_000).parallel().forEach(i -> client.record("m" + i, "r" + i % 40, i));
       assertThat(client.flush().join().saved()).isEqualTo(200_000);
     }
     assertThat(storedEvents()).allMatch(e -> e.merchant().equals("m" + e.latencyUs()));
+    assertThat(storedEvents()).allMatch(e -> e.region().equals("r" + e.latencyUs() % 40));
+    assertThat(stored.values()).allMatch(batch -> batch.regions().size() <= 40);
     assertThat(storedEvents().stream().mapToLong(Event::latencyUs).sorted().toArray())
         .isEqualTo(LongStream.range(0, 200_000).toArray());
   }

@@ -2,13 +2,19 @@ package dev.magpie.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Encodes events as a {@link Batch}, one at a time. Not thread-safe. */
 public final class BatchBuilder {
+  // A batch has few regions, and scanning them touches less memory than a hash table does.
+  private static final int SCANNED_REGIONS = 16;
+
   private final ByteSink events = new ByteSink(256);
-  private final Map<String, Integer> regionIndexes = new LinkedHashMap<>();
+  private final List<String> regions = new ArrayList<>();
+  private final Map<String, Integer> furtherRegions = new HashMap<>();
   private int size;
   private long previousTimeMs;
 
@@ -20,15 +26,27 @@ public final class BatchBuilder {
   /** Adds an event whose fields the caller has checked. */
   public void add(
       long timeMs, byte[] merchant, int offset, int length, String region, long latencyUs) {
-    Integer regionIndex = regionIndexes.get(region);
-    if (regionIndex == null) {
-      regionIndex = regionIndexes.size();
-      regionIndexes.put(region, regionIndex);
-    }
+    int regionIndex = indexOf(region);
     events.unsigned(length).raw(merchant, offset, length);
     events.unsigned(regionIndex).signed(timeMs - previousTimeMs).unsigned(latencyUs);
     previousTimeMs = timeMs;
     size++;
+  }
+
+  /** Lists the region if it is new. */
+  private int indexOf(String region) {
+    int count = regions.size();
+    for (int i = 0; i < Math.min(count, SCANNED_REGIONS); i++) {
+      if (regions.get(i).equals(region)) {
+        return i;
+      }
+    }
+    Integer known = count < SCANNED_REGIONS ? null : furtherRegions.putIfAbsent(region, count);
+    if (known != null) {
+      return known;
+    }
+    regions.add(region);
+    return count;
   }
 
   public int size() {
@@ -41,23 +59,24 @@ public final class BatchBuilder {
   }
 
   public int regionCount() {
-    return regionIndexes.size();
+    return regions.size();
   }
 
   /** Starts another batch in the same memory. */
   public void clear() {
     events.clear();
-    regionIndexes.clear();
+    regions.clear();
+    furtherRegions.clear();
     size = 0;
     previousTimeMs = 0;
   }
 
   /** See {@link Batch#settledBelow}. */
   public byte[] toBytes(BatchId id, long settledBelow) {
-    ByteSink out = new ByteSink(events.size() + 128);
+    ByteSink out = new ByteSink(events.size() + 256);
     out.unsigned(Batch.VERSION).text(id.source()).text(id.session());
-    out.unsigned(id.sequence()).unsigned(settledBelow).unsigned(regionIndexes.size());
-    regionIndexes.keySet().forEach(out::text);
+    out.unsigned(id.sequence()).unsigned(settledBelow).unsigned(regions.size());
+    regions.forEach(out::text);
     return out.unsigned(size).raw(events).toBytes();
   }
 }
