@@ -33,8 +33,8 @@ import org.openjdk.jmh.annotations.Warmup;
 @OutputTimeUnit(TimeUnit.NANOSECONDS)
 @OperationsPerInvocation(EVENTS)
 @Warmup(iterations = 3, time = 1)
-@Measurement(iterations = 4, time = 1)
-@Fork(value = 3, jvmArgsAppend = "-Xmx1g")
+@Measurement(iterations = 3, time = 1)
+@Fork(value = 1, jvmArgsAppend = "-Xmx1g")
 public class RecordBenchmark {
   /** Which latency summary {@link #latencyAlone} runs. */
   @State(Scope.Benchmark)
