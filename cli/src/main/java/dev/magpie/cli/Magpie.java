@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       DemoCommand.class,
+      NodeCommand.class,
       ClusterCommand.class,
       StatusCommand.class,
       TopCommand.class,

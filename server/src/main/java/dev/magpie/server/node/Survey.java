@@ -48,13 +48,13 @@ final class Survey {
     this.view = context.directory().view();
   }
 
-  static CompletableFuture<ClusterStatus> take(Core core, int copies) {
+  static CompletableFuture<ClusterStatus> take(Core core, int copies, boolean selfReady) {
     Survey survey = new Survey(core.context());
     return CompletableFuture.allOf(
             survey.view.members().values().stream()
                 .map(survey::ask)
                 .toArray(CompletableFuture<?>[]::new))
-        .handle((all, someFailed) -> survey.status(core.feed().latest(), copies));
+        .handle((all, someFailed) -> survey.status(core.feed().latest(), copies, selfReady));
   }
 
   private CompletableFuture<?> ask(Member node) {
@@ -64,7 +64,7 @@ final class Survey {
         .thenAccept(report -> reports.put(node.id(), report));
   }
 
-  private ClusterStatus status(long latest, int copies) {
+  private ClusterStatus status(long latest, int copies, boolean selfReady) {
     Layout layout = context.layout();
     int possibleCopies = (int) Math.min(copies, storageMachinesUp());
     List<ClusterStatus.Group> groups = new ArrayList<>();
@@ -93,7 +93,7 @@ final class Survey {
     Member publisher = view.ownerOf(Context.RESULTS_LOG);
     return new ClusterStatus(
         context.self(),
-        troubledLogs.isEmpty(),
+        selfReady && troubledLogs.isEmpty(),
         waitingFor,
         context.settings(),
         publisher == null ? null : publisher.id(),

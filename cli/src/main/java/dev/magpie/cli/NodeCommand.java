@@ -1,0 +1,34 @@
+package dev.magpie.cli;
+
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.node.Node;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = "Runs one node in the foreground. On SIGTERM or Ctrl-C it hands its shards over.")
+final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "See docs/configuration.md.")
+  private Path config = Path.of("");
+
+  @Override
+  public Integer call() throws Exception {
+    if (!Files.isReadable(config)) {
+      throw new IllegalArgumentException("cannot read " + config);
+    }
+    Node node = Node.start(NodeConfig.read(config), InstantSource.system());
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    node.serve();
+    return ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,206 @@
+package dev.magpie.server.node;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.api.ApiServer;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.cluster.store.JoinRefused;
+import dev.magpie.server.cluster.store.Metadata;
+import dev.magpie.server.cluster.voter.Voter;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.placement.Keeper;
+import dev.magpie.server.runtime.EventLoops;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.NettyPeers;
+import dev.magpie.server.runtime.ThreadLoop;
+import dev.magpie.server.time.ClusterClock;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.time.InstantSource;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node: its threads, sockets and disks around a {@link Core}. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private static final int MAX_THREADS = 8;
+  private static final long HAND_OVER_MS = 4000;
+
+  private final NodeConfig config;
+  private final InstantSource wall;
+  // Closed in the reverse of the order in which they were opened.
+  private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+  private final Loop control;
+  private final NettyPeers peers;
+  private final ClusterClock clock;
+  private final Services services;
+  private final ApiServer api;
+  private volatile @Nullable Metadata metadata;
+
+  private Node(NodeConfig config, InstantSource wall) throws IOException {
+    this.config = config;
+    this.wall = wall;
+    try {
+      control = loop("control");
+      EventLoops eventLoops = own(new EventLoops());
+      peers =
+          own(
+              new NettyPeers(
+                  eventLoops, listenOn(config.ports().peer()), config.self().peerAddress()));
+      lockDataDir();
+      clock = new ClusterClock(control, peers, wall, this::timeReferences);
+      Voter voter = config.has(Role.VOTER) ? own(Voter.start(config, peers)) : null;
+      services = new Services(config, peers, voter);
+      api = new ApiServer(eventLoops, listenOn(config.ports().client()), services);
+    } catch (IOException | RuntimeException e) {
+      closeResources();
+      throw e;
+    }
+  }
+
+  /** Opens the node's ports, on which it can now say what it is waiting for. */
+  public static Node start(NodeConfig config, InstantSource wall) throws IOException {
+    Context.foldSettings(config.settings()); // Checks the trees' names before they are stored.
+    return new Node(config, wall);
+  }
+
+  /**
+   * Joins the cluster, however long that takes, and serves.
+   *
+   * @throws JoinRefused if the node does not belong in this cluster, at once or later. That is the
+   *     only way, short of a failure, in which this returns
+   */
+  public void serve() throws JoinRefused, IOException, InterruptedException, ExecutionException {
+    services.waitFor("the metadata store");
+    Metadata member = own(Metadata.join(config, peers, this::currentWindow));
+    metadata = member;
+    Storage storage = own(Storage.open(config, member));
+    services.waitFor("the voters to agree on the time");
+    clock.whenAgreed().get();
+
+    int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
+    ExecutorService compute =
+        Executors.newFixedThreadPool(threads, new DefaultThreadFactory("compute", true));
+    Context context =
+        new Context(
+            config.id(),
+            config.settings(),
+            member.firstWindow(),
+            member.directory(),
+            storage.logs(),
+            peers,
+            clock::timeMs,
+            compute);
+    List<Loop> groupLoops = IntStream.range(0, threads).mapToObj(i -> loop("groups-" + i)).toList();
+    Core core =
+        new Core(
+            context,
+            control,
+            groupLoops,
+            member.regions(),
+            config.has(Role.SHARD),
+            config.resultsRetentionMs());
+    services.begin(new Services.Joined(member, storage, core));
+    LOG.info("{} has joined, and listens at {}", config.id(), config.self().url());
+    throw member.evicted().get();
+  }
+
+  /** Hands this node's logs to others if it can, and stops. */
+  @Override
+  public void close() {
+    Services.Joined parts = services.partsIfJoined();
+    Keeper keeper = parts == null ? null : parts.core().keeper();
+    if (parts != null && !parts.metadata().evicted().isDone()) {
+      parts
+          .metadata()
+          .directory()
+          .announce(config.member().asLeaving())
+          .thenCompose(
+              announced ->
+                  keeper == null ? CompletableFuture.completedFuture(null) : keeper.handOver())
+          .orTimeout(HAND_OVER_MS, TimeUnit.MILLISECONDS)
+          .exceptionally(
+              failure -> {
+                LOG.info("Stopping without a hand-over; the standbys will take over");
+                return null;
+              })
+          .join();
+    }
+    api.close();
+    if (keeper != null) {
+      keeper.stop();
+    }
+    closeResources();
+  }
+
+  /** The voters, who are known before there is a cluster; without any, the first few members. */
+  private List<String> timeReferences() {
+    Metadata member = metadata;
+    if (!config.voters().isEmpty() || member == null) {
+      return config.voters().stream().map(Endpoint::peerAddress).toList();
+    }
+    List<Member> members = List.copyOf(member.directory().view().members().values());
+    int odd = Math.min(5, (members.size() - 1) | 1);
+    return members.stream().limit(odd).map(Member::peerAddress).toList();
+  }
+
+  private long currentWindow() {
+    long timeMs =
+        config.voters().isEmpty()
+            ? wall.millis()
+            : clock.whenAgreed().thenApply(agreed -> clock.timeMs()).join();
+    return config.settings().layout().windowOf(timeMs);
+  }
+
+  private void lockDataDir() throws IOException {
+    Files.createDirectories(config.dataDir());
+    FileChannel file =
+        own(
+            FileChannel.open(
+                config.dataDir().resolve("lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE));
+    if (file.tryLock() == null) {
+      throw new IOException("another node is using " + config.dataDir());
+    }
+  }
+
+  private InetSocketAddress listenOn(int port) {
+    return new InetSocketAddress(config.listen(), port);
+  }
+
+  private Loop loop(String name) {
+    return own(new ThreadLoop(name, ThreadLoop.HALT));
+  }
+
+  private <T extends AutoCloseable> T own(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  private void closeResources() {
+    for (AutoCloseable resource = resources.poll(); resource != null; resource = resources.poll()) {
+      try {
+        resource.close();
+      } catch (Exception e) {
+        LOG.warn("Could not close {}", resource.getClass().getSimpleName(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package dev.magpie.server.node;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Backend;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.cluster.store.Metadata;
+import dev.magpie.server.cluster.voter.Voter;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.placement.Keeper;
+import dev.magpie.server.publish.ResultFeed;
+import dev.magpie.server.runtime.Peers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What a node does for its clients. Until it has joined, that is only to say what it waits for. */
+final class Services implements Backend {
+  /** The parts that exist once the node has joined. */
+  record Joined(Metadata metadata, Storage storage, Core core) {}
+
+  private static final long GIVE_UP_TIMEOUT_S = 20;
+
+  private final NodeConfig config;
+  private final Peers peers;
+  private final @Nullable Voter voter;
+  private final CompletableFuture<Joined> joined = new CompletableFuture<>();
+  private volatile String obstacle = "is starting";
+
+  Services(NodeConfig config, Peers peers, @Nullable Voter voter) {
+    this.config = config;
+    this.peers = peers;
+    this.voter = voter;
+  }
+
+  void waitFor(String what) {
+    obstacle = "waits for " + what;
+  }
+
+  void begin(Joined parts) {
+    joined.complete(parts);
+    peers.serve(
+        Survey.ReportQuery.class, query -> CompletableFuture.completedFuture(report(parts)));
+  }
+
+  @Nullable Joined partsIfJoined() {
+    return joined.isDone() ? joined.join() : null;
+  }
+
+  @Override
+  public Layout layout() {
+    return parts().core().context().layout();
+  }
+
+  @Override
+  public CompletableFuture<Receipt> save(Batch batch) {
+    return coreAs(Role.INGEST).ingest().save(batch);
+  }
+
+  @Override
+  public @Nullable String betterNodeFor(String source) {
+    return joined.isDone() ? parts().core().ingest().betterNodeFor(source) : null;
+  }
+
+  @Override
+  public List<String> ingestUrls() {
+    ClusterView view = parts().metadata().directory().view();
+    return view.members().values().stream()
+        .filter(
+            node -> node.has(Role.INGEST) && !node.leaving() && view.present().contains(node.id()))
+        .map(Member::url)
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<Published> published() {
+    return feed().confirmedLatest().thenApply(latest -> new Published(feed().oldestKept(), latest));
+  }
+
+  @Override
+  public Published known() {
+    return new Published(feed().oldestKept(), feed().latest());
+  }
+
+  @Override
+  public CompletableFuture<Void> whenPublished(long window) {
+    return feed().whenPublished(window);
+  }
+
+  @Override
+  public CompletableFuture<List<byte[]>> results(long from, long to) {
+    return feed().read(from, to);
+  }
+
+  @Override
+  public CompletableFuture<Replay> replay(int group, long from, long to) {
+    return coreAs(Role.API).replays().open(group, from, to).thenApply(steps -> steps::get);
+  }
+
+  @Override
+  public RegionRegistry regions() {
+    return parts().metadata().regions();
+  }
+
+  @Override
+  public CompletableFuture<Void> giveUpOn(String node) {
+    Joined parts = partsIfJoined();
+    if (parts != null && !parts.metadata().directory().view().members().containsKey(node)) {
+      throw new Refusal(Refusal.NOT_FOUND, null, "there is no node " + node);
+    }
+    // The voters go first, since writing the node off needs a quorum.
+    return Voter.overrule(config, peers)
+        .thenCompose(reached -> joined.copy().orTimeout(GIVE_UP_TIMEOUT_S, TimeUnit.SECONDS))
+        .thenCompose(member -> member.storage().logs().declareLost(node));
+  }
+
+  @Override
+  public boolean ready() {
+    return joined.isDone() && parts().metadata().connected() && voterWaitsFor().isEmpty();
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> status() {
+    if (joined.isDone()) {
+      return Survey.take(parts().core(), config.copies(), ready());
+    }
+    List<String> waitingFor = new ArrayList<>(voterWaitsFor());
+    waitingFor.add(config.id() + " " + obstacle);
+    return CompletableFuture.completedFuture(
+        new ClusterStatus(
+            config.id(), false, waitingFor, null, null, null, 0, List.of(), List.of()));
+  }
+
+  private Survey.Report report(Joined parts) {
+    List<String> waitingFor = new ArrayList<>(voterWaitsFor());
+    if (!parts.metadata().connected()) {
+      waitingFor.add("cannot reach the metadata store");
+    }
+    waitingFor.addAll(parts.storage().waitingFor());
+    Keeper keeper = parts.core().keeper();
+    return new Survey.Report(
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
+        parts.storage().storedBytes(),
+        parts.storage().shortSegments(),
+        waitingFor,
+        keeper == null ? List.of() : keeper.states());
+  }
+
+  private List<String> voterWaitsFor() {
+    return voter == null ? List.of() : voter.waitingFor();
+  }
+
+  private ResultFeed feed() {
+    return coreAs(Role.API).feed();
+  }
+
+  private Core coreAs(Role role) {
+    if (!config.has(role)) {
+      throw Refusal.unavailable(
+          config.id() + " does not have the role " + role.name().toLowerCase(Locale.ROOT));
+    }
+    return parts().core();
+  }
+
+  private Joined parts() {
+    if (!joined.isDone()) {
+      throw Refusal.unavailable(config.id() + " " + obstacle);
+    }
+    return joined.join();
+  }
+}

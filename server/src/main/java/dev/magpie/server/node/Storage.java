@@ -1,0 +1,85 @@
+package dev.magpie.server.node;
+
+import dev.magpie.protocol.Durations;
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.cluster.store.Metadata;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.log.LedgerLogStore;
+import dev.magpie.server.log.LogSettings;
+import dev.magpie.server.log.StorageNode;
+import dev.magpie.server.log.StorageSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The logs as this node reaches them, and its own share of their copies if it holds one. */
+record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements AutoCloseable {
+  private static final long MIN_SEGMENT_AGE_MS = 2000;
+  private static final long MAX_SEGMENT_AGE_MS = Durations.parseMs("1h");
+
+  static Storage open(NodeConfig config, Metadata metadata) throws IOException {
+    LogSettings settings =
+        new LogSettings(config.copies(), LogSettings.SEGMENT_BYTES, log -> segmentAge(config, log));
+    String external = config.bookkeeper();
+    if (external != null) {
+      return new Storage(
+          LedgerLogStore.external(external, metadata.clusterId(), metadata.documents(), settings),
+          null);
+    }
+    LedgerLogStore logs =
+        LedgerLogStore.embedded(
+            config.id(),
+            metadata.clusterId(),
+            metadata.directory(),
+            metadata.documents(),
+            settings);
+    if (!config.has(Role.STORAGE)) {
+      return new Storage(logs, null);
+    }
+    StorageSettings disk =
+        new StorageSettings(
+            config.dataDir().resolve("storage"),
+            config.listen(),
+            config.ports().storage(),
+            config.maxStoredBytes(),
+            Duration.ofMillis(config.replaceAfterMs()));
+    return new Storage(logs, StorageNode.start(logs, disk));
+  }
+
+  /** Logs are trimmed by whole segments, so this is how long data may outlive its retention. */
+  private static Duration segmentAge(NodeConfig config, String log) {
+    long retentionMs =
+        log.equals(Context.RESULTS_LOG)
+            ? config.resultsRetentionMs()
+            : config.settings().retentionMs();
+    return Duration.ofMillis(
+        Math.max(MIN_SEGMENT_AGE_MS, Math.min(MAX_SEGMENT_AGE_MS, retentionMs / 4)));
+  }
+
+  long storedBytes() {
+    return copies == null ? 0 : copies.storedBytes();
+  }
+
+  int shortSegments() {
+    return copies == null ? 0 : copies.shortSegments();
+  }
+
+  List<String> waitingFor() {
+    List<String> reasons = new ArrayList<>(logs.waitingFor());
+    if (copies != null) {
+      reasons.addAll(copies.waitingFor());
+    }
+    return reasons;
+  }
+
+  @Override
+  public void close() {
+    if (copies != null) {
+      copies.close();
+    }
+    logs.close();
+  }
+}
