@@ -1,14 +1,18 @@
 package dev.magpie.server.cluster.voter;
 
+import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
 /** A voter's files. Unlike ZooKeeper's own class, it reports failed writes and holes in its log. */
@@ -46,8 +50,24 @@ final class Database extends ZKDatabase {
     }
   }
 
-  static void purge(Path dir) throws IOException {
-    PurgeTxnLog.purge(dir.toFile(), dir.toFile(), KEPT_SNAPSHOTS);
+  /** ZooKeeper does not sync its snapshots, not even the first, without which it will not start. */
+  void syncSnapshots() throws IOException {
+    for (File snapshot : snapLog.findNValidSnapshots(KEPT_SNAPSHOTS)) {
+      sync(snapshot);
+    }
+    sync(snapLog.getSnapDir());
+  }
+
+  void purge() throws IOException {
+    syncSnapshots();
+    File dir = snapLog.getSnapDir().getParentFile();
+    PurgeTxnLog.purge(dir, dir, KEPT_SNAPSHOTS);
+  }
+
+  static void sync(File fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder.toPath())) {
+      channel.force(true);
+    }
   }
 
   FileTxnSnapLog files() {
@@ -65,7 +85,23 @@ final class Database extends ZKDatabase {
   /** The server loads again when it starts, after we have done so to check. */
   @Override
   public long loadDataBase() throws IOException {
-    return isInitialized() ? getDataTreeLastProcessedZxid() : super.loadDataBase();
+    if (isInitialized()) {
+      return getDataTreeLastProcessedZxid();
+    }
+    dropBlankLog();
+    return super.loadDataBase();
+  }
+
+  /** A power cut can leave the newest log as mere padding, and on all voters at once. */
+  private void dropBlankLog() throws IOException {
+    File[] logs = FileTxnLog.getLogFiles(snapLog.getDataLogDir().listFiles(), 0);
+    if (logs.length > 0) {
+      Path newest = logs[logs.length - 1].toPath();
+      byte[] bytes = Files.readAllBytes(newest);
+      if (IntStream.range(0, bytes.length).allMatch(at -> bytes[at] == 0)) {
+        Files.delete(newest);
+      }
+    }
   }
 
   @Override

@@ -113,6 +113,7 @@ final class GuardedPeer extends QuorumPeer {
     promisedEpoch = epoch;
     try {
       super.setAcceptedEpoch(epoch);
+      syncRename();
     } catch (IOException e) {
       diskFailed.accept(e);
       throw e;
@@ -124,6 +125,7 @@ final class GuardedPeer extends QuorumPeer {
   public void setCurrentEpoch(long epoch) throws IOException {
     try {
       super.setCurrentEpoch(epoch);
+      syncRename();
     } catch (IOException e) {
       diskFailed.accept(e);
       throw e;
@@ -177,6 +179,11 @@ final class GuardedPeer extends QuorumPeer {
   @Override
   protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
     return new GuardedLeader(new LeaderZooKeeperServer(files, this, getZkDb()));
+  }
+
+  /** ZooKeeper renames an epoch's file into place, and does not wait for the folder. */
+  private void syncRename() throws IOException {
+    Database.sync(getTxnFactory().getSnapDir());
   }
 
   private Position position() throws IOException {

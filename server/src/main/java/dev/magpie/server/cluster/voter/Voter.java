@@ -167,8 +167,10 @@ public final class Voter implements AutoCloseable {
     FAILURES.set(failures);
     Database.checkRoom(dir);
     GuardedPeer fresh = new GuardedPeer(config, witnesses, failures::add);
-    load(fresh, new Database(dir, failures::add));
+    Database database = new Database(dir, failures::add);
+    load(fresh, database);
     try {
+      database.syncSnapshots();
       peer = fresh;
       if (vouchedFor) {
         fresh.guard().prove();
@@ -178,7 +180,7 @@ public final class Voter implements AutoCloseable {
         LOG.debug("Too few voters are up");
       }
       fresh.open(config);
-      throw watch(fresh, failures);
+      throw watch(fresh, database, failures);
     } finally {
       peer = null;
       Thread.interrupted();
@@ -200,7 +202,8 @@ public final class Voter implements AutoCloseable {
     }
   }
 
-  private IOException watch(GuardedPeer running, BlockingQueue<IOException> failures)
+  private IOException watch(
+      GuardedPeer running, Database database, BlockingQueue<IOException> failures)
       throws IOException, InterruptedException {
     for (long round = 1; ; round++) {
       if (running.serving()) {
@@ -215,7 +218,7 @@ public final class Voter implements AutoCloseable {
         return failure == null ? new IOException("the server's thread has ended") : failure;
       }
       if (round % PURGE_ROUNDS == 0) {
-        Database.purge(dir);
+        database.purge();
       }
     }
   }
