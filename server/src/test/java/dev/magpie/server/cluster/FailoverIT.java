@@ -52,6 +52,11 @@ class FailoverIT {
     }
   }
 
+  /** The JVM writes its own warnings to standard output too. */
+  private static boolean isClaim(String line) {
+    return line.matches("\\d+ \\d+ \\w+");
+  }
+
   private static Claimant settledLeader(List<Claimant> nodes) throws Exception {
     for (Claimant node : nodes) {
       node.firstClaimAfter(System.currentTimeMillis());
@@ -117,7 +122,9 @@ class FailoverIT {
                   config.toString())
               .redirectError(ProcessBuilder.Redirect.INHERIT)
               .start();
-      new Thread(() -> started.inputReader().lines().forEach(this::note)).start();
+      new Thread(
+              () -> started.inputReader().lines().filter(FailoverIT::isClaim).forEach(this::note))
+          .start();
       return started;
     }
 

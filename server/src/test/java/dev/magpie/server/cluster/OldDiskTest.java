@@ -165,6 +165,18 @@ class OldDiskTest {
     }
 
     assertAllSaved(start(rig, 0, 1, 2));
+    assertThat(files(dir, "voter.damaged")).containsExactly(dir.resolve("v0/voter.damaged-1"));
+  }
+
+  @Test
+  void aBlankNewestLogOnEveryVoterIsNoDamage() throws Exception {
+    Rig rig = rig(3);
+    saveWithout(rig, 0, 2);
+    for (int voter = 0; voter < 3; voter++) {
+      Files.write(rig.dataDir(voter).resolve("voter/version-2/log.ff00000001"), new byte[1 << 20]);
+    }
+
+    assertAllSaved(start(rig, 0, 1, 2));
   }
 
   @Test
