@@ -6,16 +6,23 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.bookkeeper.bookie.BookieException;
+import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetection;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.apache.bookkeeper.bookie.storage.ldb.KeyValueStorageFactory.DbConfigType;
+import org.apache.bookkeeper.bookie.storage.ldb.KeyValueStorageRocksDB;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.DiskChecker;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /** One run of the embedded bookie, from opening its store to closing it. */
 final class BookieRun implements AutoCloseable {
@@ -49,6 +56,8 @@ final class BookieRun implements AutoCloseable {
     }
   }
 
+  // RocksDB knows its locks by path, so one that was left behind is escaped by a new spelling.
+  private static final AtomicInteger LOCKS_LEFT = new AtomicInteger();
   private static boolean libraryLoaded;
 
   private final ServerConfiguration conf;
@@ -57,19 +66,28 @@ final class BookieRun implements AutoCloseable {
   private @Nullable BookieServer server;
 
   /** Opens the store in this folder and replays its journal, but does not listen yet. */
-  BookieRun(Path folder, StorageSettings settings, Disk disk, byte[] key, long trustedFrom)
+  BookieRun(Path folder, StorageSettings settings, Disk disk, byte[] key)
       throws IOException, InterruptedException {
     loadIndexLibrary();
     conf = configuration(folder, settings, disk.fileMegabytes());
+    // A storage that fails to open keeps its caches and its locks, so each index is tried first.
+    String indexes = BookieImpl.getCurrentDirectory(conf.getLedgerDirs()[0]).getPath();
+    new KeyValueStorageRocksDB(indexes, "ledgers", DbConfigType.LedgerMetadata, conf).close();
+    new KeyValueStorageRocksDB(indexes, "locations", DbConfigType.EntryLocation, conf).close();
     storage = new FailStopStorage();
     // BookKeeper's own watch on the disk works in fractions of it; ours acts long before.
     DiskChecker checker = new DiskChecker(Math.nextDown(1f), Math.nextDown(1f));
     LedgerDirsManager dirs = new LedgerDirsManager(conf, conf.getLedgerDirs(), checker);
-    // Without a ledger manager it deletes no ledger by itself.
-    storage.initialize(
-        conf, null, dirs, dirs, NullStatsLogger.INSTANCE, PooledByteBufAllocator.DEFAULT);
     try {
-      bookie = new GuardedBookie(conf, storage, dirs, disk, key, trustedFrom);
+      // Without a ledger manager it deletes no ledger by itself.
+      storage.initialize(
+          conf, null, dirs, dirs, NullStatsLogger.INSTANCE, PooledByteBufAllocator.DEFAULT);
+    } catch (IOException e) {
+      LOCKS_LEFT.incrementAndGet();
+      throw e;
+    }
+    try {
+      bookie = new GuardedBookie(conf, storage, dirs, disk, key);
     } catch (IOException | BookieException | RuntimeException e) {
       storage.shutdown();
       throw new IOException(e);
@@ -119,6 +137,18 @@ final class BookieRun implements AutoCloseable {
     return !bookie.isRunning() || storage.failure() != null;
   }
 
+  /** Such an index opens, but refuses writes again as soon as it meets the damage. */
+  boolean hasCorruptIndex() {
+    for (Throwable cause = storage.failure(); cause != null; cause = cause.getCause()) {
+      if (cause instanceof RocksDBException e
+          && e.getStatus() != null
+          && e.getStatus().getCode() == Status.Code.Corruption) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   String whyStopped() {
     Exception failure = storage.failure();
     return failure == null ? "its journal cannot be written" : Futures.messageOf(failure);
@@ -126,10 +156,14 @@ final class BookieRun implements AutoCloseable {
 
   @Override
   public void close() {
-    if (server != null) {
-      server.shutdown();
+    try {
+      if (server != null) {
+        server.shutdown();
+      }
+      bookie.shutdown();
+    } catch (RejectedExecutionException e) {
+      // It was shutting itself down, and has finished.
     }
-    bookie.shutdown();
   }
 
   private static ServerConfiguration configuration(
@@ -157,7 +191,8 @@ final class BookieRun implements AutoCloseable {
     // A power cut may tear the journal's end on every machine at once.
     conf.setSkipReplayJournalInvalidRecord(true);
 
-    conf.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
+    conf.setLedgerDirNames(
+        new String[] {folder.resolve("./".repeat(LOCKS_LEFT.get()) + "ledgers").toString()});
     conf.setLedgerStorageClass(DbLedgerStorage.class.getName());
     conf.setEntryLocationRocksdbConf(indexOptions).setLedgerMetadataRocksdbConf(indexOptions);
     conf.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 64);

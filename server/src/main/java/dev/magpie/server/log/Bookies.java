@@ -239,7 +239,7 @@ final class Bookies implements AutoCloseable {
     return new Answer(
         switch (code) {
           case BKException.Code.NoSuchEntryException -> Knows.NEVER_HAD_IT;
-          case BKException.Code.DataUnknownException -> Knows.MAY_HAVE_LOST_IT;
+          case BKException.Code.NoSuchLedgerExistsException -> Knows.MAY_HAVE_LOST_IT;
           default -> Knows.NO_ANSWER;
         },
         null);

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.bookie.Bookie;
@@ -37,7 +38,7 @@ final class GuardedBookie extends BookieImpl {
   /** Not a ledger: reading it gives the bookie's {@link Report}. */
   static final long REPORT_LEDGER = 0;
 
-  private static final byte[] STORED_KEY = {1};
+  private static final byte[] NO_KEY = {};
 
   /** What this run has seen of a ledger. Its lock orders appends and fences. */
   private static final class Witness {
@@ -48,11 +49,12 @@ final class GuardedBookie extends BookieImpl {
   private final FailStopStorage storage;
   private final Disk disk;
   private final byte[] key;
-  private final long trustedFrom;
+
   private final Map<Long, Witness> witnessed = new ConcurrentHashMap<>();
   // By log number, the newest ledger that was deleted. Its fence has gone with it.
   private final Map<Integer, Long> deletedUpTo = new ConcurrentHashMap<>();
   private final Set<Long> foundWanting = ConcurrentHashMap.newKeySet();
+  private volatile long trustedFrom = Long.MAX_VALUE;
   private boolean started;
 
   GuardedBookie(
@@ -60,8 +62,7 @@ final class GuardedBookie extends BookieImpl {
       FailStopStorage storage,
       LedgerDirsManager dirs,
       Disk disk,
-      byte[] key,
-      long trustedFrom)
+      byte[] key)
       throws IOException, InterruptedException, BookieException {
     super(
         conf,
@@ -76,7 +77,11 @@ final class GuardedBookie extends BookieImpl {
     this.storage = storage;
     this.disk = disk;
     this.key = key;
-    this.trustedFrom = trustedFrom;
+  }
+
+  /** Called once, before it listens, with an id above every ledger that an earlier run has seen. */
+  void trustFrom(long ledger) {
+    trustedFrom = ledger;
   }
 
   /** Only once, though the server calls it again. */
@@ -156,7 +161,8 @@ final class GuardedBookie extends BookieImpl {
     ByteBuf entry = readIntact(ledger, entryId);
     if (entry == null) {
       foundWanting.add(ledger);
-      throw BookieException.create(BookieException.Code.DataUnknownException);
+      // The protocol's own "unknown" reaches a client as an I/O error, like no answer at all.
+      throw new Bookie.NoLedgerException(ledger);
     }
     return entry;
   }
@@ -201,6 +207,16 @@ final class GuardedBookie extends BookieImpl {
     return ledgers;
   }
 
+  /** Ledgers without an intact entry do not count: a damaged journal can make up an id. */
+  long newestLedger() throws IOException {
+    for (long ledger : new TreeSet<>(ledgers()).descendingSet()) {
+      if (check(ledger, Bookies.LAST_ENTRY) >= 0) {
+        return ledger;
+      }
+    }
+    return 0;
+  }
+
   void delete(long ledger) throws IOException {
     deletedUpTo.merge(LedgerIds.logNumberOf(ledger), ledger, Math::max);
     witnessed.remove(ledger);
@@ -238,9 +254,10 @@ final class GuardedBookie extends BookieImpl {
 
   private void store(Witness witness, ByteBuf entry, WriteCallback callback, Object context)
       throws IOException, BookieException, InterruptedException {
-    witness.taken.set(Math.toIntExact(Entry.idOf(entry)));
+    int id = Math.toIntExact(Entry.idOf(entry));
     // A recovery add is a synced add that leaves fencing to its caller.
-    super.recoveryAddEntry(entry.retain(), callback, context, STORED_KEY);
+    super.recoveryAddEntry(entry.retain(), callback, context, NO_KEY);
+    witness.taken.set(id);
   }
 
   private @Nullable ByteBuf readIntact(long ledger, long entryId) throws IOException {

@@ -30,14 +30,9 @@ final class LedgerIds {
           ? new Counter(1, List.of())
           : Json.read(document.bytes(), Counter.class);
     }
-
-    /** Every id handed out so far is below this one. */
-    long limit() {
-      return next * MAX_LOGS;
-    }
   }
 
-  private record Request(@Nullable String log, CompletableFuture<Long> id) {}
+  private record Request(@Nullable String log, long above, CompletableFuture<Long> id) {}
 
   private final Documents documents;
   // One write serves all who are waiting: a node takes over many logs at once.
@@ -49,24 +44,28 @@ final class LedgerIds {
   }
 
   static int logNumberOf(long ledger) {
-    return (int) (ledger % MAX_LOGS);
+    return Math.floorMod(ledger, MAX_LOGS);
   }
 
   CompletableFuture<Long> next(String log) {
-    return ask(log);
+    return ask(log, 0);
   }
 
-  /** A number above every id handed out before the call, and below every id asked for after it. */
-  CompletableFuture<Long> boundary() {
-    return ask(null);
+  /**
+   * A number above every id handed out before the call, and below every id asked for after it.
+   *
+   * @param known an id that is in use, in case an operator has put the metadata back in time
+   */
+  CompletableFuture<Long> boundary(long known) {
+    return ask(null, known);
   }
 
   CompletableFuture<Counter> read(boolean latest) {
     return (latest ? documents.readLatest(NAME) : documents.read(NAME)).thenApply(Counter::parse);
   }
 
-  private CompletableFuture<Long> ask(@Nullable String log) {
-    Request request = new Request(log, new CompletableFuture<>());
+  private CompletableFuture<Long> ask(@Nullable String log, long above) {
+    Request request = new Request(log, above, new CompletableFuture<>());
     synchronized (this) {
       waiting.add(request);
       if (writing) {
@@ -112,6 +111,7 @@ final class LedgerIds {
       if (log != null && !logs.contains(log)) {
         logs.add(log);
       }
+      next = Math.max(next, requests.get(i).above() / MAX_LOGS + 1);
       ids[i] = next++ * MAX_LOGS + (log == null ? 0 : logs.indexOf(log));
     }
     if (logs.size() > MAX_LOGS) {

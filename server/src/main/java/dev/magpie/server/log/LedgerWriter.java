@@ -228,7 +228,8 @@ final class LedgerWriter {
   private boolean isTooFarBehind(Copy copy) {
     long from = requireNonNull(kept.get(copy.synced)).ledgerBytes();
     long to = requireNonNull(kept.get(durable - 1)).ledgerBytes();
-    return to - from > LAG_BYTES || durable - copy.synced > LAG_ENTRIES;
+    return to - from > (isFed(copy) ? LAG_BYTES : LAG_BYTES / 4)
+        || durable - copy.synced > LAG_ENTRIES;
   }
 
   private int count(Predicate<Copy> test) {

@@ -59,7 +59,7 @@ final class Repair implements AutoCloseable {
   private long bytesThisRound;
   private long roundBegan;
   private long deletedAt = System.nanoTime();
-  private boolean compacted;
+
   private long scrubLedger;
   private long scrubEntry;
   private volatile int shortSegments = 1;
@@ -124,9 +124,11 @@ final class Repair implements AutoCloseable {
     collectGarbage(manifests);
     WriteOffs.Listing writeOffs = await(fleet.writeOffs().read());
     if (writeOffs.isGone(fleet.self())) {
-      await(fleet.writeOffs().set(fleet.self(), await(fleet.ids().boundary())));
+      await(fleet.writeOffs().set(fleet.self(), await(fleet.ids().boundary(0))));
     }
 
+    // However long that took, the copying gets a round of its own.
+    roundBegan = System.nanoTime();
     List<Closed> closed = closedSegments(logs, manifests);
     Set<Long> listed = closed.stream().map(Closed::ledger).collect(Collectors.toSet());
     intactBelow.keySet().retainAll(listed);
@@ -139,6 +141,9 @@ final class Repair implements AutoCloseable {
       intactBelow.computeIfAbsent(
           segment.ledger(),
           id -> bookie.hasTakenAll(id, segment.entries()) ? segment.entries() : 0);
+    }
+    // Those that failed go last and in turns, so that their timeouts starve no other.
+    for (Closed segment : mine.stream().sorted(Comparator.comparing(this::failedAt)).toList()) {
       complete(segment);
     }
     List<Closed> orphans = adopt(closed, writeOffs);
@@ -162,13 +167,12 @@ final class Repair implements AutoCloseable {
       if (log < garbage.size() && garbage.get(log).test(ledger)) {
         bookie.delete(ledger);
         deletedAt = System.nanoTime();
-        compacted = false;
       }
     }
     // While trims keep coming, a half-empty file will soon be empty, and is not worth rewriting.
-    if (!compacted) {
-      compacted = Futures.millisSince(deletedAt) > QUIET_MS;
-      bookie.reclaim((compacted || !disk.hasRoom()) && !disk.isNearlyFull());
+    long quietMs = Futures.millisSince(deletedAt);
+    if (quietMs < 2 * QUIET_MS) {
+      bookie.reclaim((quietMs > QUIET_MS || !disk.hasRoom()) && !disk.isNearlyFull());
     }
   }
 
@@ -192,6 +196,11 @@ final class Repair implements AutoCloseable {
 
   private boolean isOpenAndDoubtful(@Nullable Segment open) {
     return open != null && isMine(open) && !bookie.isTrusted(open.ledger());
+  }
+
+  private long failedAt(Closed segment) {
+    Setback setback = setbacks.get(segment.ledger());
+    return setback == null ? Long.MIN_VALUE : setback.at();
   }
 
   private boolean isWhole(Closed segment) {
@@ -307,7 +316,7 @@ final class Repair implements AutoCloseable {
   }
 
   private boolean hasTime() {
-    return !closing.isDone() && (bytesThisRound == 0 || Futures.millisSince(roundBegan) < ROUND_MS);
+    return !closing.isDone() && Futures.millisSince(roundBegan) < ROUND_MS;
   }
 
   private void spend(long bytes) {

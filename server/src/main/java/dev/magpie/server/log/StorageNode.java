@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +29,7 @@ public final class StorageNode implements AutoCloseable {
   private volatile @Nullable Repair repair;
   private volatile String problem = "is starting";
   private int failedOpens;
+  private boolean corrupt;
 
   private StorageNode(LedgerLogStore store, OwnFleet fleet, StorageSettings settings)
       throws IOException {
@@ -109,14 +112,11 @@ public final class StorageNode implements AutoCloseable {
   private void runOnce() throws IOException, InterruptedException {
     disk.measure();
     if (disk.isNearlyFull()) {
-      disk.tendBallast();
+      tendBallast();
     }
-    // Taken while no earlier run is alive, so every ledger that one has seen lies below it.
-    long trustedFrom = fleet.ids().boundary().join();
-    try (BookieRun run = open(trustedFrom)) {
-      if (run.bookie().ledgers().stream().anyMatch(ledger -> ledger >= trustedFrom)) {
-        throw new IOException("it holds newer ledgers than the metadata knows; was that restored?");
-      }
+    try (BookieRun run = open()) {
+      // Taken while no earlier run is alive, so every ledger that one has seen lies below it.
+      run.bookie().trustFrom(fleet.ids().boundary(run.bookie().newestLedger()).join());
       run.listen();
       problem = "is stopping";
       try (Repair running = new Repair(store, fleet, run.bookie(), disk, settings.replaceAfter())) {
@@ -131,6 +131,7 @@ public final class StorageNode implements AutoCloseable {
   private void watch(BookieRun run) throws IOException, InterruptedException {
     for (int round = 1; !closing.await(WATCH_MS, MILLISECONDS); round++) {
       if (run.hasStopped()) {
+        corrupt = run.hasCorruptIndex();
         throw new IOException(run.whyStopped());
       }
       // Walking a large store is costly; a small one may fill in the meantime.
@@ -140,15 +141,26 @@ public final class StorageNode implements AutoCloseable {
         disk.measureFree();
       }
       if (round % 10 == 0) {
-        disk.tendBallast();
+        tendBallast();
       }
     }
   }
 
-  private BookieRun open(long trustedFrom) throws IOException, InterruptedException {
+  private void tendBallast() {
+    try {
+      disk.tendBallast();
+    } catch (IOException e) {
+      LOG.debug("Could not set space aside", e);
+    }
+  }
+
+  private BookieRun open() throws IOException, InterruptedException {
+    if (corrupt) {
+      setAside("its index is corrupt");
+    }
     byte[] key = fleet.keyOf(fleet.self());
     try {
-      BookieRun run = new BookieRun(disk.store(), settings, disk, key, trustedFrom);
+      BookieRun run = new BookieRun(disk.store(), settings, disk, key);
       failedOpens = 0;
       return run;
     } catch (IOException | RuntimeException e) {
@@ -158,14 +170,19 @@ public final class StorageNode implements AutoCloseable {
       if (failedOpens >= TRIES_BEFORE_SETTING_ASIDE) {
         failedOpens = 0;
         Disk.delete(disk.scratch());
-        new BookieRun(disk.scratch(), settings, disk, key, trustedFrom).close();
+        new BookieRun(disk.scratch(), settings, disk, key).close();
         Disk.delete(disk.scratch());
-        Files.createDirectories(disk.setAside());
-        Files.move(disk.store(), disk.setAside().resolve(Long.toString(trustedFrom)));
-        LOG.error("Moved a damaged store to {}; starting empty", disk.setAside(), e);
+        setAside(Futures.messageOf(e));
       }
       throw e;
     }
+  }
+
+  private void setAside(String why) throws IOException {
+    Path place = Files.createDirectories(disk.setAside()).resolve(UUID.randomUUID().toString());
+    Files.move(disk.store(), place);
+    corrupt = false;
+    LOG.error("Moved a damaged store ({}) to {}; starting empty", why, place);
   }
 
   private void report(String now) {

@@ -56,17 +56,8 @@ final class StorageCluster implements AutoCloseable {
       return requireNonNull(links.get(node));
     }
 
-    /** Tries until it works, as a node does. */
     LogWriter takeOver(String log, long epoch) throws Exception {
-      for (long began = System.nanoTime(); ; ) {
-        try {
-          return store.takeOver(log, epoch).get();
-        } catch (ExecutionException e) {
-          if (Futures.millisSince(began) > 60_000) {
-            throw e;
-          }
-        }
-      }
+      return StorageCluster.takeOver(store, log, epoch);
     }
 
     Manifest manifest(String log) {
@@ -158,6 +149,10 @@ final class StorageCluster implements AutoCloseable {
       copy(disk, folder.resolve(id + "-old"));
     }
 
+    boolean hasSnapshot() {
+      return Files.exists(folder.resolve(id + "-old"));
+    }
+
     void rollBack() throws IOException {
       wipe();
       copy(folder.resolve(id + "-old"), disk);
@@ -165,7 +160,7 @@ final class StorageCluster implements AutoCloseable {
 
     List<Path> files(String ending) throws IOException {
       try (Stream<Path> paths = Files.walk(disk)) {
-        return paths.filter(path -> path.toString().endsWith(ending)).sorted().toList();
+        return paths.filter(path -> path.toString().matches(".*" + ending)).sorted().toList();
       }
     }
   }
@@ -226,6 +221,19 @@ final class StorageCluster implements AutoCloseable {
       client.close();
     }
     metadata.close();
+  }
+
+  /** Tries until it works, as a node does. */
+  static LogWriter takeOver(LogStore store, String log, long epoch) throws Exception {
+    for (long began = System.nanoTime(); ; ) {
+      try {
+        return store.takeOver(log, epoch).get();
+      } catch (ExecutionException e) {
+        if (Futures.millisSince(began) > 60_000) {
+          throw e;
+        }
+      }
+    }
   }
 
   static void await(Callable<Boolean> condition) throws Exception {
