@@ -9,6 +9,8 @@ final class Patience {
   private static final long MIN_PAUSE_MS = 40;
   private static final long MAX_PAUSE_MS = 2_000;
   private static final int TROUBLE_PER_PAUSE = 6;
+  private static final long MIN_OVERLOAD_PAUSE_MS = 400;
+  private static final int OVERLOAD_PER_PAUSE = 2;
   private static final long NO_TROUBLE = -1;
 
   private final long minTimeoutMs;
@@ -39,6 +41,11 @@ final class Patience {
     doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
   }
 
+  /** How long pauses have been needed with no receipt between them. */
+  long troubledMs(long nowMs) {
+    return troubleSinceMs == NO_TROUBLE ? 0 : nowMs - troubleSinceMs;
+  }
+
   void calm() {
     doublings = 0;
     troubleSinceMs = NO_TROUBLE;
@@ -49,11 +56,19 @@ final class Patience {
    * first three seconds stays within the half second of grace that a new owner allows.
    */
   long pauseMs(long nowMs) {
+    return pause(nowMs, MIN_PAUSE_MS, TROUBLE_PER_PAUSE);
+  }
+
+  /** An overloaded node has a long queue, so there is no hurry to offer it more. */
+  long overloadPauseMs(long nowMs) {
+    return pause(nowMs, MIN_OVERLOAD_PAUSE_MS, OVERLOAD_PER_PAUSE);
+  }
+
+  private long pause(long nowMs, long leastMs, int troublePerPause) {
     if (troubleSinceMs == NO_TROUBLE) {
       troubleSinceMs = nowMs;
     }
-    long shareMs = (nowMs - troubleSinceMs) / TROUBLE_PER_PAUSE;
-    long longestMs = Math.max(MIN_PAUSE_MS, Math.min(shareMs, MAX_PAUSE_MS));
+    long longestMs = Math.max(leastMs, Math.min(troubledMs(nowMs) / troublePerPause, MAX_PAUSE_MS));
     return random.nextLong(longestMs / 2, longestMs);
   }
 }

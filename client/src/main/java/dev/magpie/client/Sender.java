@@ -32,6 +32,7 @@ final class Sender implements Host.Guest {
   private static final long STUCK_MS = 20_000;
   // A wake-up that is later than this shows that the process stood still.
   private static final long LATE_MS = 50;
+  private static final long QUIET_MS = 3_000;
   private static final long NEVER = Long.MAX_VALUE;
 
   private record Flush(long position, CompletableFuture<ClientStats> done) {}
@@ -133,6 +134,7 @@ final class Sender implements Host.Guest {
 
   @Override
   public void broke(Link link, String reason) {
+    warnIfDelayed(link.url() + ": " + reason, host.nowMs());
     route.broke(link, reason, host.nowMs());
     advance();
   }
@@ -154,6 +156,7 @@ final class Sender implements Host.Guest {
     }
     sendNew(nowMs);
     if (nowMs >= stallAtMs()) {
+      warnIfDelayed(node().orElse("the node") + " gave no receipt", nowMs);
       route.stalled(nowMs);
     }
     long dueMs =
@@ -202,14 +205,14 @@ final class Sender implements Host.Guest {
     if (current) {
       route.closePrevious();
       route.hinted(reply.betterNode(), nowMs);
-      retry(RETRIES_PER_RECEIPT, nowMs);
+      retry(overloaded ? RETRIES_PER_RECEIPT / 2 : RETRIES_PER_RECEIPT, nowMs);
     }
   }
 
   private void refused(Link link, Reply.Refused reply, long nowMs) {
     Refusal refusal = reply.refusal();
     if (reply.sequence() == Frames.NO_SEQUENCE) {
-      route.broke(link, refusal.detail(), nowMs);
+      broke(link, refusal.detail());
       return;
     }
     SentBatch batch = unsettled.get(reply.sequence());
@@ -222,11 +225,13 @@ final class Sender implements Host.Guest {
       settle(batch, outcomeOf(batch, refusal));
       return;
     }
+    warnIfDelayed(link.url() + ": " + refusal.detail(), nowMs);
     waiting.add(batch);
+    boolean busy = refusal.status() == Refusal.OVERLOADED;
+    overloaded |= busy;
     scheduleRetry(nowMs);
-    if (refusal.status() == Refusal.OVERLOADED) {
+    if (busy) {
       // The node works, and moving would only add to the load.
-      overloaded = true;
       progressAtMs = retryAtMs;
     }
   }
@@ -281,7 +286,7 @@ final class Sender implements Host.Guest {
 
   private void scheduleRetry(long nowMs) {
     if (retryAtMs == NEVER && !waiting.isEmpty()) {
-      retryAtMs = nowMs + patience.pauseMs(nowMs);
+      retryAtMs = nowMs + (overloaded ? patience.overloadPauseMs(nowMs) : patience.pauseMs(nowMs));
     }
   }
 
@@ -317,6 +322,13 @@ final class Sender implements Host.Guest {
         flushes.remove(flush);
         flush.done.complete(stats());
       }
+    }
+  }
+
+  /** A takeover passes without a word, and a longer wait says why. */
+  private void warnIfDelayed(String reason, long nowMs) {
+    if (patience.troubledMs(nowMs) > QUIET_MS) {
+      Warnings.DELAYED.warn("{} holds its events and keeps trying. {}", settings.source(), reason);
     }
   }
 

@@ -10,6 +10,7 @@ final class Warnings {
   static final Warnings DROPPED = new Warnings();
   static final Warnings INVALID = new Warnings();
   static final Warnings UNSAVED = new Warnings();
+  static final Warnings DELAYED = new Warnings();
   static final Warnings LISTENER = new Warnings();
 
   private static final Logger LOG = LoggerFactory.getLogger(MagpieClient.class);
