@@ -1,0 +1,59 @@
+package dev.magpie.cli.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.cli.Magpie;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+
+/** A finished run of the packaged command. */
+record Cli(int exit, String out, String err) {
+  private static final long LIMIT_S = 180;
+
+  /** Reads both pipes to their ends, so it fails if the command leaves a process holding one. */
+  static Cli run(Object... arguments) throws Exception {
+    Process process = command(List.of(), arguments).start();
+    try {
+      Future<String> out = drain(process.getInputStream());
+      String err = drain(process.getErrorStream()).get(LIMIT_S, TimeUnit.SECONDS);
+      return new Cli(process.waitFor(), out.get(LIMIT_S, TimeUnit.SECONDS), err);
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  static Cli ok(Object... arguments) throws Exception {
+    Cli run = run(arguments);
+    assertThat(run.exit()).as("%s%s", run.out(), run.err()).isZero();
+    return run;
+  }
+
+  static ProcessBuilder command(List<String> javaOptions, Object... arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(javaOptions);
+    command.addAll(
+        List.of("-cp", Path.of("target/lib").toRealPath() + "/*", Magpie.class.getName()));
+    Arrays.stream(arguments).map(Object::toString).forEach(command::add);
+    ProcessBuilder builder = new ProcessBuilder(command);
+    // The poorest locale, in which output must still be UTF-8.
+    builder.environment().put("LC_ALL", "C");
+    return builder;
+  }
+
+  private static Future<String> drain(InputStream stream) {
+    FutureTask<String> text = new FutureTask<>(() -> new String(stream.readAllBytes(), UTF_8));
+    Thread reader = new Thread(text);
+    reader.setDaemon(true);
+    reader.start();
+    return text;
+  }
+}

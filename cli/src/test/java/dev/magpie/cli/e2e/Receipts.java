@@ -1,0 +1,70 @@
+package dev.magpie.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.lab.csv.EventCsv.Row;
+import dev.magpie.lab.verify.ExactTally;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Receipt;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What senders were promised: how often each event is saved in each window. Thread-safe. */
+final class Receipts {
+  private final Layout layout;
+  private final Map<BatchId, Receipt> receipts = new HashMap<>();
+  private final TreeMap<Long, Map<Row, Integer>> windows = new TreeMap<>();
+
+  Receipts(Layout layout) {
+    this.layout = layout;
+  }
+
+  /** A batch that is already known must have got the same receipt again. */
+  synchronized void add(BatchId id, List<Event> events, Receipt receipt) {
+    assertThat(receipt.saved()).isEqualTo(events.size());
+    Receipt earlier = receipts.putIfAbsent(id, receipt);
+    if (earlier != null) {
+      assertThat(receipt).as("the receipt for a retry of %s", id).isEqualTo(earlier);
+      return;
+    }
+    long[] places = events.stream().mapToLong(event -> layout.windowOf(event.timeMs())).toArray();
+    receipt.redated().forEach(redated -> places[redated.index()] = redated.window());
+    for (int i = 0; i < places.length; i++) {
+      windows
+          .computeIfAbsent(places[i], unused -> new HashMap<>())
+          .merge(new Row(id.source(), events.get(i)), 1, Integer::sum);
+    }
+  }
+
+  synchronized int batches() {
+    return receipts.size();
+  }
+
+  synchronized long firstWindow() {
+    return windows.firstKey();
+  }
+
+  synchronized long lastWindow() {
+    return windows.lastKey();
+  }
+
+  synchronized Map<Row, Integer> rowsOf(long window) {
+    return new HashMap<>(windows.getOrDefault(window, Map.of()));
+  }
+
+  ExactTally tallyOf(long window) {
+    ExactTally tally = new ExactTally();
+    rowsOf(window)
+        .forEach(
+            (row, times) -> {
+              for (int i = 0; i < times; i++) {
+                tally.add(row.event(), layout.windowOf(row.event().timeMs()) != window);
+              }
+            });
+    return tally;
+  }
+}

@@ -1,0 +1,241 @@
+package dev.magpie.cli.e2e;
+
+import static dev.magpie.cli.e2e.Eventually.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.lab.csv.EventCsv.Row;
+import dev.magpie.lab.http.ClusterApi;
+import dev.magpie.lab.http.NodeApi;
+import dev.magpie.lab.local.LocalCluster;
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.lab.local.TemporaryCluster;
+import dev.magpie.lab.verify.ResultChecker;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.cluster.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+
+/** A cluster with one-second windows, and a record of what it promised, to hold it to. */
+final class Rig implements AutoCloseable {
+  final Layout layout;
+  final LocalCluster cluster;
+  final Receipts receipts;
+
+  private final TemporaryCluster temporary;
+  private final Map<Long, String> resultsSeen = new ConcurrentHashMap<>();
+
+  /** Starts nothing, so that a test can first edit the nodes' files. */
+  Rig(int nodes, int spread, long retentionMs) throws IOException {
+    layout = Layout.of(1000, 256, spread);
+    // With no deadline for partial results, a slow machine makes a test slow and not wrong.
+    ClusterSettings settings =
+        new ClusterSettings(layout, "auto", "auto", 300, Durations.FOREVER_MS, retentionMs);
+    temporary = TemporaryCluster.create(nodes, settings);
+    cluster = temporary.cluster();
+    // These nodes live for seconds, too briefly for the optimising compiler to pay.
+    cluster.setJavaOptions(List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
+    receipts = new Receipts(layout);
+  }
+
+  Rig(int nodes, int spread) throws IOException {
+    this(nodes, spread, Durations.FOREVER_MS);
+  }
+
+  static void edit(LocalNode node, UnaryOperator<String> change) throws IOException {
+    String before = Files.readString(node.configFile());
+    assertThat(change.apply(before)).isNotEqualTo(before);
+    Files.writeString(node.configFile(), change.apply(before));
+  }
+
+  static byte[] json(BatchId id, List<Event> events) {
+    return Json.toBytes(
+        Map.of(
+            "source",
+            id.source(),
+            "session",
+            id.session(),
+            "sequence",
+            id.sequence(),
+            "events",
+            events));
+  }
+
+  LocalNode node(int number) {
+    return cluster.node("n" + number);
+  }
+
+  /** The nodes with this role that can answer now. */
+  List<LocalNode> awake(Role role) {
+    return cluster.nodes().stream()
+        .filter(node -> node.isRunning() && !node.isPaused() && node.config().has(role))
+        .toList();
+  }
+
+  ClusterApi readers() {
+    return new ClusterApi(awake(Role.API).stream().map(LocalNode::url).toList());
+  }
+
+  ClusterStatus status() throws IOException {
+    return readers().readOnce(NodeApi::status);
+  }
+
+  /** One attempt over HTTP. A receipt is recorded, and a refusal thrown. */
+  Receipt post(LocalNode node, BatchId id, List<Event> events) throws IOException {
+    Receipt receipt =
+        Json.read(node.api().send("POST", "/v1/events", json(id, events)), Receipt.class);
+    receipts.add(id, events, receipt);
+    return receipt;
+  }
+
+  /** Sends the batch again for as long as the outcome is unknown, as a sender must. */
+  Receipt save(LocalNode node, BatchId id, List<Event> events) throws Exception {
+    long deadlineMs = System.currentTimeMillis() + Eventually.LIMIT_MS;
+    while (true) {
+      try {
+        return post(node, id, events);
+      } catch (IOException | Refusal e) {
+        if ((e instanceof Refusal refusal && !refusal.retryable())
+            || System.currentTimeMillis() > deadlineMs) {
+          throw e;
+        }
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  long now() {
+    return layout.windowOf(System.currentTimeMillis());
+  }
+
+  void awaitPublished(long window) throws Exception {
+    eventually(
+        () -> {
+          if (readers().readOnce(node -> node.result(window)).isEmpty()) {
+            throw new AssertionError("window " + window + " is not published: " + status());
+          }
+        });
+  }
+
+  /**
+   * Waits until every node is up, owns a fair share of the logs (the publisher's is one), and holds
+   * all the copies that it should.
+   */
+  void awaitWhole() throws Exception {
+    int owners = awake(Role.SHARD).size();
+    eventually(
+        () -> {
+          for (LocalNode asked : awake(Role.API)) {
+            ClusterStatus status = asked.api().status();
+            assertThat(status.ready()).as("%s", status).isTrue();
+            assertThat(status.waitingFor()).isEmpty();
+            assertThat(status.groups()).allMatch(group -> group.serving() && group.copies() == 3);
+            assertThat(status.nodes())
+                .hasSameSizeAs(cluster.nodes())
+                .allMatch(node -> node.up() && node.shortSegments() == 0);
+            for (LocalNode owner : awake(Role.SHARD)) {
+              long logs =
+                  status.groups().stream().filter(group -> owner.id().equals(group.owner())).count()
+                      + (owner.id().equals(status.publisher()) ? 1 : 0);
+              assertThat(logs)
+                  .as("%s", status)
+                  .isGreaterThanOrEqualTo((layout.groups() + 1) / owners);
+            }
+          }
+        });
+  }
+
+  /**
+   * Holds the cluster to all receipts. Every batch that was sent must have been settled, so the
+   * replay must hold exactly what was acknowledged, up to now, and the results must be true of it.
+   */
+  void audit() throws Exception {
+    long last = Math.max(now(), receipts.lastWindow());
+    awaitPublished(last);
+    for (long window = receipts.firstWindow(); window <= last; window++) {
+      Map<Row, Integer> surplus = replayOf(window);
+      receipts.rowsOf(window).forEach((row, times) -> surplus.merge(row, -times, Integer::sum));
+      assertThat(surplus.entrySet().stream().filter(row -> row.getValue() != 0).limit(5))
+          .as("saved more or less often than acknowledged, in window %d", window)
+          .isEmpty();
+      auditResult(window);
+    }
+  }
+
+  /** The result is true, and has the same bytes on every node and at every audit. */
+  void auditResult(long window) throws Exception {
+    for (LocalNode node : awake(Role.API)) {
+      // A node may be unable to answer for a while, but it may never say "not published".
+      byte[] bytes =
+          new ClusterApi(List.of(node.url())).read(api -> api.get("/v1/windows/" + window));
+      String text = new String(bytes, UTF_8);
+      assertThat(text).isEqualTo(resultsSeen.computeIfAbsent(window, unused -> text));
+      WindowResult result = Json.read(bytes, WindowResult.class);
+      assertThat(result.window()).isEqualTo(window);
+      assertThat(result.missingShards()).isEmpty();
+      assertThat(ResultChecker.check(layout, result, receipts.tallyOf(window)).violations())
+          .as("window %d", window)
+          .isEmpty();
+    }
+  }
+
+  Map<Row, Integer> replayOf(long window) throws Exception {
+    return readers()
+        .read(
+            node -> {
+              Map<Row, Integer> rows = new HashMap<>();
+              for (int group = 0; group < layout.groups(); group++) {
+                node.replay(
+                    group,
+                    window,
+                    window,
+                    saved -> {
+                      for (Event event : saved.batch().events()) {
+                        if (saved.open().place(layout.windowOf(event.timeMs())) == window) {
+                          rows.merge(new Row(saved.batch().id().source(), event), 1, Integer::sum);
+                        }
+                      }
+                    });
+              }
+              return rows;
+            });
+  }
+
+  /** Keeps the nodes' logs under target/node-logs, named by the test, and removes all else. */
+  @Override
+  public void close() throws IOException {
+    try (temporary) {
+      String test =
+          StackWalker.getInstance()
+              .walk(frames -> frames.filter(f -> f.getClassName().endsWith("IT")).findFirst())
+              .map(StackWalker.StackFrame::getMethodName)
+              .orElse("cluster");
+      Path kept =
+          Files.createDirectories(Path.of("target", "node-logs", test + "-" + layout.spread()));
+      for (LocalNode node : cluster.nodes()) {
+        if (Files.exists(node.logFile())) {
+          Files.copy(
+              node.logFile(),
+              kept.resolve(node.id() + ".log"),
+              StandardCopyOption.REPLACE_EXISTING);
+        }
+      }
+    }
+  }
+}
