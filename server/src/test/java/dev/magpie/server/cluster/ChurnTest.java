@@ -52,6 +52,10 @@ class ChurnTest {
       writer.get();
       documents.readLatest("any").get();
       assertThat(documents.list("w").get()).as("seed " + seed).containsAll(saved);
+      // An old disk is whole. No way of stopping may make a voter take its own for damaged.
+      for (TestNode node : nodes) {
+        assertThat(node.config.dataDir().resolve("voter.damaged-1")).doesNotExist();
+      }
     }
   }
 
@@ -91,6 +95,8 @@ class ChurnTest {
       if (documents.write("w/" + number, new byte[0], -1).exceptionally(unknown -> false).join()) {
         saved.add(String.valueOf(number));
       }
+      documents.write("w/" + number / 2, new byte[1], 0);
+      documents.readLatest("w/0");
       LockSupport.parkNanos(5_000_000);
     }
   }

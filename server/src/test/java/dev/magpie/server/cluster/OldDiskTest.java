@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.cluster.voter.Voter;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -180,6 +181,39 @@ class OldDiskTest {
   }
 
   @Test
+  void aVoterThatAcceptedAnEpochThatCameToNothingIsLetBackIn() throws Exception {
+    Rig rig = rig(3);
+    saveWithout(rig, 0, 2);
+    List<TestNode> nodes = start(rig, 0, 1, 2);
+    assertAllSaved(nodes);
+    nodes.remove(2).close();
+    Files.writeString(rig.dataDir(2).resolve("voter/version-2/acceptedEpoch"), "50");
+
+    nodes.addAll(start(rig, 2));
+    assertAllSaved(nodes);
+  }
+
+  @Test
+  void purgingLeavesEnoughToStartFromTheOldestSnapshot() throws Exception {
+    Rig rig = rig(1);
+    saveWithout(rig, 0);
+    for (int run = 0; run < 4; run++) {
+      try (TestNode node = rig.startVoter(0)) {
+        node.join();
+      }
+    }
+    try (TestNode node = rig.startVoter(0)) {
+      await("it purges", () -> node.serves() && snapshots(rig).size() == 3);
+    }
+    for (Path newer : snapshots(rig).subList(1, 3)) {
+      Files.delete(newer);
+    }
+
+    assertThat(files(rig.dataDir(0), "log.")).hasSizeLessThan(5);
+    assertAllSaved(start(rig, 0));
+  }
+
+  @Test
   void damageEverywhereMakesNobodyDropItsFiles() throws Exception {
     Rig rig = rig(3);
     saveWithout(rig, 0, 2);
@@ -288,6 +322,14 @@ class OldDiskTest {
         Files.write(file, bytes);
       }
     }
+  }
+
+  private static List<Path> snapshots(Rig rig) {
+    File folder = rig.dataDir(0).resolve("voter/version-2").toFile();
+    return Stream.of(folder.listFiles((in, name) -> name.startsWith("snapshot.")))
+        .map(File::toPath)
+        .sorted()
+        .toList();
   }
 
   private static List<Path> files(Path under, String prefix) throws IOException {

@@ -6,14 +6,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
 
 /** A voter's files. Unlike ZooKeeper's own class, it reports failed writes and holes in its log. */
 final class Database extends ZKDatabase {
@@ -51,17 +53,35 @@ final class Database extends ZKDatabase {
   }
 
   /** ZooKeeper does not sync its snapshots, not even the first, without which it will not start. */
-  void syncSnapshots() throws IOException {
-    for (File snapshot : snapLog.findNValidSnapshots(KEPT_SNAPSHOTS)) {
+  List<File> syncNewestSnapshots() throws IOException {
+    List<File> newestFirst = snapLog.findNValidSnapshots(KEPT_SNAPSHOTS);
+    for (File snapshot : newestFirst) {
       sync(snapshot);
     }
     sync(snapLog.getSnapDir());
+    return newestFirst;
   }
 
+  /** ZooKeeper's own purge trusts snapshots that are not synced, and prints to standard output. */
   void purge() throws IOException {
-    syncSnapshots();
-    File dir = snapLog.getSnapDir().getParentFile();
-    PurgeTxnLog.purge(dir, dir, KEPT_SNAPSHOTS);
+    List<File> kept = syncNewestSnapshots();
+    if (kept.size() < KEPT_SNAPSHOTS) {
+      return;
+    }
+    long oldestZxid = zxidOf(kept.get(kept.size() - 1));
+    List<File> neededLogs = List.of(snapLog.getSnapshotLogs(oldestZxid));
+    for (File file : Objects.requireNonNullElse(snapLog.getSnapDir().listFiles(), new File[0])) {
+      long zxid = zxidOf(file);
+      if (zxid >= 0 && zxid < oldestZxid && !neededLogs.contains(file)) {
+        Files.deleteIfExists(file.toPath());
+      }
+    }
+  }
+
+  /** Where a snapshot or a log begins; -1 for any other file. */
+  private static long zxidOf(File file) {
+    String name = file.getName();
+    return Math.max(Util.getZxidFromName(name, "snapshot"), Util.getZxidFromName(name, "log"));
   }
 
   static void sync(File fileOrFolder) throws IOException {

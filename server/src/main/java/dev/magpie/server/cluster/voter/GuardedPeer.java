@@ -110,7 +110,6 @@ final class GuardedPeer extends QuorumPeer {
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
     Term promise = new Term(getCurrentVote().getId(), epoch, position());
-    promisedEpoch = epoch;
     try {
       super.setAcceptedEpoch(epoch);
       syncRename();
@@ -118,7 +117,9 @@ final class GuardedPeer extends QuorumPeer {
       diskFailed.accept(e);
       throw e;
     }
+    // In this order, or we would seem for a moment to have promised the epoch to someone else.
     term = promise;
+    promisedEpoch = epoch;
   }
 
   @Override
@@ -195,15 +196,25 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   private final class GuardedLeader extends Leader {
+    private final LeaderZooKeeperServer server;
+
     GuardedLeader(LeaderZooKeeperServer server) throws IOException {
       super(GuardedPeer.this, server);
+      this.server = server;
     }
 
-    /** ZooKeeper looks only at the first quorum to arrive, but we may need one voter more. */
+    /**
+     * ZooKeeper looks only at the first quorum to arrive. A later voter that has accepted a higher
+     * epoch could never follow, and would be missed at the next fault, so we end the term for it.
+     */
     @Override
     public long getEpochToPropose(long voter, long accepted)
         throws IOException, InterruptedException {
-      return super.getEpochToPropose(voter, Math.max(accepted, witnesses.highestEpoch()));
+      long epoch = super.getEpochToPropose(voter, witnesses.highestEpoch(accepted));
+      if (accepted > epoch && serving()) {
+        server.shutdown();
+      }
+      return epoch;
     }
 
     /** Discovery cannot end without the leader's own acknowledgement, so we hold that back. */

@@ -68,6 +68,7 @@ public final class Voter implements AutoCloseable {
   private volatile String obstacle = "is starting";
   private volatile boolean closed;
   private long backOffMs = ROUND_MS;
+  private boolean damagedBefore;
 
   private Voter(NodeConfig config, Peers peers) throws IOException {
     this.config = config;
@@ -170,7 +171,7 @@ public final class Voter implements AutoCloseable {
     Database database = new Database(dir, failures::add);
     load(fresh, database);
     try {
-      database.syncSnapshots();
+      database.syncNewestSnapshots();
       peer = fresh;
       if (vouchedFor) {
         fresh.guard().prove();
@@ -185,7 +186,10 @@ public final class Voter implements AutoCloseable {
       peer = null;
       Thread.interrupted();
       fresh.shutdown();
-      fresh.join(STOP_MS);
+      // Two servers must never share the files.
+      do {
+        fresh.join(STOP_MS);
+      } while (fresh.isAlive() && !closed);
     }
   }
 
@@ -210,6 +214,7 @@ public final class Voter implements AutoCloseable {
         obstacle = "is electing a leader";
         vouchedFor = false;
         backOffMs = ROUND_MS;
+        damagedBefore = false;
       } else {
         hearsEnough(running);
       }
@@ -217,7 +222,8 @@ public final class Voter implements AutoCloseable {
       if (failure != null || !running.isAlive()) {
         return failure == null ? new IOException("the server's thread has ended") : failure;
       }
-      if (round % PURGE_ROUNDS == 0) {
+      // The first time is early, or a voter that never runs for a minute would never purge.
+      if (round % PURGE_ROUNDS == 4 && running.serving()) {
         database.purge();
       }
     }
@@ -236,7 +242,7 @@ public final class Voter implements AutoCloseable {
     waitBecause(
         proven
             ? "has no quorum, and waits for " + others
-            : "has restarted and cannot know that its disk is current; it waits for "
+            : "has just started and cannot know that its disk is current; it waits for "
                 + others
                 + ", or for an operator to overrule it");
     return false;
@@ -247,8 +253,14 @@ public final class Voter implements AutoCloseable {
    * voter must not make each throw away its own.
    */
   private void replaceFiles(Damaged damaged) throws IOException, InterruptedException {
+    if (!damagedBefore) {
+      // A passing fault, such as a lack of file handles, looks the same the first time.
+      damagedBefore = true;
+      Thread.sleep(ROUND_MS);
+      return;
+    }
     int needed = vouchedFor ? 1 : witnesses.quorum();
-    Map<String, Standing> heard = witnesses.hear(4 * ROUND_MS, now -> now.size() >= needed);
+    Map<String, Standing> heard = witnesses.hear(ROUND_MS, now -> now.size() >= needed);
     if (heard.size() >= needed) {
       Path aside = Database.setAside(dir);
       LOG.warn("Moved this voter's damaged files to {} ({})", aside, damaged.getMessage());

@@ -42,9 +42,9 @@ final class Witnesses {
     return others.isEmpty();
   }
 
-  /** The highest epoch that any of them was ever heard to have accepted. */
-  long highestEpoch() {
-    return highestEpoch.get();
+  /** Notes that a voter has accepted this epoch, and returns the highest of any so far. */
+  long highestEpoch(long accepted) {
+    return highestEpoch.accumulateAndGet(accepted, Math::max);
   }
 
   /** The ids of those that are not among these. */
@@ -86,7 +86,7 @@ final class Witnesses {
         .thenAccept(
             standing -> {
               if (standing.loaded() && !isStranger(standing)) {
-                highestEpoch.accumulateAndGet(standing.acceptedEpoch(), Math::max);
+                highestEpoch(standing.acceptedEpoch());
                 if (!Objects.equals(heard.put(voter.id(), standing), standing)) {
                   news.release();
                 }
