@@ -45,8 +45,8 @@ final class BenchCommand implements Callable<Integer> {
           "--counter-tree",
           "--latency-tree",
           "--grace",
+          "--partial-after",
           "--retention");
-  private static final long PARTIAL_AFTER_MS = 8_000;
 
   @Spec private CommandSpec spec;
 
@@ -86,6 +86,9 @@ final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--grace", paramLabel = "D", description = "As for a cluster (500ms).")
   private String grace = "500ms";
+
+  @Option(names = "--partial-after", paramLabel = "D", description = "As for a cluster (8s).")
+  private String partialAfter = "8s";
 
   @Option(names = "--retention", paramLabel = "D", description = "As for a cluster (2m).")
   private String retention = "2m";
@@ -142,7 +145,7 @@ final class BenchCommand implements Callable<Integer> {
         trees.counterTree(),
         trees.latencyTree(),
         Durations.parseMs(grace),
-        PARTIAL_AFTER_MS,
+        Durations.parseLimitMs(partialAfter),
         Durations.parseLimitMs(retention));
   }
 

@@ -65,15 +65,18 @@ public final class Bench {
       times.limitTo(schedule.measuredFromMs(), schedule.measuredToMs());
       // The load outlasts the measurement, so that the last window also closes under it.
       pacer.start(schedule.loadFromMs(), Long.MAX_VALUE);
-      Future<CostMeter.Cost> metering =
-          background.submit(new CostMeter(target, localNodes, fleet, pacer, schedule));
+      CostMeter meter = new CostMeter(target, localNodes, fleet, pacer, schedule);
+      Future<CostMeter.Cost> metering = background.submit(meter);
       Future<?> faulting = background.submit(() -> inflict(faults, schedule, plan));
 
       List<String> problems = new ArrayList<>();
       Scoreboard score = new Scoreboard(schedule);
       watch(feed, tally, schedule, score).ifPresent(problems::add);
-      CostMeter.Cost cost = metering.get();
+      if (!problems.isEmpty()) {
+        meter.abandon();
+      }
       pacer.stop();
+      CostMeter.Cost cost = metering.get();
       ClientStats stats = fleet.finish(Duration.ofMillis(PATIENCE_MS));
       try {
         faulting.get(PATIENCE_MS, TimeUnit.MILLISECONDS);

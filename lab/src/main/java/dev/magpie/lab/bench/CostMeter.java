@@ -48,6 +48,7 @@ final class CostMeter implements Callable<CostMeter.Cost> {
   private final long retentionMs;
   private final Thread checker = Thread.currentThread();
   private long nodePeakMb;
+  private volatile boolean abandoned;
 
   /** The calling thread is taken to be the one that checks the results. */
   CostMeter(
@@ -64,6 +65,11 @@ final class CostMeter implements Callable<CostMeter.Cost> {
     this.schedule = schedule;
   }
 
+  /** Ends the measurement at the next sample. */
+  void abandon() {
+    abandoned = true;
+  }
+
   @Override
   public Cost call() throws InterruptedException {
     Sample idle = sampleAt(schedule.loadFromMs());
@@ -71,7 +77,7 @@ final class CostMeter implements Callable<CostMeter.Cost> {
     pacer.takeLagMs();
     Sample end = start;
     Sample untrimmed = start.atMs - idle.atMs < retentionMs ? start : idle;
-    for (long atMs = schedule.measuredFromMs(); atMs < schedule.measuredToMs(); ) {
+    for (long atMs = schedule.measuredFromMs(); atMs < schedule.measuredToMs() && !abandoned; ) {
       atMs = Math.min(Math.max(atMs, end.atMs) + SAMPLE_MS, schedule.measuredToMs());
       end = sampleAt(atMs);
       untrimmed = end.atMs - idle.atMs < retentionMs ? end : untrimmed;
