@@ -1,5 +1,6 @@
 package dev.magpie.summary;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -124,13 +125,17 @@ class ContributionTest {
   void aFloodOfNewMerchantsStopsAtTheCounterTablesCap() {
     ShardRecorder shard = new ShardRecorder(SETTINGS, 0);
     LatencyRecorder latencies = new LatencyRecorder();
+    CounterTable counters = new CounterTable(CounterTable.DEFAULT_CAPACITY);
     assertThat(shard.memoryBytes()).isLessThan(1000);
     for (int i = 0; i < 500_000; i++) {
-      shard.add("x".repeat(i % 120) + i, "r", i);
+      byte[] merchant = ("x".repeat(i % 120) + i).getBytes(UTF_8);
+      shard.add(merchant, 0, merchant.length, shard.region("r"), i);
+      counters.add(merchant, 0, merchant.length);
       latencies.add(i);
     }
-    long cap = new CounterTable(CounterTable.DEFAULT_CAPACITY).maxMemoryBytes();
-    assertThat(shard.memoryBytes() - latencies.heapBytes()).isBetween(cap * 3 / 4, cap);
+    assertThat(shard.memoryBytes() - latencies.heapBytes())
+        .isEqualTo(counters.memoryBytes())
+        .isLessThanOrEqualTo(508_000);
   }
 
   @Test
