@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       GiveUpCommand.class,
       LoadCommand.class,
       BenchCommand.class,
+      TortureCommand.class,
       FoldCommand.class,
       ShapesCommand.class,
       CommandLine.HelpCommand.class,

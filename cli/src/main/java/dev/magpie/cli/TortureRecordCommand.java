@@ -1,0 +1,93 @@
+package dev.magpie.cli;
+
+import dev.magpie.lab.load.LoadPlan;
+import dev.magpie.lab.load.Part;
+import dev.magpie.lab.load.Target;
+import dev.magpie.lab.torture.history.RecordWriter;
+import dev.magpie.lab.torture.record.Notebook;
+import dev.magpie.lab.torture.record.Recorder;
+import dev.magpie.protocol.Durations;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "record",
+    description = {
+      "Loads and reads a running cluster while you inject faults, and judges the record.",
+      "Nothing else may send to the cluster meanwhile."
+    })
+@SuppressWarnings("NullAway.Init")
+final class TortureRecordCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--url",
+      required = true,
+      split = ",",
+      paramLabel = "U",
+      description = "Any node; may be repeated. The others are found through it.")
+  private List<URI> urls;
+
+  @Mixin private TrafficOptions traffic;
+
+  @Option(names = "--duration", paramLabel = "D", description = "How long to send (10m).")
+  private String duration = "10m";
+
+  @Option(
+      names = "--until",
+      paramLabel = "FILE",
+      description = "Ends the load sooner, once this file exists.")
+  private @Nullable Path until;
+
+  @Option(
+      names = "--patience",
+      paramLabel = "D",
+      description = "How long the cluster then has for the last receipts and results (3m).")
+  private String patience = "3m";
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description =
+          "Does the I-th of N parts. Start and end them together, with the same --seed, and give"
+              + " all their records to 'torture check'.")
+  private String part = "1/1";
+
+  @Option(names = "--out", paramLabel = "DIR", description = "For the record and report (torture).")
+  private Path out = Path.of("torture");
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LoadPlan plan = traffic.plan(Part.parse(part));
+    long durationMs = Durations.parseLimitMs(duration);
+    long patienceMs = Durations.parseMs(patience);
+    if (plan.part().count() > 1
+        && !spec.commandLine().getParseResult().hasMatchedOption("--seed")) {
+      throw new IllegalArgumentException("--part needs --seed, the same on every machine");
+    }
+    Target target = Target.discover(urls);
+    Path file =
+        Files.createDirectories(out)
+            .resolve("record-" + plan.part().number() + RecordWriter.SUFFIX);
+    try (RecordWriter writer = new RecordWriter(file);
+        Notebook notebook = new Notebook(writer, spec.commandLine().getErr()::println);
+        Recorder recorder = new Recorder(target, plan, notebook)) {
+      long endMs = notebook.nowMs() + durationMs;
+      while (notebook.nowMs() < endMs && (until == null || !Files.exists(until))) {
+        Thread.sleep(100);
+      }
+      recorder.finish(patienceMs);
+    }
+    return TortureCheckCommand.judge(spec, List.of(file), List.of(), out.resolve("report.svg"));
+  }
+}

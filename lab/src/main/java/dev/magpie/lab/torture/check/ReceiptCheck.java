@@ -1,0 +1,42 @@
+package dev.magpie.lab.torture.check;
+
+import dev.magpie.lab.torture.history.Fact;
+import dev.magpie.lab.torture.history.Promise;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Refusal;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Once a batch has a receipt, a repeat gets that receipt, or is told to try again. */
+final class ReceiptCheck {
+  private static final int OK = 200;
+
+  private final Findings findings;
+  private final Map<BatchId, Fact.Posted> firstReceipts = new HashMap<>();
+
+  ReceiptCheck(Findings findings) {
+    this.findings = findings;
+  }
+
+  void add(Fact.Posted answer) {
+    Fact.Posted first = firstReceipts.get(answer.id());
+    if (first == null) {
+      if (answer.status() == OK) {
+        firstReceipts.put(answer.id(), answer);
+      }
+    } else if (answer.status() == OK) {
+      findings.checked(Promise.SAME_RECEIPT, 1);
+      if (answer.receipt() != first.receipt()) {
+        broken(first, "another receipt from " + answer.node());
+      }
+    } else if (!new Refusal(answer.status(), null, "").retryable()) {
+      broken(first, answer.status() + " from " + answer.node());
+    }
+  }
+
+  private void broken(Fact.Posted first, String then) {
+    findings.broken(
+        Promise.SAME_RECEIPT,
+        first.id() + " got a receipt from " + first.node() + ", then " + then);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.magpie.lab.torture.history;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.magpie.lab.load.Part;
+import dev.magpie.lab.load.Spread;
+import dev.magpie.lab.verify.Verdict;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterSettings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of a record. Times are the recorder's: the wall clock at its start, carried on by
+ * elapsed time, so that they order the facts of one record whatever the wall clock does.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "fact")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Fact.Began.class),
+  @JsonSubTypes.Type(Fact.Acknowledged.class),
+  @JsonSubTypes.Type(Fact.Refused.class),
+  @JsonSubTypes.Type(Fact.Unanswered.class),
+  @JsonSubTypes.Type(Fact.Posted.class),
+  @JsonSubTypes.Type(Fact.Replayed.class),
+  @JsonSubTypes.Type(Fact.Audited.class),
+  @JsonSubTypes.Type(Fact.Read.class),
+  @JsonSubTypes.Type(Fact.Status.class),
+  @JsonSubTypes.Type(Fact.Second.class),
+  @JsonSubTypes.Type(Fact.Fault.class),
+  @JsonSubTypes.Type(Fact.Trouble.class),
+  @JsonSubTypes.Type(Fact.Ended.class),
+})
+public sealed interface Fact {
+  long atMs();
+
+  /** The first line. Nothing was sent before it. */
+  record Began(long atMs, ClusterSettings settings, Part part, long seed) implements Fact {}
+
+  /** Events that receipts put into this window. More may follow for the same window. */
+  record Acknowledged(long atMs, long window, List<Cell> cells) implements Fact {}
+
+  /** The cluster said that none of this batch is saved. */
+  record Refused(long atMs, BatchId id) implements Fact {}
+
+  /**
+   * A batch that may be saved in part. These are few, so the whole of it is kept, in Base64.
+   *
+   * @param abandoned whether it was still being retried when the run ended
+   */
+  record Unanswered(long atMs, String batch, boolean abandoned) implements Fact {}
+
+  /**
+   * One answer to a batch that was sent over HTTP.
+   *
+   * @param receipt a hash of it, if the status is 200
+   */
+  record Posted(long atMs, BatchId id, String node, int status, long receipt) implements Fact {}
+
+  /** All that a group's replay holds of a window. */
+  record Replayed(long atMs, long window, int group, List<Cell> cells) implements Fact {}
+
+  /** The result with this hash was held against the exact tally of the recorded replay. */
+  record Audited(long atMs, long result, Verdict verdict) implements Fact {}
+
+  /** How a result was asked for. */
+  enum Way {
+    STREAM,
+    LATEST,
+    NUMBER
+  }
+
+  /**
+   * A node's answer to a reader.
+   *
+   * @param wanted the window that was asked for, or that a stream had to give next
+   * @param shown absent if the node said that there is no such result
+   */
+  record Read(
+      long atMs, long askedMs, String node, Way way, @Nullable Long wanted, @Nullable Shown shown)
+      implements Fact {}
+
+  /** A result, by the hash of its bytes. */
+  record Shown(long window, long hash, int missingShards) {}
+
+  /** What a node said of the cluster. {@code epochs}, their sum, rises by one at each takeover. */
+  record Status(long atMs, String node, boolean ready, long epochs, List<String> waitingFor)
+      implements Fact {}
+
+  /**
+   * The receipts of about a second, for sources with good clocks.
+   *
+   * @param silenceMs the longest time without a receipt that ended in it
+   */
+  record Second(long atMs, long saved, long redated, Spread ackMs, long silenceMs)
+      implements Fact {}
+
+  /** What the cluster must do while a fault lasts, beyond keeping its promises. */
+  enum Demand {
+    NOTHING,
+    /** Publish complete results by the deadline, with owners that do not fight. */
+    CARRY_ON,
+    /** Publish partial results by the deadline; or none, if there is no deadline. */
+    ADMIT_GAPS
+  }
+
+  /** Something that was done to the cluster, from {@code atMs} to {@code endMs}. */
+  record Fault(long atMs, long endMs, String what, Demand demand) implements Fact {}
+
+  /**
+   * Something that the recorder saw for itself.
+   *
+   * @param broken true if the promise was broken, false if it could not be checked
+   */
+  record Trouble(long atMs, Promise promise, boolean broken, String what) implements Fact {}
+
+  /**
+   * The last line.
+   *
+   * @param lastWindow no event was sent for a later one, and the recorder waited for its result
+   * @param dropped events that were never sent, because a client's buffer was full
+   * @param ackMs a compressed HdrHistogram, in Base64
+   */
+  record Ended(long atMs, long lastWindow, long dropped, String ackMs) implements Fact {}
+}

@@ -1,0 +1,184 @@
+package dev.magpie.lab.torture.record;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.magpie.lab.http.NodeApi;
+import dev.magpie.lab.load.Part;
+import dev.magpie.lab.torture.history.Fact;
+import dev.magpie.lab.torture.history.Promise;
+import dev.magpie.lab.verify.ExactTally;
+import dev.magpie.lab.verify.ResultChecker;
+import dev.magpie.lab.verify.Verdict;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.WindowResult;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/**
+ * Replays each window as soon as it is published, before its events expire, and holds the result
+ * against it. Each group has a thread, so one that is unreachable holds up no other.
+ */
+final class Auditor {
+  // A tally takes about four bytes an event.
+  private static final int TALLIES_AT_ONCE = 4;
+  // The machines of a run do not start and stop together, so each takes all windows at its ends.
+  private static final int SHARED_AT_ENDS = 3;
+  private static final int SILENCE_MS = 4_000;
+  private static final int RETRY_MS = 200;
+
+  private final Layout layout;
+  private final List<NodeApi> nodes;
+  private final Part part;
+  private final Notebook notebook;
+  private final List<BlockingQueue<Window>> queues = new ArrayList<>();
+  private final Semaphore tallies = new Semaphore(TALLIES_AT_ONCE);
+  private final AtomicInteger replaysDue = new AtomicInteger();
+  private volatile long next;
+  private volatile long lastWindow = Long.MAX_VALUE;
+  private volatile long audited;
+  private volatile String lastFailure = "";
+
+  Auditor(Layout layout, List<URI> urls, Part part, long firstWindow, Notebook notebook) {
+    this.layout = layout;
+    this.nodes = urls.stream().map(url -> new NodeApi(url, SILENCE_MS)).toList();
+    this.part = part;
+    this.notebook = notebook;
+    next = firstWindow;
+    audited = firstWindow - 1;
+  }
+
+  void start(Readers readers) {
+    for (int i = 0; i < layout.groups(); i++) {
+      int group = i;
+      BlockingQueue<Window> queue = new LinkedBlockingQueue<>();
+      queues.add(queue);
+      notebook.start("replay-" + group, Promise.NONE_LOST, () -> replayAll(group, queue));
+    }
+    notebook.start("audit", Promise.RESULTS_HOLD, () -> follow(readers));
+  }
+
+  void endWith(long window) {
+    lastWindow = window;
+  }
+
+  boolean isDone() {
+    return next > lastWindow && replaysDue.get() == 0;
+  }
+
+  long audited() {
+    return audited;
+  }
+
+  String lastFailure() {
+    return lastFailure;
+  }
+
+  private void follow(Readers readers) throws InterruptedException {
+    long firstWindow = next;
+    for (long window = firstWindow; window <= lastWindow; next = ++window) {
+      readers.awaitShown(window);
+      if (window <= firstWindow + SHARED_AT_ENDS
+          || window >= lastWindow - SHARED_AT_ENDS - 2
+          || window % part.count() == part.number() - 1) {
+        tallies.acquire();
+        Window job = new Window(fetch(window));
+        replaysDue.addAndGet(queues.size());
+        queues.forEach(queue -> queue.add(job));
+      }
+    }
+  }
+
+  private byte[] fetch(long window) throws InterruptedException {
+    for (long turn = window; ; turn++) {
+      try {
+        return nodes.get(Math.floorMod(turn, nodes.size())).get("/v1/windows/" + window);
+      } catch (IOException | Refusal e) {
+        lastFailure = "result " + window + ": " + e.getMessage();
+        Thread.sleep(RETRY_MS);
+      }
+    }
+  }
+
+  private void replayAll(int group, BlockingQueue<Window> queue) throws InterruptedException {
+    // Stays with a node while it answers, since each try at a dead one costs seconds.
+    int turn = group;
+    while (true) {
+      Window job = queue.take();
+      long window = job.result.window();
+      while (true) {
+        GroupAudit audit = new GroupAudit(layout, group, job.result);
+        try {
+          nodes.get(turn % nodes.size()).replay(group, window, window, audit);
+          notebook.write(audit.finish(notebook.nowMs()));
+          job.add(audit, true);
+          break;
+        } catch (IOException | Refusal e) {
+          lastFailure = "group " + group + " of window " + window + ": " + e.getMessage();
+          if (e instanceof Refusal refusal && refusal.status() == Refusal.EXPIRED) {
+            notebook.say("too late to replay " + lastFailure);
+            job.add(audit, false);
+            break;
+          }
+          turn++;
+          Thread.sleep(RETRY_MS);
+        }
+      }
+      replaysDue.decrementAndGet();
+      // Now and then another node, so that one which came back is tested too.
+      turn += window % layout.groups() == group ? 1 : 0;
+    }
+  }
+
+  /** A result, and the tally of the groups that it includes as they come in. */
+  private final class Window {
+    final WindowResult result;
+    private final long hash;
+    private ExactTally truth = new ExactTally();
+    private long awaited;
+    private boolean whole = true;
+
+    Window(byte[] json) {
+      result = Json.read(json, WindowResult.class);
+      hash = Readers.shown(new String(json, UTF_8)).hash();
+      awaited =
+          IntStream.range(0, layout.groups())
+              .filter(group -> new GroupAudit(layout, group, result).isIncluded())
+              .count();
+      if (awaited == 0) {
+        judge();
+      }
+    }
+
+    synchronized void add(GroupAudit audit, boolean replayed) {
+      if (audit.isIncluded()) {
+        truth.addAll(audit.tally());
+        whole &= replayed;
+        if (--awaited == 0) {
+          judge();
+        }
+      }
+    }
+
+    private void judge() {
+      if (whole) {
+        Verdict verdict = ResultChecker.check(layout, result, truth);
+        notebook.write(new Fact.Audited(notebook.nowMs(), hash, verdict));
+        if (!verdict.holds()) {
+          notebook.say("BROKEN: window " + result.window() + ": " + verdict.violations().get(0));
+        }
+      }
+      audited = result.window();
+      truth = new ExactTally();
+      tallies.release();
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package dev.magpie.lab.torture.record;
+
+import dev.magpie.lab.torture.history.Cells;
+import dev.magpie.lab.torture.history.Fact;
+import dev.magpie.lab.verify.ExactTally;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.SavedBatch;
+import dev.magpie.protocol.WindowResult;
+import java.util.BitSet;
+import java.util.function.Consumer;
+
+/** Reduces one group's replay of a window to cells, and to the exact tally of a result's shards. */
+public final class GroupAudit implements Consumer<SavedBatch> {
+  private final Layout layout;
+  private final int group;
+  private final long window;
+  private final BitSet missingShards = new BitSet();
+  private final Cells cells = new Cells();
+  private final ExactTally tally = new ExactTally();
+
+  public GroupAudit(Layout layout, int group, WindowResult result) {
+    this.layout = layout;
+    this.group = group;
+    window = result.window();
+    result.missingShards().stream().filter(shard -> shard >= 0).forEach(missingShards::set);
+  }
+
+  /** Whether the result speaks of any of this group's shards. */
+  boolean isIncluded() {
+    return missingShards.nextClearBit(layout.firstShardOf(group)) < layout.firstShardOf(group + 1);
+  }
+
+  @Override
+  public void accept(SavedBatch saved) {
+    Batch batch = saved.batch();
+    long events = 0;
+    long fingerprint = 0;
+    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      long ownWindow = layout.windowOf(event.timeMs());
+      if (saved.open().place(ownWindow) == window) {
+        events++;
+        fingerprint += Cells.hashOf(batch, event);
+        if (missingShards.isEmpty() || !missingShards.get(shardOf(batch, event))) {
+          tally.add(batch, event, ownWindow != window);
+        }
+      }
+    }
+    if (events > 0) {
+      OpenWindows redatedBy = saved.open().redatesAny(batch, layout) ? saved.open() : null;
+      cells.add(batch.id(), group, redatedBy, events, fingerprint);
+    }
+  }
+
+  public Fact.Replayed finish(long atMs) {
+    return new Fact.Replayed(atMs, window, group, cells.finish());
+  }
+
+  public ExactTally tally() {
+    return tally;
+  }
+
+  private int shardOf(Batch batch, Batch.Cursor event) {
+    return layout.rowStartOf(batch.id().source())
+        + layout.columnOf(batch.bytes(), event.merchantOffset(), event.merchantLength());
+  }
+}

@@ -1,0 +1,147 @@
+package dev.magpie.lab.torture.record;
+
+import dev.magpie.client.BatchListener;
+import dev.magpie.client.Outcome;
+import dev.magpie.client.SentBatch;
+import dev.magpie.lab.load.Spread;
+import dev.magpie.lab.torture.history.Cells;
+import dev.magpie.lab.torture.history.Fact;
+import dev.magpie.lab.torture.history.Promise;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Receipt;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.HdrHistogram.Histogram;
+
+/** Writes down how each batch ended. Acknowledged ones are summed into cells. Thread-safe. */
+public final class Receipts implements BatchListener {
+  /** Sources with names that begin like this test the rules, and stay out of the figures. */
+  static final String ODD_SOURCE = "odd-";
+
+  // When all is well, no event waits longer than this for its batch to leave.
+  private static final long DUE_WITHIN_MS = 110;
+
+  private record Place(long window, int group) {}
+
+  private static final class Share {
+    long events;
+    long fingerprint;
+  }
+
+  private final Layout layout;
+  private final Notebook notebook;
+  private final TreeMap<Long, Cells> unwritten = new TreeMap<>();
+  private final Histogram lastSecond = Spread.histogram();
+  private final Histogram wholeRun = Spread.histogram();
+  private long redated;
+  private long lastReceiptMs;
+  private long silenceMs;
+  private volatile boolean abandoning;
+
+  public Receipts(Layout layout, Notebook notebook) {
+    this.layout = layout;
+    this.notebook = notebook;
+  }
+
+  @Override
+  public void settled(SentBatch batch, Outcome outcome) {
+    if (outcome instanceof Outcome.Saved saved) {
+      acknowledged(batch.decode(), saved.receipt());
+      if (!batch.id().source().startsWith(ODD_SOURCE)) {
+        time(batch, saved.receipt());
+      }
+    } else if (outcome instanceof Outcome.Unknown) {
+      unanswered(batch.decode(), abandoning);
+    } else {
+      notebook.write(new Fact.Refused(notebook.nowMs(), batch.id()));
+    }
+  }
+
+  public void acknowledged(Batch batch, Receipt receipt) {
+    Map<Integer, Long> moved = new HashMap<>();
+    receipt.redated().forEach(event -> moved.put(event.index(), event.window()));
+    if (receipt.saved() != batch.size()
+        || moved.size() != receipt.redated().size()
+        || moved.keySet().stream().anyMatch(index -> index < 0 || index >= batch.size())) {
+      notebook.broken(Promise.SAME_RECEIPT, receipt + " does not fit " + batch.id());
+    }
+    Map<Place, Share> shares = new HashMap<>();
+    int rowStart = layout.rowStartOf(batch.id().source());
+    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      Long movedTo = moved.isEmpty() ? null : moved.get(event.index());
+      int column = layout.columnOf(batch.bytes(), event.merchantOffset(), event.merchantLength());
+      Place place =
+          new Place(
+              movedTo == null ? layout.windowOf(event.timeMs()) : movedTo,
+              layout.groupOf(rowStart + column));
+      Share share = shares.computeIfAbsent(place, first -> new Share());
+      share.events++;
+      share.fingerprint += Cells.hashOf(batch, event);
+    }
+    synchronized (this) {
+      shares.forEach(
+          (place, share) ->
+              unwritten
+                  .computeIfAbsent(place.window, first -> new Cells())
+                  .add(batch.id(), place.group, null, share.events, share.fingerprint));
+    }
+  }
+
+  public void unanswered(Batch batch, boolean abandoned) {
+    String bytes = Base64.getEncoder().encodeToString(batch.bytes());
+    notebook.write(new Fact.Unanswered(notebook.nowMs(), bytes, abandoned));
+  }
+
+  /** Writes the cells of the windows before this one. */
+  public void writeBefore(long window) {
+    Map<Long, Cells> due;
+    synchronized (this) {
+      due = new TreeMap<>(unwritten.headMap(window));
+      unwritten.headMap(window).clear();
+    }
+    due.forEach(
+        (each, cells) ->
+            notebook.write(new Fact.Acknowledged(notebook.nowMs(), each, cells.finish())));
+  }
+
+  /** From now on, a batch without an answer is one on which the recorder gave up. */
+  void abandonRest() {
+    abandoning = true;
+  }
+
+  synchronized Fact.Second takeSecond() {
+    Fact.Second second =
+        new Fact.Second(
+            notebook.nowMs(),
+            lastSecond.getTotalCount(),
+            redated,
+            Spread.of(lastSecond),
+            silenceMs);
+    wholeRun.add(lastSecond);
+    lastSecond.reset();
+    redated = 0;
+    silenceMs = 0;
+    return second;
+  }
+
+  public synchronized String ackTimes() {
+    ByteBuffer buffer = ByteBuffer.allocate(wholeRun.getNeededByteBufferCapacity());
+    int length = wholeRun.encodeIntoCompressedByteBuffer(buffer);
+    return Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length));
+  }
+
+  /** From when the batch should have left, so that a stall counts in full. */
+  private synchronized void time(SentBatch batch, Receipt receipt) {
+    long nowMs = notebook.nowMs();
+    long lateMs = nowMs - batch.earliestMs() - DUE_WITHIN_MS;
+    lastSecond.recordValueWithCount(Math.max(batch.tookMs(), lateMs), batch.size());
+    redated += receipt.redated().size();
+    silenceMs = lastReceiptMs == 0 ? 0 : Math.max(silenceMs, nowMs - lastReceiptMs);
+    lastReceiptMs = nowMs;
+  }
+}

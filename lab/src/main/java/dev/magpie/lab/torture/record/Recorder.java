@@ -1,0 +1,144 @@
+package dev.magpie.lab.torture.record;
+
+import dev.magpie.lab.http.ClusterApi;
+import dev.magpie.lab.http.NodeApi;
+import dev.magpie.lab.load.Fleet;
+import dev.magpie.lab.load.LoadPlan;
+import dev.magpie.lab.load.Pacer;
+import dev.magpie.lab.load.Target;
+import dev.magpie.lab.torture.history.Fact;
+import dev.magpie.lab.torture.history.Promise;
+import dev.magpie.lab.traffic.Traffic;
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.WindowResult;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** Loads and reads a cluster, whatever is done to it meanwhile, and writes the record. */
+public final class Recorder implements AutoCloseable {
+  private static final int SECOND_MS = 1_000;
+  private static final int SECONDS_PER_LINE = 5;
+  private static final int POLL_MS = 100;
+
+  private final Layout layout;
+  private final Notebook notebook;
+  private final Receipts receipts;
+  private final Readers readers;
+  private final Auditor auditor;
+  private final Fleet fleet;
+  private final Pacer pacer;
+  private final HttpSenders httpSenders;
+  private final WrongClocks wrongClocks;
+
+  /** Returns once the load has begun. */
+  public Recorder(Target target, LoadPlan plan, Notebook notebook)
+      throws IOException, InterruptedException {
+    this.notebook = notebook;
+    layout = target.settings().layout();
+    long firstOpen = awaitFirstResult(target) + 1;
+    notebook.write(new Fact.Began(notebook.nowMs(), target.settings(), plan.part(), plan.seed()));
+    receipts = new Receipts(layout, notebook);
+    readers = new Readers(notebook);
+    readers.start(target.readerUrls(), plan.seed());
+    auditor = new Auditor(layout, target.readerUrls(), plan.part(), firstOpen, notebook);
+    auditor.start(readers);
+    fleet = new Fleet(target.ingestUrls(), plan.mix().sources() / plan.part().count(), receipts);
+    pacer = new Pacer(plan, fleet);
+    Traffic traffic = new Traffic(plan.mix(), plan.seed());
+    httpSenders = new HttpSenders(layout, target.ingestUrls(), receipts, notebook);
+    httpSenders.start(traffic, plan.seed() + plan.part().number());
+    wrongClocks = new WrongClocks(layout, target.ingestUrls(), receipts);
+    wrongClocks.start(traffic.generator(-plan.part().number()), notebook);
+    pacer.start(System.currentTimeMillis(), Durations.FOREVER_MS);
+    notebook.start("seconds", Promise.NONE_LOST, this::keepTime);
+    notebook.say(fleet.size() + " sources start, with seed " + plan.seed());
+  }
+
+  /** Ends the load, and waits this long at most for the last receipts, results and replays. */
+  public void finish(long patienceMs) throws InterruptedException {
+    long deadlineMs = notebook.nowMs() + patienceMs;
+    pacer.stop();
+    httpSenders.stop();
+    wrongClocks.stop();
+    notebook.say("the load has ended");
+    await(
+        () -> fleet.stats().pending() == 0 && httpSenders.isDone() && wrongClocks.isDone(),
+        deadlineMs);
+    receipts.abandonRest();
+    long dropped = fleet.finish(Duration.ZERO).dropped();
+    httpSenders.abandonRest();
+    wrongClocks.abandonRest();
+    // An event may be dated a window ahead, by a clock that is not quite ours.
+    long lastWindow = layout.windowOf(notebook.nowMs() + SECOND_MS) + 1;
+    auditor.endWith(lastWindow);
+    if (!await(auditor::isDone, Math.max(deadlineMs, layout.endOf(lastWindow + 1)))) {
+      notebook.say("gave up on the last windows. " + auditor.lastFailure());
+    }
+    synchronized (this) {
+      receipts.writeBefore(Long.MAX_VALUE);
+      notebook.write(receipts.takeSecond());
+      notebook.write(new Fact.Ended(notebook.nowMs(), lastWindow, dropped, receipts.ackTimes()));
+    }
+  }
+
+  @Override
+  public void close() {
+    pacer.close();
+    fleet.close();
+    wrongClocks.abandonRest();
+    notebook.close();
+  }
+
+  private long awaitFirstResult(Target target) throws IOException, InterruptedException {
+    ClusterApi cluster = new ClusterApi(target.readerUrls());
+    long deadlineMs = notebook.nowMs() + 2 * layout.windowMs() + 60 * SECOND_MS;
+    while (notebook.nowMs() < deadlineMs) {
+      Optional<WindowResult> latest = cluster.read(NodeApi::latest);
+      if (latest.isPresent()) {
+        return latest.get().window();
+      }
+      Thread.sleep(POLL_MS);
+    }
+    throw new IOException("the cluster has published nothing");
+  }
+
+  private boolean await(BooleanSupplier done, long deadlineMs) throws InterruptedException {
+    while (!done.getAsBoolean() && notebook.nowMs() < deadlineMs) {
+      Thread.sleep(POLL_MS);
+    }
+    return done.getAsBoolean();
+  }
+
+  private void keepTime() throws InterruptedException {
+    while (true) {
+      long startMs = notebook.nowMs();
+      long saved = 0;
+      long slowestMs = 0;
+      for (int i = 0; i < SECONDS_PER_LINE; i++) {
+        Thread.sleep(SECOND_MS - notebook.nowMs() % SECOND_MS);
+        synchronized (this) {
+          Fact.Second second = receipts.takeSecond();
+          notebook.write(second);
+          receipts.writeBefore(layout.windowOf(notebook.nowMs() - 2 * SECOND_MS));
+          saved += second.saved();
+          slowestMs = Math.max(slowestMs, second.ackMs().max());
+        }
+      }
+      long ended = layout.windowOf(notebook.nowMs()) - 1;
+      notebook.say(
+          String.format(
+              Locale.ROOT,
+              "%,d saved/s, slowest receipt %,d ms, %,d pending; windows behind: %d shown, %d"
+                  + " checked",
+              saved * SECOND_MS / (notebook.nowMs() - startMs),
+              slowestMs,
+              fleet.stats().pending(),
+              ended - readers.newest(),
+              ended - auditor.audited()));
+    }
+  }
+}
