@@ -37,14 +37,14 @@ public final class Ingest {
   private final List<Courier> couriers;
   private final AtomicLong unansweredBytes = new AtomicLong();
 
-  public Ingest(Context context, Loop loop, Groups groups, RegionRegistry regions) {
+  public Ingest(Context context, List<Loop> loops, Groups groups, RegionRegistry regions) {
     this.context = context;
     this.layout = context.layout();
     this.groups = groups;
     this.regions = regions;
     this.couriers =
         IntStream.range(0, layout.groups())
-            .mapToObj(group -> new Courier(context, loop, group))
+            .mapToObj(group -> new Courier(context, loops.get(group % loops.size()), group))
             .toList();
     context.peers().serve(Forward.class, forward -> forward.saveIn(groups));
   }

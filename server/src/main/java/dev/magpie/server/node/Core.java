@@ -37,7 +37,7 @@ public final class Core {
    * Starts at once.
    *
    * @param control for short tasks only, since other nodes take its silence for death
-   * @param groupLoops shared out among the groups that this node comes to own
+   * @param groupLoops shared out among the groups, to run them or to carry pieces to them
    */
   public Core(
       Context context,
@@ -53,7 +53,7 @@ public final class Core {
     logs.add(Context.RESULTS_LOG);
     feed = new ResultFeed(context, control, resultsRetentionMs);
     groups = new Groups(context, feed::latest);
-    ingest = new Ingest(context, control, groups, regions);
+    ingest = new Ingest(context, groupLoops, groups, regions);
     replays = new Replays(context, control);
     Folder.serve(context, control, groups);
     keeper =

@@ -58,16 +58,17 @@ public final class Node implements AutoCloseable {
     this.wall = wall;
     try {
       control = loop("control");
-      EventLoops eventLoops = own(new EventLoops());
+      // Apart from the clients' sockets, so that a ping never waits behind thousands of them.
+      EventLoops peerLoops = own(new EventLoops());
       peers =
           own(
               new NettyPeers(
-                  eventLoops, listenOn(config.ports().peer()), config.self().peerAddress()));
+                  peerLoops, listenOn(config.ports().peer()), config.self().peerAddress()));
       lockDataDir();
       clock = new ClusterClock(control, peers, wall, this::timeReferences);
       Voter voter = config.has(Role.VOTER) ? own(Voter.start(config, peers)) : null;
       services = new Services(config, peers, voter);
-      api = new ApiServer(eventLoops, listenOn(config.ports().client()), services);
+      api = new ApiServer(own(new EventLoops()), listenOn(config.ports().client()), services);
     } catch (IOException | RuntimeException e) {
       closeResources();
       throw e;

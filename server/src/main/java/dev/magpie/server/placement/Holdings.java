@@ -19,8 +19,10 @@ final class Holdings {
   private static final Logger LOG = LoggerFactory.getLogger(Holdings.class);
 
   private static final long RESTART_PAUSE_MS = 200;
-  private static final long SLOW_MS = 700;
+  private static final long SLOW_MS = 400;
   private static final long STUCK_MS = 1500;
+  private static final long STUCK_RECOVERING_MS = 4000;
+  private static final long SLOWNESS_COUNTS_MS = 5000;
   private static final long FAILING_MS = 3000;
   private static final long OFFER_STANDS_MS = 3000;
   private static final long FIRST_PENALTY_MS = 10_000;
@@ -46,6 +48,7 @@ final class Holdings {
   private final Map<String, Holding> holdings = new TreeMap<>();
   private long penaltyMs;
   private long penaltyEndMs;
+  private long slowMs = Long.MIN_VALUE;
 
   Holdings(String self, Loop loop, BiFunction<String, Long, Tenure> starter) {
     this.self = self;
@@ -72,6 +75,8 @@ final class Holdings {
       }
     } else if (holding.tenure.hasEnded()) {
       restartAfterPause(holding);
+    } else if (holding.tenure.isServing() && holding.tenure.stalledMs() > SLOW_MS) {
+      slowMs = loop.nowMs();
     }
   }
 
@@ -122,11 +127,8 @@ final class Holdings {
   /** Whether a log would be better off here than with an owner that is alive but struggling. */
   boolean isFit() {
     return loop.nowMs() >= penaltyEndMs
-        && holdings.values().stream()
-            .allMatch(
-                holding ->
-                    !failedLately(holding)
-                        && !(holding.tenure.isServing() && holding.tenure.stalledMs() > SLOW_MS));
+        && slowMs < loop.nowMs() - SLOWNESS_COUNTS_MS
+        && holdings.values().stream().noneMatch(this::failedLately);
   }
 
   List<LogState> states() {
@@ -136,7 +138,8 @@ final class Holdings {
           Tenure tenure = holding.tenure;
           boolean failing =
               failedLately(holding) && holding.lastFailureMs - holding.firstFailureMs > FAILING_MS;
-          boolean stuck = failing || tenure.stalledMs() > STUCK_MS;
+          boolean stuck =
+              failing || tenure.stalledMs() > (tenure.isServing() ? STUCK_MS : STUCK_RECOVERING_MS);
           String trouble = null;
           if (!tenure.isServing()) {
             trouble = holding.lastFailure == null ? "recovering" : holding.lastFailure;

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A silent owner is also pinged through witnesses. That keeps one bad link from starting a
  * fight, and keeps a node that is itself cut off from blaming everyone else.
+ *
+ * <p>A takeover costs CPU, so on busy machines each wrong verdict would bring on the next. Hence
+ * patience grows with the delays that were lately seen to end, the owner's and this node's own. A
+ * machine that dies gives no such warning, and is given up as quickly as ever.
  */
 final class Standby {
   /** Asks a node about its logs. */
@@ -41,16 +44,24 @@ final class Standby {
   public record Pulse(@Nullable List<LogState> logs) {}
 
   static final long PING_MS = 100;
-  private static final long PING_TIMEOUT_MS = 400;
+  private static final long PING_TIMEOUT_MS = 2000;
   private static final long SUSPECT_MS = 200;
   private static final long WITNESS_TIMEOUT_MS = 300;
   private static final int WITNESSES = 3;
 
-  /** The first standby waits this long, the second twice as long, and so on. */
+  /** The first standby waits at least this long, and each further one this much longer. */
   private static final long PATIENCE_MS = 600;
 
-  /** If no witness answers for this long, they may all be down. */
-  private static final long UNWITNESSED_PATIENCE_MS = 3000;
+  /** Silence means death only when it is this many times the longest recent delay. */
+  private static final int DELAY_MARGIN = 4;
+
+  private static final long MAX_DELAY_MS = 1200;
+
+  /** At each tick; a delay is half forgotten after five seconds. */
+  private static final double DELAY_FADING = 0.986;
+
+  /** The further wait if no witness answers, since they may all be down. */
+  private static final long UNWITNESSED_PATIENCE_MS = 2400;
 
   /** Times here are of {@link #watchedMs}. */
   private static final class Watch {
@@ -70,10 +81,14 @@ final class Standby {
   private final Map<String, Ward> wards = new HashMap<>();
   // Advances by ticks, not by the clock: what this node missed while paused is not others' silence.
   private long watchedMs;
+  // The longest recent round trip to each node; for this node itself, the latest tick.
+  private final Map<String, Double> delaysMs = new HashMap<>();
+  private long lastTickMs;
 
   Standby(Context context, Loop loop) {
     this.context = context;
     this.loop = loop;
+    this.lastTickMs = loop.nowMs();
     context
         .peers()
         .serve(
@@ -88,6 +103,9 @@ final class Standby {
   /** To be called every {@link #PING_MS}. Returns the logs that this node should claim now. */
   List<String> tick(Placement placement, List<String> logs, boolean fit) {
     watchedMs += PING_MS;
+    delaysMs.replaceAll((node, delayMs) -> delayMs * DELAY_FADING);
+    noteDelay(context.self(), loop.nowMs() - lastTickMs - PING_MS);
+    lastTickMs = loop.nowMs();
     List<String> abandoned = new ArrayList<>();
     Map<String, Member> watched = new HashMap<>();
     for (String log : logs) {
@@ -104,7 +122,7 @@ final class Standby {
         ward.epoch = placement.view().epochOf(log);
         ward.attendedMs = watchedMs;
       }
-      if (shouldClaim(ward, watchOf(owner), rank, fit)) {
+      if (shouldClaim(ward, owner, rank, fit)) {
         abandoned.add(log);
       }
     }
@@ -113,15 +131,27 @@ final class Standby {
     return abandoned;
   }
 
-  private boolean shouldClaim(Ward ward, Watch owner, int rank, boolean fit) {
-    if (watchedMs - ward.attendedMs <= PATIENCE_MS * (rank + (fit ? 1 : 2))) {
-      return false;
-    }
-    long silentMs = watchedMs - owner.heardMs;
+  private boolean shouldClaim(Ward ward, Member owner, int rank, boolean fit) {
+    Watch watch = watchOf(owner);
+    long turnMs = PATIENCE_MS * (fit ? rank : rank + 1);
+    long silentMs = watchedMs - watch.heardMs;
     if (silentMs < PATIENCE_MS) {
-      return fit;
+      // The owner is alive, so this node must be able to do better.
+      boolean calm = patienceWith(context.self()) == PATIENCE_MS;
+      return fit && calm && watchedMs - ward.attendedMs > 2 * PATIENCE_MS + turnMs;
     }
-    return watchedMs - PATIENCE_MS < owner.silenceWitnessedMs || silentMs > UNWITNESSED_PATIENCE_MS;
+    long patienceMs = Math.max(patienceWith(owner.id()), patienceWith(context.self()));
+    boolean witnessed = watchedMs - PATIENCE_MS < watch.silenceWitnessedMs;
+    return Math.min(silentMs, watchedMs - ward.attendedMs)
+        > patienceMs + turnMs + (witnessed ? 0 : UNWITNESSED_PATIENCE_MS);
+  }
+
+  private long patienceWith(String node) {
+    return Math.max(PATIENCE_MS, (long) (DELAY_MARGIN * delaysMs.getOrDefault(node, 0.0)));
+  }
+
+  private void noteDelay(String node, long delayMs) {
+    delaysMs.merge(node, (double) Math.min(delayMs, MAX_DELAY_MS), Math::max);
   }
 
   private Watch watchOf(Member owner) {
@@ -138,35 +168,38 @@ final class Standby {
   private void ping(Member owner, Placement placement) {
     Watch watch = watchOf(owner);
     Peers peers = context.peers();
-    listen(peers.ask(owner.peerAddress(), new Ping(), PING_TIMEOUT_MS), watch, true);
+    long sentMs = loop.nowMs();
+    loop.after(
+        peers.ask(owner.peerAddress(), new Ping(), PING_TIMEOUT_MS),
+        pulse -> {
+          noteDelay(owner.id(), loop.nowMs() - sentMs);
+          watch.heardDirectlyMs = watchedMs;
+          hear(pulse, watch);
+        },
+        silence -> {});
     if (watchedMs - watch.heardDirectlyMs >= SUSPECT_MS) {
       for (Member witness : witnesses(owner, placement)) {
         PingFor request = new PingFor(owner.peerAddress());
-        listen(peers.ask(witness.peerAddress(), request, 2 * WITNESS_TIMEOUT_MS), watch, false);
+        loop.after(
+            peers.ask(witness.peerAddress(), request, 2 * WITNESS_TIMEOUT_MS),
+            pulse -> hear(pulse, watch),
+            silence -> {});
       }
     }
   }
 
-  private void listen(CompletableFuture<Pulse> reply, Watch watch, boolean direct) {
-    loop.after(
-        reply,
-        pulse -> {
-          if (pulse.logs() == null) {
-            watch.silenceWitnessedMs = watchedMs;
-            return;
-          }
-          watch.heardMs = watchedMs;
-          if (direct) {
-            watch.heardDirectlyMs = watchedMs;
-          }
-          for (LogState state : pulse.logs()) {
-            Ward ward = wards.get(state.log());
-            if (ward != null && !state.stuck() && state.epoch() >= ward.epoch) {
-              ward.attendedMs = watchedMs;
-            }
-          }
-        },
-        silence -> {});
+  private void hear(Pulse pulse, Watch watch) {
+    if (pulse.logs() == null) {
+      watch.silenceWitnessedMs = watchedMs;
+      return;
+    }
+    watch.heardMs = watchedMs;
+    for (LogState state : pulse.logs()) {
+      Ward ward = wards.get(state.log());
+      if (ward != null && !state.stuck() && state.epoch() >= ward.epoch) {
+        ward.attendedMs = watchedMs;
+      }
+    }
   }
 
   private List<Member> witnesses(Member owner, Placement placement) {

@@ -23,7 +23,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
-/** The daemon threads that all sockets of a node share. Close it after everything that uses it. */
+/** Daemon threads for sockets to share. Close it after everything that uses it. */
 public final class EventLoops implements AutoCloseable {
   private static final int MAX_THREADS = 8;
   private static final boolean EPOLL = Epoll.isAvailable();
