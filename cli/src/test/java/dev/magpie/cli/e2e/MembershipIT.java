@@ -7,11 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterStatus;
-import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -62,20 +60,9 @@ class MembershipIT {
 
   @Test
   void rolesCanLiveOnSeparateNodes() throws Exception {
-    List<List<String>> roles =
-        List.of(
-            List.of("voter", "storage"),
-            List.of("voter", "storage"),
-            List.of("voter", "storage"),
-            List.of("shard"),
-            List.of("shard"),
-            List.of("ingest"),
-            List.of("api"));
-    try (Rig rig = new Rig(roles.size(), 1)) {
-      for (int i = 0; i < roles.size(); i++) {
-        String line = "roles = " + Json.MAPPER.writeValueAsString(roles.get(i));
-        Rig.edit(rig.node(i + 1), toml -> toml.replaceFirst("(?m)^roles = .*$", line));
-      }
+    try (Rig rig = new Rig(7, 1)) {
+      rig.assignRoles(
+          "voter storage", "voter storage", "voter storage", "shard", "shard", "ingest", "api");
       rig.cluster.start();
       rig.awaitWhole();
       assertThatThrownBy(

@@ -8,6 +8,7 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.WindowResult;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,10 +41,6 @@ final class Receipts {
     }
   }
 
-  synchronized int batches() {
-    return receipts.size();
-  }
-
   synchronized long firstWindow() {
     return windows.firstKey();
   }
@@ -56,15 +53,15 @@ final class Receipts {
     return new HashMap<>(windows.getOrDefault(window, Map.of()));
   }
 
-  ExactTally tallyOf(long window) {
+  ExactTally tallyFor(WindowResult result) {
     ExactTally tally = new ExactTally();
-    rowsOf(window)
-        .forEach(
-            (row, times) -> {
-              for (int i = 0; i < times; i++) {
-                tally.add(row.event(), layout.windowOf(row.event().timeMs()) != window);
-              }
-            });
+    for (Map.Entry<Row, Integer> row : rowsOf(result.window()).entrySet()) {
+      Event event = row.getKey().event();
+      int shard = layout.shardOf(row.getKey().source(), event.merchant());
+      for (int i = 0; i < row.getValue() && !result.missingShards().contains(shard); i++) {
+        tally.add(event, layout.windowOf(event.timeMs()) != result.window());
+      }
+    }
     return tally;
   }
 }

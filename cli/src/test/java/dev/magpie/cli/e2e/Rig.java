@@ -2,6 +2,7 @@ package dev.magpie.cli.e2e;
 
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.lab.csv.EventCsv.Row;
@@ -75,6 +76,14 @@ final class Rig implements AutoCloseable {
             id.sequence(),
             "events",
             events));
+  }
+
+  /** For each node, its roles with spaces between. */
+  void assignRoles(String... roles) throws IOException {
+    for (int i = 0; i < roles.length; i++) {
+      String line = "roles = [\"" + roles[i].replace(" ", "\", \"") + "\"]";
+      edit(node(i + 1), toml -> toml.replaceFirst("(?m)^roles = .*$", line));
+    }
   }
 
   LocalNode node(int number) {
@@ -178,21 +187,28 @@ final class Rig implements AutoCloseable {
     }
   }
 
-  /** The result is true, and has the same bytes on every node and at every audit. */
+  /** The result is true of the receipts from the shards that it includes. */
   void auditResult(long window) throws Exception {
+    WindowResult result = sameOnEveryNode(window);
+    assertThat(result.window()).isEqualTo(window);
+    if (node(1).config().settings().partialAfterMs() == Durations.FOREVER_MS) {
+      assertThat(result.missingShards()).isEmpty();
+    }
+    assertThat(ResultChecker.check(layout, result, receipts.tallyFor(result)).violations())
+        .as("window %d", window)
+        .isEmpty();
+  }
+
+  /** The result, which must have the same bytes on every node and each time that it is read. */
+  WindowResult sameOnEveryNode(long window) throws Exception {
     for (LocalNode node : awake(Role.API)) {
       // A node may be unable to answer for a while, but it may never say "not published".
       byte[] bytes =
           new ClusterApi(List.of(node.url())).read(api -> api.get("/v1/windows/" + window));
       String text = new String(bytes, UTF_8);
       assertThat(text).isEqualTo(resultsSeen.computeIfAbsent(window, unused -> text));
-      WindowResult result = Json.read(bytes, WindowResult.class);
-      assertThat(result.window()).isEqualTo(window);
-      assertThat(result.missingShards()).isEmpty();
-      assertThat(ResultChecker.check(layout, result, receipts.tallyOf(window)).violations())
-          .as("window %d", window)
-          .isEmpty();
     }
+    return Json.read(requireNonNull(resultsSeen.get(window)).getBytes(UTF_8), WindowResult.class);
   }
 
   Map<Row, Integer> replayOf(long window) throws Exception {

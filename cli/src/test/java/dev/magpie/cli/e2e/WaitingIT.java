@@ -1,0 +1,87 @@
+package dev.magpie.cli.e2e;
+
+import static dev.magpie.cli.e2e.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.lab.http.NodeApi;
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.WindowResult;
+import java.net.URI;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** When too much is away to know the truth, the cluster says so and does not guess. */
+@EndToEnd
+class WaitingIT {
+  /** With two of three voters paused nobody can claim a log, so a dead owner's shards stay away. */
+  @Test
+  void unreachableShardsAreListedAndTheRestOfTheResultIsTrue() throws Exception {
+    try (Rig rig = new Rig(6, 16)) {
+      rig.assignRoles(
+          "voter storage ingest api", "voter", "voter", "storage shard", "storage shard", "shard");
+      for (LocalNode node : rig.cluster.nodes()) {
+        Rig.edit(node, toml -> toml.replaceFirst("partial_after = .*", "partial_after = \"4s\""));
+      }
+      rig.cluster.start();
+      rig.awaitWhole();
+      try (Senders senders = new Senders(rig)) {
+        senders.awaitProgress();
+        rig.node(2).pause();
+        rig.node(3).pause();
+        eventually(() -> assertThat(rig.node(2).isPaused() && rig.node(3).isPaused()).isTrue());
+        ClusterStatus status = rig.status();
+        LocalNode lost = rig.node("n6".equals(status.publisher()) ? 5 : 6);
+        lost.kill();
+        long window = rig.now() + 1;
+        rig.awaitPublished(window);
+
+        WindowResult partial = rig.sameOnEveryNode(window);
+        assertThat(partial.status()).isEqualTo(WindowResult.PARTIAL);
+        assertThat(partial.events()).isPositive();
+        assertThat(partial.missingShards()).containsAll(shardsOf(lost, status));
+
+        rig.node(2).resume();
+        rig.node(3).resume();
+        eventually(
+            () -> {
+              WindowResult latest = rig.readers().readOnce(NodeApi::latest).orElseThrow();
+              assertThat(latest.complete() && latest.events() > 0).isTrue();
+            });
+        assertThat(
+                Cli.ok("verify", "--url", rig.node(1).url(), "--from", window, "--to", window)
+                    .out())
+            .contains("ok: partial");
+        senders.finishAndAudit();
+      }
+    }
+  }
+
+  @Test
+  void afterACrashOfAllAnOperatorCanGiveUpANodeThatStaysAway() throws Exception {
+    try (Rig rig = new Rig(3, 16)) {
+      rig.cluster.start();
+      rig.awaitWhole();
+      rig.save(rig.node(3), new BatchId("api", "s", 0), IngestIT.events(500, "eu"));
+      rig.cluster.kill();
+      rig.node(1).start();
+      rig.node(2).start();
+      URI url = rig.node(1).url();
+      eventually(() -> assertThat(String.join("\n", rig.status().waitingFor())).contains("n3"));
+      assertThat(Cli.ok("status", "--url", url).out()).contains("NOT READY", "waiting for", "n3");
+
+      Cli.ok("give-up", "n3", "--yes", "--url", url);
+      rig.save(rig.node(2), new BatchId("api", "s", 1), IngestIT.events(500, "eu"));
+      rig.audit();
+    }
+  }
+
+  private static List<Integer> shardsOf(LocalNode owner, ClusterStatus status) {
+    return status.groups().stream()
+        .filter(group -> owner.id().equals(group.owner()))
+        .flatMap(group -> IntStream.rangeClosed(group.firstShard(), group.lastShard()).boxed())
+        .toList();
+  }
+}
