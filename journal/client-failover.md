@@ -60,8 +60,18 @@ that fell quiet at the fault.
 a load average of 160 on 32 cores, the clients made 1.66 million retries, and some batches were
 still unsettled a minute after their window. A later run showed the nodes answering 429. Any
 receipt reset a client's pause to 40 ms, which suits a takeover and not a full queue. After a 429
-the pause now starts at 400 ms and grows three times as fast. The starved machine could not be
-reproduced, so this rests on reasoning and not on a before and after.
+the pause now starts at 400 ms and grows three times as fast. That starved machine
+could not be reproduced, so the change was measured against a stand-in: the real listener before a
+queue of a million events, which drains at 4 M/s and stalls once for five seconds. One run each, at
+the reference load:
+
+| After a 429 | Retries | Most offered | Saved while catching up | Slowest receipt |
+|---|---|---|---|---|
+| 40 ms, four for a receipt | 874,542 | 54.7 M/s | 4.0 M/s | 19.5 s |
+| 400 ms, two for a receipt | 245,408 | 17.7 M/s | 4.0 M/s | 19.4 s |
+
+Both keep the queue full, and the second wastes far less. It still offers four times what can be
+saved for a moment; a node that told each client how much to send would do better.
 
 ## A refused region
 
@@ -76,6 +86,10 @@ Three local nodes at the reference load, on a shared and busy machine, with
 `./magpie bench --mode pause --warmup 10s --duration 40s`: four pauses of five seconds, each at a
 window's close. None of the 120 million measured events was lost or redated. The slowest receipt
 took 2.4 s, and the clients made 28,769 moves and 232,150 retries, beside about 3 million batches.
+
+Killing a node on the same machine, at a load average of 90, went worse. Live owners were taken for
+failed, the nodes answered 429 for about a minute, 11% of a 150 s run was redated, and 90,734 events
+were dropped, and counted, when buffers of 25 s ran over. Every result was right.
 
 ## What the client costs
 
