@@ -169,7 +169,11 @@ final class BookieRun implements AutoCloseable {
   private static ServerConfiguration configuration(
       Path folder, StorageSettings settings, int fileMegabytes) throws IOException {
     Files.createDirectories(folder.resolve("journal/current"));
-    Files.createDirectories(folder.resolve("ledgers/current"));
+    Path mark = Files.createDirectories(folder.resolve("ledgers/current")).resolve("lastMark");
+    if (!Files.exists(mark)) {
+      // It means the same as none, which BookKeeper would log as an error.
+      Files.write(mark, new byte[2 * Long.BYTES]);
+    }
     String indexOptions = Files.writeString(folder.resolve("index.ini"), INDEX_OPTIONS).toString();
 
     ServerConfiguration conf = new ServerConfiguration();

@@ -71,6 +71,9 @@ final class Bookies implements AutoCloseable {
   private final OrderedExecutor callbacks;
   private final ScheduledExecutorService timeouts;
   private final BookieClient client;
+  // Answers to adds are matched by entry alone. On a shared connection, a fenced writer could be
+  // given the answer to the restoring of the same entry.
+  private final BookieClient restorer;
 
   Bookies(BookieAddressResolver resolver, Function<String, byte[]> keyOf) {
     this.keyOf = keyOf;
@@ -86,19 +89,8 @@ final class Bookies implements AutoCloseable {
             .build();
     timeouts =
         Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-timeouts", true));
-    try {
-      client =
-          new BookieClientImpl(
-              conf,
-              sockets,
-              PooledByteBufAllocator.DEFAULT,
-              callbacks,
-              timeouts,
-              NullStatsLogger.INSTANCE,
-              resolver);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    client = connect(conf, resolver);
+    restorer = connect(conf, resolver);
   }
 
   static ClientConfiguration configuration() {
@@ -119,12 +111,12 @@ final class Bookies implements AutoCloseable {
   }
 
   CompletableFuture<Added> append(String node, Entry entry) {
-    return add(node, entry, BookieProtocol.FLAG_NONE);
+    return add(client, node, entry, BookieProtocol.FLAG_NONE);
   }
 
   /** Stores an entry that was read from another copy, in spite of fences. */
   CompletableFuture<Added> restore(String node, Entry entry) {
-    return add(node, entry, BookieProtocol.FLAG_RECOVERY_ADD);
+    return add(restorer, node, entry, BookieProtocol.FLAG_RECOVERY_ADD);
   }
 
   /**
@@ -181,13 +173,30 @@ final class Bookies implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+    restorer.close();
     timeouts.shutdownNow();
     sockets
         .shutdownGracefully(100, 1000, MILLISECONDS)
         .addListener(stopped -> callbacks.shutdown());
   }
 
-  private CompletableFuture<Added> add(String node, Entry entry, short flags) {
+  private BookieClient connect(ClientConfiguration conf, BookieAddressResolver resolver) {
+    try {
+      return new BookieClientImpl(
+          conf,
+          sockets,
+          PooledByteBufAllocator.DEFAULT,
+          callbacks,
+          timeouts,
+          NullStatsLogger.INSTANCE,
+          resolver);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private CompletableFuture<Added> add(
+      BookieClient through, String node, Entry entry, short flags) {
     Target target = targetOf(node);
     int length = Integer.BYTES + target.key().length + entry.size();
     ByteBuf frame = PooledByteBufAllocator.DEFAULT.directBuffer(Integer.BYTES + length);
@@ -198,7 +207,7 @@ final class Bookies implements AutoCloseable {
           BookieProtocol.PacketHeader.toInt(
               BookieProtocol.CURRENT_PROTOCOL_VERSION, BookieProtocol.ADDENTRY, flags));
       entry.writeTo(frame.writeBytes(target.key()));
-      client.addEntry(
+      through.addEntry(
           target.id(),
           entry.ledger(),
           target.key(),

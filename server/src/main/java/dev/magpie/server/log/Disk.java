@@ -94,6 +94,13 @@ final class Disk implements AutoCloseable {
     return freeBytes.addAndGet(-2L * entryBytes) > reserveBytes / 4;
   }
 
+  /** Throws if the process is out of file descriptors, which makes every file look missing. */
+  void proveFilesOpen() throws IOException {
+    if (folder.toFile().list() == null) {
+      throw new IOException("cannot open " + folder);
+    }
+  }
+
   void measureFree() {
     long free = folder.toFile().getUsableSpace();
     freeBytes.set(free);

@@ -53,7 +53,7 @@ final class GuardedBookie extends BookieImpl {
   private final Map<Long, Witness> witnessed = new ConcurrentHashMap<>();
   // By log number, the newest ledger that was deleted. Its fence has gone with it.
   private final Map<Integer, Long> deletedUpTo = new ConcurrentHashMap<>();
-  private final Set<Long> foundWanting = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Long> foundWanting = new ConcurrentHashMap<>();
   private volatile long trustedFrom = Long.MAX_VALUE;
   private boolean started;
 
@@ -79,7 +79,10 @@ final class GuardedBookie extends BookieImpl {
     this.key = key;
   }
 
-  /** Called once, before it listens, with an id above every ledger that an earlier run has seen. */
+  /**
+   * Called before it listens, with an id above every ledger that an earlier run has seen, and later
+   * only with higher ones.
+   */
   void trustFrom(long ledger) {
     trustedFrom = ledger;
   }
@@ -99,11 +102,13 @@ final class GuardedBookie extends BookieImpl {
       throws IOException, BookieException, InterruptedException {
     try {
       admit(entry, to);
-      Witness witness = witnessOf(Entry.ledgerOf(entry));
-      if (witness == null) {
-        throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
-      }
+      long ledger = Entry.ledgerOf(entry);
+      Witness witness = Objects.requireNonNullElseGet(witnessOf(ledger), Witness::new);
       synchronized (witness) {
+        // Under the lock, because trust can end, and a fence then need not leave a witness.
+        if (!isTrusted(ledger)) {
+          throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
+        }
         if (witness.fenced) {
           throw BookieException.create(BookieException.Code.LedgerFencedException);
         }
@@ -160,7 +165,7 @@ final class GuardedBookie extends BookieImpl {
     }
     ByteBuf entry = readIntact(ledger, entryId);
     if (entry == null) {
-      foundWanting.add(ledger);
+      foundWanting.merge(ledger, Math.max(0, entryId), Math::min);
       // The protocol's own "unknown" reaches a client as an I/O error, like no answer at all.
       throw new Bookie.NoLedgerException(ledger);
     }
@@ -194,11 +199,11 @@ final class GuardedBookie extends BookieImpl {
     return size;
   }
 
-  /** The ledgers of which a reader has asked for something that is not intact here. */
-  Set<Long> takeFoundWanting() {
-    Set<Long> ledgers = Set.copyOf(foundWanting);
-    foundWanting.removeAll(ledgers);
-    return ledgers;
+  /** By ledger, the first entry that a reader has asked for and that is not intact here. */
+  Map<Long, Long> takeFoundWanting() {
+    Map<Long, Long> found = Map.copyOf(foundWanting);
+    found.forEach(foundWanting::remove);
+    return found;
   }
 
   Set<Long> ledgers() throws IOException {
@@ -231,9 +236,7 @@ final class GuardedBookie extends BookieImpl {
   }
 
   private @Nullable Witness witnessOf(long ledger) {
-    // Asked inside, so that a witness that is being deleted is not made anew without its fence.
-    Witness witness = witnessed.computeIfAbsent(ledger, id -> isTrusted(id) ? new Witness() : null);
-    return isTrusted(ledger) ? witness : null;
+    return witnessed.computeIfAbsent(ledger, id -> isTrusted(id) ? new Witness() : null);
   }
 
   private void checkAddressee(byte[] to) throws BookieException {
@@ -260,22 +263,26 @@ final class GuardedBookie extends BookieImpl {
     witness.taken.set(id);
   }
 
+  /** Null says that the disk does not have it, which a passing failure must not be taken for. */
   private @Nullable ByteBuf readIntact(long ledger, long entryId) throws IOException {
-    try {
-      ByteBuf entry = super.readEntry(ledger, entryId);
-      if (Entry.isIntact(entry)
-          && Entry.ledgerOf(entry) == ledger
-          && (entryId == Bookies.LAST_ENTRY || Entry.idOf(entry) == entryId)) {
-        return entry;
+    // A read can lose a race with a flush or a compaction that moves the entry.
+    for (int attempt = 0; attempt < 3; attempt++) {
+      try {
+        ByteBuf entry = super.readEntry(ledger, entryId);
+        if (Entry.isIntact(entry)
+            && Entry.ledgerOf(entry) == ledger
+            && (entryId == Bookies.LAST_ENTRY || Entry.idOf(entry) == entryId)) {
+          return entry;
+        }
+        entry.release();
+      } catch (IOException | BookieException | RuntimeException e) {
+        if (stateManager.isShuttingDown()) {
+          throw new IOException("the store is stopping", e);
+        }
+
+        disk.proveFilesOpen();
       }
-      entry.release();
-      return null;
-    } catch (IOException | BookieException | RuntimeException e) {
-      if (stateManager.isShuttingDown()) {
-        // This says nothing of what is on the disk.
-        throw new IOException("the store is stopping", e);
-      }
-      return null;
     }
+    return null;
   }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Documents;
-import dev.magpie.server.log.Manifests.Versioned;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
@@ -14,9 +13,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Logs as lists of BookKeeper ledgers. docs/storage.md has the protocol and why it is safe. */
 public final class LedgerLogStore implements LogStore, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerLogStore.class);
+  private static final long SLOW_MS = 500;
   private static final long RETRY_FOR_MS = 1500;
   private static final long RETRY_AFTER_MS = 50;
   private static final long GIVE_UP_MS = 20_000;
@@ -161,19 +166,34 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
               if (old.manifest().epoch() > epoch) {
                 return Futures.failure("epoch " + old.manifest().epoch() + " has taken it over");
               }
-              return succeed(log, epoch, old)
-                  .exceptionallyCompose(
-                      failure ->
-                          Futures.millisSince(began) > RETRY_FOR_MS
-                              ? failedFuture(failure)
-                              : Futures.after(RETRY_AFTER_MS)
-                                  .thenCompose(unused -> takeOver(log, epoch, began)));
+              return succeed(log, epoch, old.manifest())
+                  .handle((writer, failure) -> retry(log, epoch, began, writer, failure))
+                  .thenCompose(Function.identity());
             });
   }
 
-  /** One compare-and-set closes the old segment, opens the new one and raises the epoch. */
-  private CompletableFuture<LogWriter> succeed(String log, long epoch, Versioned old) {
-    Segment open = old.manifest().open();
+  private CompletableFuture<LogWriter> retry(
+      String log, long epoch, long began, @Nullable LogWriter writer, @Nullable Throwable failure) {
+    long tookMs = Futures.millisSince(began);
+    if (writer != null) {
+      if (tookMs > SLOW_MS) {
+        LOG.info("Fencing and reopening log {} took {} ms", log, tookMs);
+      }
+      return completedFuture(writer);
+    }
+    if (failure != null && tookMs > RETRY_FOR_MS) {
+      return failedFuture(failure);
+    }
+    return Futures.after(failure == null ? 0 : RETRY_AFTER_MS)
+        .thenCompose(unused -> takeOver(log, epoch, began));
+  }
+
+  /**
+   * One compare-and-set closes the old segment, opens the new one and raises the epoch. Gives null
+   * if somebody else has continued that segment first.
+   */
+  private CompletableFuture<@Nullable LogWriter> succeed(String log, long epoch, Manifest old) {
+    Segment open = old.open();
     CompletableFuture<Long> end = open == null ? completedFuture(0L) : fleet.recover(open);
     CompletableFuture<LedgerWriter> opened = context.ledgers().open(log);
     return end.thenCompose(
@@ -181,19 +201,24 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
             opened.thenCompose(
                 ledger -> {
                   Segment segment = new Segment(ledger.ledger(), first, ledger.members());
-                  Manifest manifest = old.manifest().continuedBy(segment, epoch);
                   return manifests
-                      .replace(log, old, manifest)
-                      .thenApplyAsync(
-                          written -> {
-                            if (!written) {
-                              throw new LogException("another node is changing its segments");
-                            }
-                            fleet.changed(log, manifest);
-                            return new SegmentWriter(context, log, segment, ledger);
-                          },
-                          thread);
+                      .update(
+                          log,
+                          now ->
+                              now.openLedger() == old.openLedger()
+                                  ? now.continuedBy(segment, epoch)
+                                  : now)
+                      .thenApplyAsync(now -> writerOf(log, now, segment, ledger), thread);
                 }));
+  }
+
+  private @Nullable LogWriter writerOf(
+      String log, Manifest manifest, Segment segment, LedgerWriter ledger) {
+    if (manifest.openLedger() != segment.ledger()) {
+      return null;
+    }
+    fleet.changed(log, manifest);
+    return new SegmentWriter(context, log, segment, ledger);
   }
 
   private CompletableFuture<List<byte[]>> read(Manifest manifest, long from, long to) {

@@ -58,7 +58,7 @@ final class Manifests {
   }
 
   /** Compare-and-set. After a failure it may have taken effect. */
-  CompletableFuture<Boolean> replace(String log, Versioned old, Manifest next) {
+  private CompletableFuture<Boolean> replace(String log, Versioned old, Manifest next) {
     return documents
         .write(nameOf(log), next.toBytes(), old.version())
         .thenApply(

@@ -1,11 +1,12 @@
 package dev.magpie.server.log;
 
 import dev.magpie.server.log.Fleet.Site;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +35,9 @@ final class Repair implements AutoCloseable {
   private static final long RETRY_MS = 3000;
   private static final long BYTES_PER_SECOND = 64 << 20;
   private static final long SCRUB_BYTES_PER_ROUND = 1 << 20;
+  // Each fetch waits for a read and a sync, so one at a time is far below that rate.
+  private static final int SEGMENTS_AT_ONCE = 6;
+  private static final long SHORTEST_PAUSE_MS = 20;
   private static final long QUIET_MS = 20_000;
 
   /**
@@ -51,13 +59,16 @@ final class Repair implements AutoCloseable {
   private final Disk disk;
   private final Duration replaceAfter;
   private final Thread thread = new Thread(this::run, "storage-repair");
+  private final ExecutorService workers =
+      Executors.newFixedThreadPool(
+          SEGMENTS_AT_ONCE, new DefaultThreadFactory("storage-copy", true));
   private final CompletableFuture<Void> closing = new CompletableFuture<>();
   // By ledger: its entries below this id are known to be intact here.
-  private final Map<Long, Long> intactBelow = new HashMap<>();
-  private final Map<Long, Setback> setbacks = new HashMap<>();
+  private final Map<Long, Long> intactBelow = new ConcurrentHashMap<>();
+  private final Map<Long, Setback> setbacks = new ConcurrentHashMap<>();
   private boolean surveyed;
-  private long bytesThisRound;
-  private long roundBegan;
+  private final AtomicLong bytesThisRound = new AtomicLong();
+  private volatile long roundBegan;
   private long deletedAt = System.nanoTime();
 
   private long scrubLedger;
@@ -94,6 +105,7 @@ final class Repair implements AutoCloseable {
     closing.complete(null);
     try {
       thread.join();
+      workers.shutdown();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -102,7 +114,7 @@ final class Repair implements AutoCloseable {
   private void run() {
     while (!closing.isDone()) {
       roundBegan = System.nanoTime();
-      bytesThisRound = 0;
+      bytesThisRound.set(0);
       try {
         round();
       } catch (IOException | RuntimeException e) {
@@ -124,7 +136,10 @@ final class Repair implements AutoCloseable {
     collectGarbage(manifests);
     WriteOffs.Listing writeOffs = await(fleet.writeOffs().read());
     if (writeOffs.isGone(fleet.self())) {
-      await(fleet.writeOffs().set(fleet.self(), await(fleet.ids().boundary(0))));
+      // Nobody will wait for its copies of the older ledgers, so it must take no more of them.
+      long boundary = await(fleet.ids().boundary(0));
+      bookie.trustFrom(boundary);
+      await(fleet.writeOffs().set(fleet.self(), boundary));
     }
 
     // However long that took, the copying gets a round of its own.
@@ -134,18 +149,16 @@ final class Repair implements AutoCloseable {
     intactBelow.keySet().retainAll(listed);
     setbacks.keySet().retainAll(listed);
     List<Closed> mine = closed.stream().filter(c -> isMine(c.segment())).toList();
-    for (long ledger : bookie.takeFoundWanting()) {
-      intactBelow.computeIfPresent(ledger, (id, n) -> setbacks.containsKey(id) ? n : 0);
-    }
+    bookie
+        .takeFoundWanting()
+        .forEach(
+            (ledger, entry) -> intactBelow.computeIfPresent(ledger, (id, n) -> Math.min(n, entry)));
     for (Closed segment : mine) {
       intactBelow.computeIfAbsent(
           segment.ledger(),
           id -> bookie.hasTakenAll(id, segment.entries()) ? segment.entries() : 0);
     }
-    // Those that failed go last and in turns, so that their timeouts starve no other.
-    for (Closed segment : mine.stream().sorted(Comparator.comparing(this::failedAt)).toList()) {
-      complete(segment);
-    }
+    complete(mine);
     List<Closed> orphans = adopt(closed, writeOffs);
     scrub(mine);
 
@@ -207,8 +220,19 @@ final class Repair implements AutoCloseable {
     return intactBelow.getOrDefault(segment.ledger(), 0L) >= segment.entries();
   }
 
-  /** Checks and fetches until the copy is whole, or the round's time is up. */
-  private void complete(Closed segment) throws IOException {
+  /** Checks and fetches until the copies are whole, or the round's time is up. */
+  private void complete(List<Closed> segments) {
+    // Those that failed go last and in turns, so that their timeouts starve no other.
+    Futures.all(
+            segments.stream()
+                .filter(segment -> !isWhole(segment))
+                .sorted(Comparator.comparing(this::failedAt))
+                .map(segment -> CompletableFuture.runAsync(() -> complete(segment), workers))
+                .toList())
+        .join();
+  }
+
+  private void complete(Closed segment) {
     long ledger = segment.ledger();
     Setback setback = setbacks.get(ledger);
     if (setback != null && Futures.millisSince(setback.at()) < RETRY_MS) {
@@ -222,7 +246,7 @@ final class Repair implements AutoCloseable {
         setbacks.remove(ledger);
         spend(Math.max(0, size));
       }
-    } catch (CompletionException | LogException e) {
+    } catch (IOException | CompletionException | LogException e) {
       String message = "cannot repair log " + segment.log() + ": " + Futures.messageOf(e);
       setbacks.put(ledger, new Setback(message, System.nanoTime()));
     }
@@ -233,7 +257,11 @@ final class Repair implements AutoCloseable {
     if (!disk.hasRoom()) {
       throw new LogException("the disk has no room");
     }
-    List<Entry> entries = await(store.reader().read(segment.segment(), from, segment.entries()));
+    List<Entry> entries =
+        await(
+            store
+                .reader()
+                .readFromOthers(fleet.self(), segment.segment(), from, segment.entries()));
     List<CompletableFuture<Bookies.Added>> copies =
         entries.stream().map(entry -> fleet.bookies().restore(fleet.self(), entry)).toList();
     if (!copies.stream().allMatch(copy -> await(copy) == Bookies.Added.SYNCED)) {
@@ -244,8 +272,8 @@ final class Repair implements AutoCloseable {
   }
 
   /** Takes the place of members that are gone: copy first, manifest second. Gives those left. */
-  private List<Closed> adopt(List<Closed> closed, WriteOffs.Listing writeOffs) throws IOException {
-    List<Closed> unfinished = new ArrayList<>();
+  private List<Closed> adopt(List<Closed> closed, WriteOffs.Listing writeOffs) {
+    Map<Closed, List<String>> newMembers = new LinkedHashMap<>();
     for (Closed orphan : closed) {
       Segment segment = orphan.segment();
       List<String> members = new ArrayList<>(segment.members());
@@ -257,15 +285,20 @@ final class Repair implements AutoCloseable {
         }
         continue;
       }
-      complete(orphan);
-      if (isWhole(orphan)) {
-        members.add(fleet.self());
-        await(store.manifests().update(orphan.log(), m -> m.withMembers(segment, members)));
-      } else {
-        unfinished.add(orphan);
-      }
+      members.add(fleet.self());
+      newMembers.put(orphan, members);
     }
-    return unfinished;
+    complete(List.copyOf(newMembers.keySet()));
+    newMembers.forEach(
+        (orphan, members) -> {
+          if (isWhole(orphan)) {
+            await(
+                store
+                    .manifests()
+                    .update(orphan.log(), m -> m.withMembers(orphan.segment(), members)));
+          }
+        });
+    return newMembers.keySet().stream().filter(orphan -> !isWhole(orphan)).toList();
   }
 
   private boolean isGone(String node, WriteOffs.Listing writeOffs) {
@@ -320,8 +353,11 @@ final class Repair implements AutoCloseable {
   }
 
   private void spend(long bytes) {
-    bytesThisRound += bytes;
-    pause(bytesThisRound * 1000 / BYTES_PER_SECOND - Futures.millisSince(roundBegan));
+    long dueMs = bytesThisRound.addAndGet(bytes) * 1000 / BYTES_PER_SECOND;
+    long aheadMs = dueMs - Futures.millisSince(roundBegan);
+    if (aheadMs >= SHORTEST_PAUSE_MS) {
+      pause(aheadMs);
+    }
   }
 
   private void pause(long millis) {

@@ -25,6 +25,14 @@ final class SegmentReader {
         .thenCompose(holders -> new Read(segment, health.byPromise(holders), from, to).start());
   }
 
+  /** The same, for a node that lacks them. */
+  CompletableFuture<List<Entry>> readFromOthers(String self, Segment segment, long from, long to) {
+    List<String> others = segment.members().stream().filter(node -> !node.equals(self)).toList();
+    return others.isEmpty()
+        ? Futures.failure("its only copy is lost")
+        : new Read(segment, health.byPromise(others), from, to).start();
+  }
+
   private final class Read {
     private final Segment segment;
     private final List<String> holders;

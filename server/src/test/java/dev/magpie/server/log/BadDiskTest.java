@@ -117,6 +117,20 @@ class BadDiskTest extends StorageFixture {
   }
 
   @Test
+  void aNodeThatWasGivenUpWhileAliveTakesNoMoreOfTheOpenLedger() throws Exception {
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    LogWriter writer = writeToThree(client, 1);
+    written.append(writer, 10);
+    client.store.declareLost("a").join();
+
+    WriteOffs writeOffs = new WriteOffs(client.documents);
+    await(() -> !writeOffs.read().join().covers("a", client.manifest(LOG).openLedger()));
+    written.append(writer, 10);
+    written.check(client.store, 0);
+  }
+
+  @Test
   void aWipedMemberOfALiveLedgerIsNotBelieved() throws Exception {
     cluster.start("a", "b", "c");
     Client first = cluster.client();
