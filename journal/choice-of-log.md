@@ -55,15 +55,15 @@ a new version number. The entries are still ordinary: `ExternalBookKeeperTest` r
 
 A file for each ledger would give space back with no compaction. We kept `DbLedgerStorage`, which
 mixes ledgers in its files, because it is the one that went through power cuts in the early
-measurements. With small files, a 64 MB store gave a trim's space back in 0.9 and 1.2 s.
+measurements. With small files, a 64 MB store gave a trim's space back in 0.8 to 1.2 s.
 
 ## What we saw
 
 On a shared 32-core machine with a load average of 70 to 130, so the times are upper bounds.
 
-- Taking over a log with one member paused: 23 to 54 ms in five runs of `LogWritingTest`.
-- Reading 50 MB back and checking it, through the test's TCP relay: 0.33 to 0.64 s, and 1.3 s on
-  two busy cores. Reads are 2 MB batches, one after the other.
+- Taking over a log with one member paused: 23 to 54 ms in five runs of `LogWritingTest`, and 123 ms in one.
+- Reading 50 MB back and checking it, through the test's TCP relay: 0.33 to 0.64 s, 1.3 s on
+  two busy cores, and 2.2 s beside seven other test runs. Reads are 2 MB batches, one after the other.
 - At 3 M events/s on three local nodes, the log's and the bookies' threads took 1.6 of the servers' 3.7 cores.
 
 ## Traps in BookKeeper 4.18.2
