@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class Bench {
   // Beyond this wait for a result or for receipts, a run has failed.
   private static final long PATIENCE_MS = 60_000;
+  private static final long TAIL_MS = 10_000;
+  private static final int ROOM_CHECK_MS = 250;
   private static final long TALLY_RATE_PER_THREAD = 4_000_000;
 
   private final Target target;
@@ -64,7 +66,8 @@ public final class Bench {
       progress.accept(announce(plan, schedule));
       times.limitTo(schedule.measuredFromMs(), schedule.measuredToMs());
       // The load outlasts the measurement, so that the last window also closes under it.
-      pacer.start(schedule.loadFromMs(), Long.MAX_VALUE);
+      pacer.start(schedule.loadFromMs(), schedule.measuredToMs() + TAIL_MS);
+      Future<String> outOfRoom = background.submit(() -> stopWhenFull(tally, pacer));
       CostMeter meter = new CostMeter(target, localNodes, fleet, pacer, schedule);
       Future<CostMeter.Cost> metering = background.submit(meter);
       Future<?> faulting = background.submit(() -> inflict(faults, schedule, plan));
@@ -82,6 +85,9 @@ public final class Bench {
         faulting.get(PATIENCE_MS, TimeUnit.MILLISECONDS);
       } catch (ExecutionException | TimeoutException e) {
         problems.add("the cluster did not recover from a fault: " + e);
+      }
+      if (outOfRoom.isDone()) {
+        problems.add(outOfRoom.get());
       }
       problems.addAll(score.problems());
       long lost = pacer.generated() - stats.saved();
@@ -139,6 +145,17 @@ public final class Bench {
       faults.run(schedule, target.settings().graceMs(), plan.load().seed(), progress);
     }
     return null;
+  }
+
+  /** Windows pile up while results or receipts are late, and must not exhaust the heap. */
+  private String stopWhenFull(ReceiptTally tally, Pacer pacer) throws InterruptedException {
+    while (tally.heldBytes() < Runtime.getRuntime().maxMemory() / 4) {
+      Thread.sleep(ROOM_CHECK_MS);
+    }
+    pacer.close();
+    String problem = "the load was stopped: unchecked windows filled a quarter of the heap";
+    progress.accept(problem);
+    return problem;
   }
 
   /** Scores each window in turn. Returns why, if it had to give up. */

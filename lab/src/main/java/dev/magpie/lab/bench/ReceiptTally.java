@@ -30,6 +30,8 @@ final class ReceiptTally implements BatchListener, AutoCloseable {
   // The workers poll, since waking one for each batch would be charged to the clients' threads.
   private static final int POLL_MS = 5;
 
+  private static final long BYTES_PER_MERCHANT = 80;
+
   private record Saved(SentBatch batch, Receipt receipt) {}
 
   private final Layout layout;
@@ -91,6 +93,11 @@ final class ReceiptTally implements BatchListener, AutoCloseable {
     return doubtfulWindows.contains(window) ? Optional.empty() : Optional.of(truth);
   }
 
+  /** Roughly, the memory of the windows that have not been taken. */
+  long heldBytes() {
+    return workers.stream().mapToLong(Worker::heldBytes).sum();
+  }
+
   /** Events that a receipt put into a window whose result had already arrived without them. */
   long misplaced() {
     return misplaced.sum();
@@ -123,6 +130,12 @@ final class ReceiptTally implements BatchListener, AutoCloseable {
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
       }
+    }
+
+    synchronized long heldBytes() {
+      return tallies.values().stream()
+          .mapToLong(t -> Integer.BYTES * t.events() + BYTES_PER_MERCHANT * t.merchants())
+          .sum();
     }
 
     synchronized ExactTally take(long window) {
