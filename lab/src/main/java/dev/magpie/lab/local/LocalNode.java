@@ -36,6 +36,8 @@ public final class LocalNode {
   private final Path folder;
   private volatile @Nullable ProcessHandle process;
   private volatile long logStart;
+  private volatile List<String> wrapper = List.of();
+  private volatile List<String> program = List.of(MAIN_CLASS, "node", "--config");
 
   LocalNode(LocalCluster cluster, Path folder) {
     this.cluster = cluster;
@@ -87,6 +89,17 @@ public final class LocalNode {
 
   public boolean isPaused() {
     return process().filter(Processes::isPaused).isPresent();
+  }
+
+  /**
+   * Changes how this object starts the node.
+   *
+   * @param command replaces itself with the JVM, whose command line follows it
+   * @param javaArguments more options, and a main class, to which the configuration's path is added
+   */
+  public void launchWith(List<String> command, List<String> javaArguments) {
+    wrapper = List.copyOf(command);
+    program = List.copyOf(javaArguments);
   }
 
   /** Starts the process if there is none, and does not wait for it to be ready. */
@@ -159,10 +172,13 @@ public final class LocalNode {
     Files.createDirectory(temporary);
     List<String> arguments = new ArrayList<>(List.of(marker(), "-Djava.io.tmpdir=" + temporary));
     arguments.addAll(cluster.javaOptions());
-    arguments.addAll(List.of(MAIN_CLASS, "node", "--config", configFile().toString()));
+    arguments.addAll(program);
+    arguments.add(configFile().toString());
+    ProcessBuilder java = Processes.detachedJava(arguments);
+    java.command().addAll(0, wrapper);
     logStart = logFile().toFile().length();
     process =
-        Processes.detachedJava(arguments)
+        java
             .directory(folder.toFile())
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(logFile().toFile()))

@@ -1,0 +1,60 @@
+/** The kinds of fault. Each is an episode: it does its harm, waits, and undoes it. */
+public enum Harm {
+  KILL(ProcessFaults::kill),
+  KILL_SEVERAL(ProcessFaults::killSeveral),
+  CRASH(ProcessFaults::crash),
+  RESTART(ProcessFaults::restart),
+  PAUSE(ProcessFaults::pause),
+  PAUSE_SEVERAL(ProcessFaults::pauseSeveral),
+  SLOW_NODE(ProcessFaults::slowNode),
+  CLOCK(ProcessFaults::clock),
+  CLOCK_AND_CRASH(ProcessFaults::clockAndCrash),
+  AT_ACK(scene -> ProcessFaults.strike(scene, Moment.UNACKNOWLEDGED)),
+  AT_SEAL(scene -> ProcessFaults.strike(scene, Moment.BEFORE_SEAL, Moment.AFTER_SEAL)),
+  AT_FOLD(scene -> ProcessFaults.strike(scene, Moment.NODE_FOLD, Moment.ROOT_FOLD)),
+  AT_PUBLISH(scene -> ProcessFaults.strike(scene, Moment.UNSHOWN)),
+  AT_TAKEOVER(ProcessFaults::strikeTakeover),
+  WIPE(DiskFaults::wipe),
+  OLD_DISK(DiskFaults::rollBack),
+  OLD_DISK_TRAP(DiskFaults::rollBackBesideLaggard),
+  CRASH_OLD_DISK(DiskFaults::crashAndRollBack),
+  CORRUPT(DiskFaults::corrupt),
+  SLOW_DISK(DiskFaults::slow),
+  // From here on they need the sandbox.
+  FULL_DISK(DiskFaults::fill),
+  ISOLATE(NetworkFaults::isolate),
+  SPLIT(NetworkFaults::split),
+  ONE_WAY(NetworkFaults::oneWay),
+  ONE_LINK(NetworkFaults::oneLink),
+  FLAP(NetworkFaults::flap),
+  LOSSY_LINK(NetworkFaults::lossy),
+  SLOW_LINK(NetworkFaults::slow),
+  UNREACHABLE(NetworkFaults::unreachableShards);
+
+  interface Episode {
+    void play(Scene scene) throws IOException, InterruptedException;
+  }
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  final Episode episode;
+
+  Harm(Episode episode) {
+    this.episode = episode;
+  }
+
+  public static Harm parse(String name) {
+    return Stream.of(values())
+        .filter(harm -> harm.toString().equals(name))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException("'" + name + "' is none of " + List.of(values())));
+  }
+
+  public boolean needsSandbox() {
+    return compareTo(FULL_DISK) >= 0;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,126 @@
+/** What one episode works with: the cluster, its own random numbers, and the record. */
+final class Scene {
+  private static final long RECOVERY_MS = 90_000;
+  private static final int POLL_MS = 200;
+
+  /** The cluster did not recover by itself, so the run cannot go on. */
+  static final class Stuck extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Stuck(String reason) {
+      super(reason);
+    }
+  }
+
+  final LocalCluster cluster;
+  final SplittableRandom random;
+  final Notebook notebook;
+  final Network network = new Network();
+  private final List<LocalNode> shuffled;
+  private long beganMs;
+  private String what = "";
+  private Fact.Demand demand = Fact.Demand.NOTHING;
+
+  Scene(LocalCluster cluster, SplittableRandom random, Notebook notebook) {
+    this.cluster = cluster;
+    this.random = random;
+    this.notebook = notebook;
+    shuffled = new ArrayList<>(cluster.nodes());
+    Collections.shuffle(shuffled, new Random(random.nextLong()));
+  }
+
+  /** The nodes, in this episode's own order. */
+  List<LocalNode> nodes() {
+    return List.copyOf(shuffled);
+  }
+
+  LocalNode victim() {
+    return shuffled.get(0);
+  }
+
+  List<LocalNode> others() {
+    return nodes().subList(1, shuffled.size());
+  }
+
+  ClusterStatus status() throws IOException, InterruptedException {
+    return new ClusterApi(cluster.urls()).read(NodeApi::status);
+  }
+
+  ClusterSettings settings() {
+    return victim().config().settings();
+  }
+
+  static String namesOf(List<LocalNode> nodes) {
+    return nodes.stream().map(LocalNode::id).sorted().collect(Collectors.joining("+"));
+  }
+
+  @SafeVarargs
+  final <T> T oneOf(T... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  void sleep(int leastMs, int mostMs) throws InterruptedException {
+    Thread.sleep(random.nextInt(leastMs, mostMs + 1));
+  }
+
+  void begin(String fault) {
+    begin(fault, Fact.Demand.NOTHING);
+  }
+
+  void begin(String fault, Fact.Demand meanwhile) {
+    notebook.say("FAULT: " + fault + " (at " + Instant.ofEpochMilli(notebook.nowMs()) + ")");
+    beganMs = notebook.nowMs();
+    what = fault;
+    demand = meanwhile;
+  }
+
+  /** Begins a fault of one node or link, which a cluster that was well must ride out. */
+  void beginLone(String fault) throws IOException, InterruptedException {
+    awaitHealth();
+    begin(fault, Fact.Demand.CARRY_ON);
+  }
+
+  void end() {
+    if (!what.isEmpty()) {
+      notebook.write(new Fact.Fault(beganMs, notebook.nowMs(), what, demand));
+      what = "";
+    }
+  }
+
+  /** Waits until every node is ready, waits for nothing, and holds all the copies that it should. */
+  void awaitHealth() throws IOException, InterruptedException {
+    long startMs = notebook.nowMs();
+    for (Optional<String> ailment; (ailment = ailment()).isPresent(); Thread.sleep(POLL_MS)) {
+      if (notebook.nowMs() - startMs > RECOVERY_MS) {
+        throw new Stuck("no recovery in " + RECOVERY_MS / 1000 + " s: " + ailment.get());
+      }
+    }
+  }
+
+  private Optional<String> ailment() throws IOException {
+    for (LocalNode node : cluster.nodes()) {
+      if (!node.isRunning()) {
+        throw new Stuck(node.id() + " ended by itself: " + node.logTail(3));
+      }
+    }
+    for (LocalNode node : cluster.nodes()) {
+      try {
+        ClusterStatus status = new NodeApi(node.url(), 3_000).status();
+        if (!status.ready() || !status.waitingFor().isEmpty()) {
+          return Optional.of(node.id() + " waits for " + status.waitingFor());
+        }
+        for (ClusterStatus.Node member : status.nodes()) {
+          if (!member.up() || member.shortSegments() > 0) {
+            return Optional.of(node.id() + " sees " + member);
+          }
+        }
+        if (status.lagMs() > settings().graceMs() + 1_000) {
+          return Optional.of("results lag by " + status.lagMs() + " ms");
+        }
+      } catch (IOException | Refusal e) {
+        return Optional.of(node.id() + ": " + e.getMessage());
+      }
+    }
+    return Optional.empty();
+  }
+}

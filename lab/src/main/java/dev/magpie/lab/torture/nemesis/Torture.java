@@ -1,0 +1,118 @@
+import dev.magpie.server.cluster.Role;
+/**
+ * One fault run on a local cluster of its own. The seed fixes the faults, their order and their
+ * lengths, but not what the operating system makes of them.
+ *
+ * @param durationMs faults go on until then; with 0, each kind strikes once
+ * @param out gets the record and the nodes' logs
+ */
+public record Torture(
+    int nodes,
+    int voters,
+    ClusterSettings settings,
+    LoadPlan load,
+    List<Harm> harms,
+    long durationMs,
+    Path out) {
+  private static final long PATIENCE_MS = 90_000;
+  // Short, so that some outages are long enough for a node's copies to be rebuilt elsewhere.
+  private static final long REPLACE_AFTER_MS = 10_000;
+  // Events lie in a journal for a while too, and go some time after their retention.
+  private static final long DISK_BYTES_PER_EVENT = 100;
+  private static final long MIN_DISK_BYTES = 512L << 20;
+
+  public Torture {
+    if (nodes < 3 || (voters != 3 && voters != 5) || voters > nodes) {
+      throw new IllegalArgumentException("a fault run needs 3 or 5 voters, and as many nodes");
+    }
+  }
+
+  /** Returns the record's file. */
+  public Path run(Consumer<String> progress) throws IOException, InterruptedException {
+    Path file = Files.createDirectories(out).resolve("record-1" + RecordWriter.SUFFIX);
+    try (TemporaryCluster temporary = TemporaryCluster.create(nodes, settings)) {
+      LocalCluster cluster = temporary.cluster();
+      equip(cluster);
+      try (RecordWriter writer = new RecordWriter(file);
+          Notebook notebook = new Notebook(writer, progress)) {
+        cluster.start();
+        try (Recorder recorder = new Recorder(Target.discover(cluster.urls()), load, notebook)) {
+          recorder.finish(torment(cluster, notebook) ? PATIENCE_MS : 0);
+        }
+      } finally {
+        for (LocalNode node : cluster.nodes()) {
+          if (Files.exists(node.logFile())) {
+            Files.copy(node.logFile(), out.resolve(node.id() + ".log"), StandardCopyOption.REPLACE_EXISTING);
+          }
+        }
+      }
+    }
+    return file;
+  }
+
+  /** Returns whether the cluster is well at the end. */
+  private boolean torment(LocalCluster cluster, Notebook notebook) throws InterruptedException {
+    SplittableRandom random = new SplittableRandom(load.seed());
+    long endMs = notebook.nowMs() + durationMs;
+    List<Harm> deck = new ArrayList<>();
+    try {
+      do {
+        if (deck.isEmpty()) {
+          deck.addAll(harms);
+          Collections.shuffle(deck, new Random(random.nextLong()));
+        }
+        Scene scene = new Scene(cluster, random.split(), notebook);
+        // The next fault may well meet a cluster that is still recovering from the last.
+        scene.sleep(0, 3_000);
+        try {
+          deck.remove(0).episode.play(scene);
+          scene.network.heal();
+        } finally {
+          scene.end();
+        }
+      } while (durationMs == 0 ? !deck.isEmpty() : notebook.nowMs() < endMs);
+      new Scene(cluster, random, notebook).awaitHealth();
+      return true;
+    } catch (Scene.Stuck stuck) {
+      notebook.broken(Promise.RESUMES, String.valueOf(stuck.getMessage()));
+    } catch (IOException | RuntimeException failure) {
+      notebook.cannotTell(Promise.RESUMES, "a fault could not be injected: " + failure);
+    }
+    return false;
+  }
+
+  /** Gives each node a movable clock and a debugger; in a sandbox, an address and a disk too. */
+  private void equip(LocalCluster cluster) throws IOException, InterruptedException {
+    boolean sandboxed = Sandbox.isInside();
+    if (sandboxed) {
+      Sandbox.prepare();
+    }
+    List<Endpoint> endpoints = new ArrayList<>();
+    for (LocalNode node : cluster.nodes()) {
+      Endpoint usual = node.config().self();
+      String host = sandboxed ? Sandbox.SUBNET + (endpoints.size() + 1) : usual.host();
+      endpoints.add(new Endpoint(usual.id(), host, usual.ports()));
+    }
+    long keptSeconds = Math.min(settings.retentionMs() / 1000, 3600);
+    long diskBytes = MIN_DISK_BYTES + load.rate() * keptSeconds * DISK_BYTES_PER_EVENT;
+    for (Endpoint self : endpoints) {
+      LocalNode node = cluster.node(self.id());
+      Path dataDir =
+          sandboxed ? Sandbox.plugIn(self.id(), self.host(), diskBytes).resolve("data") : node.dataDir();
+      Set<Role> roles = EnumSet.allOf(Role.class);
+      if (endpoints.indexOf(self) >= voters) {
+        roles.remove(Role.VOTER);
+      }
+      NodeConfig config =
+          new NodeConfig(
+              self, self.id(), roles, dataDir, self.host(), sandboxed, endpoints.subList(0, voters),
+              null, null, 3, NodeConfig.NO_CAP, REPLACE_AFTER_MS, settings,
+              NodeConfig.DEFAULT_RESULTS_RETENTION_MS, NodeConfig.DEFAULT_REGION_LIMIT);
+      Files.writeString(node.configFile(), config.toToml());
+      ClockedNode.setClock(node, 0);
+      node.launchWith(
+          sandboxed ? Sandbox.enter(self.id()) : List.of(),
+          List.of(Debugger.agentOn(self.host()), ClockedNode.class.getName()));
+    }
+  }
+}
