@@ -1,4 +1,28 @@
+package dev.magpie.cli;
+
+import dev.magpie.lab.load.LoadPlan;
+import dev.magpie.lab.load.Part;
+import dev.magpie.lab.torture.nemesis.Harm;
+import dev.magpie.lab.torture.nemesis.Sandbox;
+import dev.magpie.lab.torture.nemesis.Torture;
+import dev.magpie.lab.traffic.Mix;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Layout;
 import dev.magpie.summary.FoldSettings;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
 @Command(
     name = "torture",
     sortOptions = false,
@@ -69,10 +93,12 @@ final class TortureCommand implements Callable<Integer> {
     if (!Sandbox.isInside()) {
       Optional<String> obstacle = Sandbox.obstacle();
       if (obstacle.isEmpty()) {
-        return Sandbox.rerun(Magpie.class, spec.root().commandLine().getParseResult().originalArgs());
+        return Sandbox.rerun(
+            Magpie.class, spec.root().commandLine().getParseResult().originalArgs());
       }
       List<Harm> impossible = harms.stream().filter(Harm::needsSandbox).toList();
-      String lack = impossible + ", which need user namespaces, iproute2 and nftables: " + obstacle.get();
+      String lack =
+          impossible + ", which need user namespaces, iproute2 and nftables: " + obstacle.get();
       if (!impossible.isEmpty() && !faults.isEmpty()) {
         throw new IOException("cannot inject " + lack);
       } else if (!impossible.isEmpty()) {
@@ -87,7 +113,9 @@ final class TortureCommand implements Callable<Integer> {
   private Torture planWith(List<Harm> harms) {
     Layout layout =
         Layout.of(
-            Durations.parseMs(window), shards, spread == null ? Layout.defaultSpread(shards) : spread);
+            Durations.parseMs(window),
+            shards,
+            spread == null ? Layout.defaultSpread(shards) : spread);
     ClusterSettings settings =
         new ClusterSettings(
             layout,
@@ -97,7 +125,8 @@ final class TortureCommand implements Callable<Integer> {
             Durations.parseLimitMs(partialAfter),
             Durations.parseLimitMs(retention));
     LoadPlan load =
-        new LoadPlan(LoadPlan.parseRate(rate), Mix.REFERENCE.withSources(sources), seed, Part.WHOLE);
+        new LoadPlan(
+            LoadPlan.parseRate(rate), Mix.REFERENCE.withSources(sources), seed, Part.WHOLE);
     long durationMs = duration == null ? 0 : Durations.parseMs(duration);
     return new Torture(nodes, voters, settings, load, harms, durationMs, out);
   }

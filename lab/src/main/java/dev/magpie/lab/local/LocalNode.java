@@ -178,8 +178,7 @@ public final class LocalNode {
     java.command().addAll(0, wrapper);
     logStart = logFile().toFile().length();
     process =
-        java
-            .directory(folder.toFile())
+        java.directory(folder.toFile())
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(logFile().toFile()))
             .start()

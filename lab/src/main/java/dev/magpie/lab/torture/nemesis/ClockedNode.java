@@ -1,3 +1,16 @@
+package dev.magpie.lab.torture.nemesis;
+
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.node.Node;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.time.InstantSource;
+
 /** Runs a node as {@code magpie node} does, with a clock that a file moves. */
 public final class ClockedNode {
   private static final String OFFSET_FILE = "clock-offset";

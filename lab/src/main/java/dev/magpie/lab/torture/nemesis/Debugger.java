@@ -1,3 +1,7 @@
+package dev.magpie.lab.torture.nemesis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.jdi.Bootstrap;
 import com.sun.jdi.IncompatibleThreadStateException;
 import com.sun.jdi.Method;
@@ -14,6 +18,15 @@ import com.sun.jdi.event.EventSet;
 import com.sun.jdi.request.BreakpointRequest;
 import com.sun.jdi.request.ClassPrepareRequest;
 import com.sun.jdi.request.EventRequest;
+import dev.magpie.lab.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Stops a node's threads at chosen methods, so that the product needs no switches for tests. */
 final class Debugger implements AutoCloseable {
@@ -30,8 +43,12 @@ final class Debugger implements AutoCloseable {
   Debugger(LocalNode node) throws IOException {
     String log = new String(Files.readAllBytes(node.logFile()), UTF_8);
     String port =
-        LISTENING.matcher(log).results().reduce((earlier, later) -> later)
-            .orElseThrow(() -> new IOException(node.id() + " takes no debugger")).group(1);
+        LISTENING
+            .matcher(log)
+            .results()
+            .reduce((earlier, later) -> later)
+            .orElseThrow(() -> new IOException(node.id() + " takes no debugger"))
+            .group(1);
     AttachingConnector socket =
         Bootstrap.virtualMachineManager().attachingConnectors().stream()
             .filter(connector -> connector.name().equals("com.sun.jdi.SocketAttach"))

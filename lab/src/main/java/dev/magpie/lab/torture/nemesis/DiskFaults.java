@@ -1,3 +1,9 @@
+package dev.magpie.lab.torture.nemesis;
+
+import dev.magpie.lab.local.LocalNode;
+import java.io.IOException;
+import java.util.List;
+
 /** Bad disks. One machine at a time may have one, so each episode begins and ends in health. */
 final class DiskFaults {
   private DiskFaults() {}
@@ -28,7 +34,8 @@ final class DiskFaults {
     backUp(scene);
     LocalNode laggard = scene.others().get(0);
     List<LocalNode> witnesses = scene.others().subList(1, scene.others().size());
-    scene.begin("old disk in %s, %s lags, the rest pause".formatted(scene.victim().id(), laggard.id()));
+    scene.begin(
+        "old disk in %s, %s lags, the rest pause".formatted(scene.victim().id(), laggard.id()));
     boolean kill = scene.random.nextBoolean();
     if (kill) {
       laggard.kill();

@@ -1,4 +1,16 @@
+package dev.magpie.lab.torture.nemesis;
+
+import dev.magpie.lab.local.LocalNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** What can befall a node's disk. */
 final class Disks {
@@ -49,7 +61,8 @@ final class Disks {
   static void fill(LocalNode node) {
     byte[] block = new byte[1 << 20];
     try (OutputStream out =
-        Files.newOutputStream(fillerOf(node), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+        Files.newOutputStream(
+            fillerOf(node), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       while (true) {
         out.write(block);
       }
@@ -72,7 +85,8 @@ final class Disks {
       // Files are padded ahead of their data, so half of the damage aims at their beginning.
       long at = (long) Math.pow((double) bytes.length(), random.nextDouble()) - 1;
       at = random.nextBoolean() ? at : random.nextLong(bytes.length());
-      byte[] patch = new byte[(int) Math.min(bytes.length() - at, 1 + random.nextInt(MAX_DAMAGED_BYTES))];
+      byte[] patch =
+          new byte[(int) Math.min(bytes.length() - at, 1 + random.nextInt(MAX_DAMAGED_BYTES))];
       bytes.seek(at);
       switch (way) {
         case 1 -> {

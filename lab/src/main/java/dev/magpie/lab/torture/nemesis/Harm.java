@@ -1,3 +1,10 @@
+package dev.magpie.lab.torture.nemesis;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
 /** The kinds of fault. Each is an episode: it does its harm, waits, and undoes it. */
 public enum Harm {
   KILL(ProcessFaults::kill),
@@ -46,7 +53,8 @@ public enum Harm {
     return Stream.of(values())
         .filter(harm -> harm.toString().equals(name))
         .findAny()
-        .orElseThrow(() -> new IllegalArgumentException("'" + name + "' is none of " + List.of(values())));
+        .orElseThrow(
+            () -> new IllegalArgumentException("'" + name + "' is none of " + List.of(values())));
   }
 
   public boolean needsSandbox() {

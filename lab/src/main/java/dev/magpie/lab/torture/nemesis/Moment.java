@@ -1,3 +1,5 @@
+package dev.magpie.lab.torture.nemesis;
+
 /** An exact moment in a node's work: the entry to a method, perhaps from a certain class. */
 enum Moment {
   UNACKNOWLEDGED("between durable and acknowledged", "shard.Inbox", "answered", ""),
@@ -5,7 +7,11 @@ enum Moment {
   AFTER_SEAL("once a seal is durable", "shard.SealedParts", "sealBelow", ""),
   NODE_FOLD("in a node's fold", "shard.WindowPart", "fold", "fold.Folder"),
   ROOT_FOLD("in the root's fold", "shard.WindowPart", "fold", "publish.Publisher"),
-  UNSHOWN("between storing a result and showing it", "publish.ResultFeed", "learn", "publish.Publisher"),
+  UNSHOWN(
+      "between storing a result and showing it",
+      "publish.ResultFeed",
+      "learn",
+      "publish.Publisher"),
   TAKEOVER("in a takeover", "log.Recovery", "endAt", "");
 
   private static final String SERVER = "dev.magpie.server.";

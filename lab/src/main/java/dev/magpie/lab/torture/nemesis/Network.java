@@ -1,8 +1,18 @@
+package dev.magpie.lab.torture.nemesis;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
 /** Faults of the sandbox's switch. Packets vanish, so senders learn nothing but by waiting. */
 final class Network {
   private static final String TABLE =
       """
-      flush ruleset
+      add table bridge faults
+      delete table bridge faults
       add table bridge faults
       add chain bridge faults links
       add chain bridge faults between { type filter hook forward priority 0; }
@@ -52,7 +62,9 @@ final class Network {
         tc qdisc replace dev "$1" root tbf rate "$2kbit" burst 16k latency "$3ms"
         nsenter --net="/run/netns/$1" tc qdisc replace dev eth0 root tbf rate "$2kbit" burst 16k latency "$3ms"
         """,
-        node, kilobits, queueMs);
+        node,
+        kilobits,
+        queueMs);
   }
 
   void heal() throws IOException, InterruptedException {

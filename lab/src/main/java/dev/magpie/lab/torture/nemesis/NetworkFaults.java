@@ -1,3 +1,14 @@
+package dev.magpie.lab.torture.nemesis;
+
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.lab.torture.history.Fact;
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.server.config.Endpoint;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Partitions and bad links. Unless it says otherwise, clients still reach every node. */
 final class NetworkFaults {
   private NetworkFaults() {}
@@ -5,7 +16,10 @@ final class NetworkFaults {
   static void isolate(Scene scene) throws IOException, InterruptedException {
     boolean fromClients = scene.random.nextBoolean();
     scene.beginLone("cut off " + scene.victim().id() + (fromClients ? ", from clients too" : ""));
-    scene.network.cutBothWays(victim(scene), fromClients ? everyoneElse(scene) : others(scene)).apply();
+    scene
+        .network
+        .cutBothWays(victim(scene), fromClients ? everyoneElse(scene) : others(scene))
+        .apply();
     scene.sleep(1_000, 10_000);
   }
 
@@ -57,7 +71,8 @@ final class NetworkFaults {
   static void lossy(Scene scene) throws IOException, InterruptedException {
     int percent = scene.oneOf(3, 10, 30);
     scene.beginLone(scene.victim().id() + " loses " + percent + "% of packets");
-    scene.network
+    scene
+        .network
         .lose(percent, victim(scene), everyoneElse(scene))
         .lose(percent, everyoneElse(scene), victim(scene))
         .apply();
@@ -83,7 +98,12 @@ final class NetworkFaults {
     LocalNode owner =
         scene.nodes().stream()
             .filter(node -> !node.id().equals(status.publisher()))
-            .max(Comparator.comparing(node -> status.groups().stream().filter(group -> node.id().equals(group.owner())).count()))
+            .max(
+                Comparator.comparing(
+                    node ->
+                        status.groups().stream()
+                            .filter(group -> node.id().equals(group.owner()))
+                            .count()))
             .orElseThrow();
     for (Endpoint voter : owner.config().voters()) {
       scene.network.closePort(voter.host(), voter.ports().quorum());

@@ -1,3 +1,12 @@
+package dev.magpie.lab.torture.nemesis;
+
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.lab.torture.history.Fact;
+import dev.magpie.lab.torture.history.Promise;
+import dev.magpie.protocol.ClusterStatus;
+import java.io.IOException;
+import java.util.List;
+
 /** Crashes, pauses and wrong clocks, some of them aimed at exact moments. */
 final class ProcessFaults {
   private static final long HOUR_MS = 3_600_000;
@@ -96,7 +105,9 @@ final class ProcessFaults {
   static void clockAndCrash(Scene scene) throws IOException, InterruptedException {
     long hours = scene.oneOf(-5, -2, 2, 5);
     boolean all = scene.random.nextBoolean();
-    scene.begin("clock of %s %+d h, %s".formatted(scene.victim().id(), hours, all ? "crash all" : "kill it"));
+    scene.begin(
+        "clock of %s %+d h, %s"
+            .formatted(scene.victim().id(), hours, all ? "crash all" : "kill it"));
     ClockedNode.setClock(scene.victim(), hours * HOUR_MS);
     if (all) {
       scene.cluster.kill();
@@ -122,7 +133,8 @@ final class ProcessFaults {
       try (Debugger debugger = new Debugger(node)) {
         debugger.aimAt(moment);
         if (debugger.awaitAndFreeze(moment, 3 * scene.settings().layout().windowMs())) {
-          scene.begin((kill ? "kill " : "freeze ") + node.id() + " " + moment.text, Fact.Demand.CARRY_ON);
+          scene.begin(
+              (kill ? "kill " : "freeze ") + node.id() + " " + moment.text, Fact.Demand.CARRY_ON);
           if (kill) {
             node.kill();
           }

@@ -1,4 +1,13 @@
+package dev.magpie.lab.torture.nemesis;
+
+import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Network and mount namespaces for a whole run, in which each node gets a network and a disk of its

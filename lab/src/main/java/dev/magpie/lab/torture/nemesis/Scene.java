@@ -1,3 +1,24 @@
+package dev.magpie.lab.torture.nemesis;
+
+import dev.magpie.lab.http.ClusterApi;
+import dev.magpie.lab.http.NodeApi;
+import dev.magpie.lab.local.LocalCluster;
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.lab.torture.history.Fact;
+import dev.magpie.lab.torture.record.Notebook;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Refusal;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+
 /** What one episode works with: the cluster, its own random numbers, and the record. */
 final class Scene {
   private static final long RECOVERY_MS = 90_000;
@@ -87,10 +108,13 @@ final class Scene {
     }
   }
 
-  /** Waits until every node is ready, waits for nothing, and holds all the copies that it should. */
+  /**
+   * Waits until every node is ready, waits for nothing, and holds all the copies that it should.
+   */
   void awaitHealth() throws IOException, InterruptedException {
     long startMs = notebook.nowMs();
-    for (Optional<String> ailment; (ailment = ailment()).isPresent(); Thread.sleep(POLL_MS)) {
+    for (Optional<String> ailment = ailment(); ailment.isPresent(); ailment = ailment()) {
+      Thread.sleep(POLL_MS);
       if (notebook.nowMs() - startMs > RECOVERY_MS) {
         throw new Stuck("no recovery in " + RECOVERY_MS / 1000 + " s: " + ailment.get());
       }

@@ -1,3 +1,12 @@
+package dev.magpie.lab.torture.nemesis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Runs the system's own tools. */
 final class Shell {
   private Shell() {}

@@ -1,4 +1,31 @@
+package dev.magpie.lab.torture.nemesis;
+
+import dev.magpie.lab.load.LoadPlan;
+import dev.magpie.lab.load.Target;
+import dev.magpie.lab.local.LocalCluster;
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.lab.local.TemporaryCluster;
+import dev.magpie.lab.torture.history.Promise;
+import dev.magpie.lab.torture.history.RecordWriter;
+import dev.magpie.lab.torture.record.Notebook;
+import dev.magpie.lab.torture.record.Recorder;
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
 /**
  * One fault run on a local cluster of its own. The seed fixes the faults, their order and their
  * lengths, but not what the operating system makes of them.
@@ -29,6 +56,9 @@ public record Torture(
 
   /** Returns the record's file. */
   public Path run(Consumer<String> progress) throws IOException, InterruptedException {
+    if (!Sandbox.isInside() && harms.stream().anyMatch(Harm::needsSandbox)) {
+      throw new IllegalStateException("these faults would strike this machine's network and disk");
+    }
     Path file = Files.createDirectories(out).resolve("record-1" + RecordWriter.SUFFIX);
     try (TemporaryCluster temporary = TemporaryCluster.create(nodes, settings)) {
       LocalCluster cluster = temporary.cluster();
@@ -42,7 +72,10 @@ public record Torture(
       } finally {
         for (LocalNode node : cluster.nodes()) {
           if (Files.exists(node.logFile())) {
-            Files.copy(node.logFile(), out.resolve(node.id() + ".log"), StandardCopyOption.REPLACE_EXISTING);
+            Files.copy(
+                node.logFile(),
+                out.resolve(node.id() + ".log"),
+                StandardCopyOption.REPLACE_EXISTING);
           }
         }
       }
@@ -98,16 +131,30 @@ public record Torture(
     for (Endpoint self : endpoints) {
       LocalNode node = cluster.node(self.id());
       Path dataDir =
-          sandboxed ? Sandbox.plugIn(self.id(), self.host(), diskBytes).resolve("data") : node.dataDir();
+          sandboxed
+              ? Sandbox.plugIn(self.id(), self.host(), diskBytes).resolve("data")
+              : node.dataDir();
       Set<Role> roles = EnumSet.allOf(Role.class);
       if (endpoints.indexOf(self) >= voters) {
         roles.remove(Role.VOTER);
       }
       NodeConfig config =
           new NodeConfig(
-              self, self.id(), roles, dataDir, self.host(), sandboxed, endpoints.subList(0, voters),
-              null, null, 3, NodeConfig.NO_CAP, REPLACE_AFTER_MS, settings,
-              NodeConfig.DEFAULT_RESULTS_RETENTION_MS, NodeConfig.DEFAULT_REGION_LIMIT);
+              self,
+              self.id(),
+              roles,
+              dataDir,
+              self.host(),
+              sandboxed,
+              endpoints.subList(0, voters),
+              null,
+              null,
+              3,
+              NodeConfig.NO_CAP,
+              REPLACE_AFTER_MS,
+              settings,
+              NodeConfig.DEFAULT_RESULTS_RETENTION_MS,
+              NodeConfig.DEFAULT_REGION_LIMIT);
       Files.writeString(node.configFile(), config.toToml());
       ClockedNode.setClock(node, 0);
       node.launchWith(
