@@ -60,8 +60,13 @@ final class TortureRecordCommand implements Callable<Integer> {
       paramLabel = "I/N",
       description =
           "Does the I-th of N parts. Start and end them together, with the same --seed, and give"
-              + " all their records to 'torture check'.")
+              + " all their records to 'torture check'. Part 0 sends no load and replays every window.")
   private String part = "1/1";
+
+  @Option(
+      names = "--no-replay",
+      description = "Leaves the replay to part 0, so that its traffic cannot slow these senders.")
+  private boolean noReplay;
 
   @Option(names = "--out", paramLabel = "DIR", description = "For the record and report (torture).")
   private Path out = Path.of("torture");
@@ -81,7 +86,7 @@ final class TortureRecordCommand implements Callable<Integer> {
             .resolve("record-" + plan.part().number() + RecordWriter.SUFFIX);
     try (RecordWriter writer = new RecordWriter(file);
         Notebook notebook = new Notebook(writer, spec.commandLine().getErr()::println);
-        Recorder recorder = new Recorder(target, plan, notebook)) {
+        Recorder recorder = new Recorder(target, plan, !noReplay, notebook)) {
       long endMs = notebook.nowMs() + durationMs;
       while (notebook.nowMs() < endMs && (until == null || !Files.exists(until))) {
         Thread.sleep(100);

@@ -3,14 +3,17 @@ package dev.magpie.lab.load;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** One machine's share of a load: every {@code count}-th source. Parts are numbered from 1. */
+/**
+ * One machine's share of a load: every {@code count}-th source. Parts are numbered from 1; part 0
+ * has no sources, for a machine that only checks.
+ */
 public record Part(int number, int count) {
   public static final Part WHOLE = new Part(1, 1);
 
   private static final Pattern FORM = Pattern.compile("(\\d{1,6})/(\\d{1,6})");
 
   public Part {
-    if (number < 1 || number > count) {
+    if (number < 0 || count < 1 || number > count) {
       throw new IllegalArgumentException("there is no part " + number + " of " + count);
     }
   }

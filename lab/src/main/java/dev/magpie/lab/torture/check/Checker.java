@@ -97,9 +97,14 @@ public final class Checker {
     if (!ended) {
       findings.cannotTellAny("a record has no end");
     }
-    List<Part> parts = beginnings.values().stream().map(Fact.Began::part).toList();
+    List<Part> parts =
+        beginnings.values().stream()
+            .map(Fact.Began::part)
+            .filter(part -> part.number() > 0)
+            .toList();
     boolean allParts =
-        Set.copyOf(parts).size() == parts.size()
+        !parts.isEmpty()
+            && Set.copyOf(parts).size() == parts.size()
             && parts.stream().allMatch(part -> part.count() == parts.size());
     if (!allParts) {
       findings.cannotTellAny("these are not all the parts of one run: " + parts);

@@ -14,7 +14,7 @@ import java.util.Optional;
  * own. They need no privileges, touch nothing outside, and vanish with their last process.
  */
 public final class Sandbox {
-  static final String SUBNET = "10.77.0.";
+  static final String SUBNET = "198.18.0.";
   static final String CLIENTS = SUBNET + "254";
 
   private static final String OUTSIDE = "magpie.torture.outside";

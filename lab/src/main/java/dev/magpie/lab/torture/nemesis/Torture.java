@@ -66,7 +66,8 @@ public record Torture(
       try (RecordWriter writer = new RecordWriter(file);
           Notebook notebook = new Notebook(writer, progress)) {
         cluster.start();
-        try (Recorder recorder = new Recorder(Target.discover(cluster.urls()), load, notebook)) {
+        try (Recorder recorder =
+            new Recorder(Target.discover(cluster.urls()), load, true, notebook)) {
           recorder.finish(torment(cluster, notebook) ? PATIENCE_MS : 0);
         }
       } finally {

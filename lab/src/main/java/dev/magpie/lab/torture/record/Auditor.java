@@ -22,6 +22,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays each window as soon as it is published, before its events expire, and holds the result
@@ -37,7 +38,8 @@ final class Auditor {
 
   private final Layout layout;
   private final List<NodeApi> nodes;
-  private final Part part;
+  // Null on a machine that leaves the replay to others.
+  private final @Nullable Part part;
   private final Notebook notebook;
   private final List<BlockingQueue<Window>> queues = new ArrayList<>();
   private final Semaphore tallies = new Semaphore(TALLIES_AT_ONCE);
@@ -47,7 +49,7 @@ final class Auditor {
   private volatile long audited;
   private volatile String lastFailure = "";
 
-  Auditor(Layout layout, List<URI> urls, Part part, long firstWindow, Notebook notebook) {
+  Auditor(Layout layout, List<URI> urls, @Nullable Part part, long firstWindow, Notebook notebook) {
     this.layout = layout;
     this.nodes = urls.stream().map(url -> new NodeApi(url, SILENCE_MS)).toList();
     this.part = part;
@@ -86,7 +88,10 @@ final class Auditor {
     long firstWindow = next;
     for (long window = firstWindow; window <= lastWindow; next = ++window) {
       readers.awaitShown(window);
-      if (window <= firstWindow + SHARED_AT_ENDS
+      if (part == null) {
+        audited = window;
+      } else if (part.number() == 0
+          || window <= firstWindow + SHARED_AT_ENDS
           || window >= lastWindow - SHARED_AT_ENDS - 2
           || window % part.count() == part.number() - 1) {
         tallies.acquire();

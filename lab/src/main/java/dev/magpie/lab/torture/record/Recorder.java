@@ -34,8 +34,8 @@ public final class Recorder implements AutoCloseable {
   private final HttpSenders httpSenders;
   private final WrongClocks wrongClocks;
 
-  /** Returns once the load has begun. */
-  public Recorder(Target target, LoadPlan plan, Notebook notebook)
+  /** Returns once the load has begun. If this machine does not replay, another must. */
+  public Recorder(Target target, LoadPlan plan, boolean replays, Notebook notebook)
       throws IOException, InterruptedException {
     this.notebook = notebook;
     layout = target.settings().layout();
@@ -44,7 +44,8 @@ public final class Recorder implements AutoCloseable {
     receipts = new Receipts(layout, notebook);
     readers = new Readers(notebook);
     readers.start(target.readerUrls(), plan.seed());
-    auditor = new Auditor(layout, target.readerUrls(), plan.part(), firstOpen, notebook);
+    auditor =
+        new Auditor(layout, target.readerUrls(), replays ? plan.part() : null, firstOpen, notebook);
     auditor.start(readers);
     fleet = new Fleet(target.ingestUrls(), plan.mix().sources() / plan.part().count(), receipts);
     pacer = new Pacer(plan, fleet);
