@@ -8,27 +8,31 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
-import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.server.persistence.TxnLog.TxnIterator;
+import org.apache.zookeeper.server.util.ZxidUtils;
 
 /** A voter's files. Unlike ZooKeeper's own class, it reports failed writes and holes in its log. */
 final class Database extends ZKDatabase {
+  private static final Pattern NUMBERED = Pattern.compile("(?:snapshot|log|before)\\.([0-9a-f]+)");
   private static final int KEPT_SNAPSHOTS = 3;
   private static final int LEAST_ROOM_BYTES = 256 * 1024;
 
   private final Consumer<IOException> writeFailed;
-  private final AtomicBoolean digestDiffers = new AtomicBoolean();
+  // Not the last applied: the other voters may commit a write before this one has logged it.
+  private volatile long lastLogged;
 
   Database(Path dir, Consumer<IOException> writeFailed) throws IOException {
     super(new FileTxnSnapLog(dir.toFile(), dir.toFile()));
     this.writeFailed = writeFailed;
-    getDataTree().addDigestWatcher(zxid -> digestDiffers.set(true));
   }
 
   /** Throws unless the disk takes a write, so that a full one is not mistaken for a damaged one. */
@@ -70,7 +74,7 @@ final class Database extends ZKDatabase {
     }
     long oldestZxid = zxidOf(kept.get(kept.size() - 1));
     List<File> neededLogs = List.of(snapLog.getSnapshotLogs(oldestZxid));
-    for (File file : Objects.requireNonNullElse(snapLog.getSnapDir().listFiles(), new File[0])) {
+    for (File file : allFiles()) {
       long zxid = zxidOf(file);
       if (zxid >= 0 && zxid < oldestZxid && !neededLogs.contains(file)) {
         Files.deleteIfExists(file.toPath());
@@ -78,10 +82,10 @@ final class Database extends ZKDatabase {
     }
   }
 
-  /** Where a snapshot or a log begins; -1 for any other file. */
+  /** Where in the history a file belongs; -1 if nowhere. */
   private static long zxidOf(File file) {
-    String name = file.getName();
-    return Math.max(Util.getZxidFromName(name, "snapshot"), Util.getZxidFromName(name, "log"));
+    Matcher name = NUMBERED.matcher(file.getName());
+    return name.lookingAt() ? Long.parseLong(name.group(1), 16) : -1;
   }
 
   static void sync(File fileOrFolder) throws IOException {
@@ -95,11 +99,49 @@ final class Database extends ZKDatabase {
   }
 
   /**
-   * Whether the tree that was loaded differs from the one that the log was written for. ZooKeeper
-   * takes zeros in a log for its end and goes on with the next, and would only log the mismatch.
+   * Whether a write is missing from those that were loaded. ZooKeeper takes zeros in a log for its
+   * end and goes on with the next, so the voter would have a late position without the data.
    */
-  boolean hasHoles() {
-    return digestDiffers.get();
+  boolean hasHoles() throws IOException {
+    long previous = snapLog.getLastSnapshotInfo().zxid;
+    try (TxnIterator log = snapLog.readTxnLog(previous + 1)) {
+      for (boolean more = log.getHeader() != null; more; more = log.next()) {
+        long zxid = log.getHeader().getZxid();
+        if (opensEpoch(zxid) ? previous < recordedEndBefore(zxid) : zxid > previous + 1) {
+          return true;
+        }
+        previous = Math.max(previous, zxid);
+      }
+    }
+    return false;
+  }
+
+  private static boolean opensEpoch(long zxid) {
+    return ZxidUtils.getCounterFromZxid(zxid) == 1;
+  }
+
+  /** Writes are numbered anew in each epoch, so an empty file's name says where the last ended. */
+  private void recordEndBefore(long zxid) throws IOException {
+    String name = endPrefix(zxid) + Long.toHexString(lastLogged);
+    Files.write(snapLog.getSnapDir().toPath().resolve(name), new byte[0]);
+  }
+
+  private long recordedEndBefore(long zxid) {
+    String prefix = endPrefix(zxid);
+    return Stream.of(allFiles())
+        .map(File::getName)
+        .filter(name -> name.startsWith(prefix))
+        .mapToLong(name -> Long.parseLong(name.substring(prefix.length()), 16))
+        .min()
+        .orElse(0);
+  }
+
+  private static String endPrefix(long zxid) {
+    return "before." + Long.toHexString(zxid) + ".";
+  }
+
+  private File[] allFiles() {
+    return Objects.requireNonNullElse(snapLog.getSnapDir().listFiles(), new File[0]);
   }
 
   /** The server loads again when it starts, after we have done so to check. */
@@ -109,12 +151,20 @@ final class Database extends ZKDatabase {
       return getDataTreeLastProcessedZxid();
     }
     dropBlankLog();
-    return super.loadDataBase();
+    long zxid = super.loadDataBase();
+    lastLogged = getmaxCommittedLog();
+    return zxid;
+  }
+
+  @Override
+  public void clear() {
+    super.clear();
+    lastLogged = 0;
   }
 
   /** A power cut can leave the newest log as mere padding, and on all voters at once. */
   private void dropBlankLog() throws IOException {
-    File[] logs = FileTxnLog.getLogFiles(snapLog.getDataLogDir().listFiles(), 0);
+    File[] logs = FileTxnLog.getLogFiles(allFiles(), 0);
     if (logs.length > 0) {
       Path newest = logs[logs.length - 1].toPath();
       byte[] bytes = Files.readAllBytes(newest);
@@ -127,6 +177,14 @@ final class Database extends ZKDatabase {
   @Override
   public boolean append(Request request) throws IOException {
     try {
+      // Reads pass through here too, and have no header.
+      if (request.getHdr() != null) {
+        long zxid = request.getHdr().getZxid();
+        if (opensEpoch(zxid) && lastLogged < zxid) {
+          recordEndBefore(zxid);
+        }
+        lastLogged = zxid;
+      }
       return super.append(request);
     } catch (IOException e) {
       writeFailed.accept(e);
