@@ -50,7 +50,7 @@ epoch: stock ZooKeeper leaves that voter outside until the next election, and we
 
 ## Other things we found
 
-- **Holes in a log pass unnoticed.** ZooKeeper takes zeros for the end of a log file and goes on with
+- **A hole at the end of an epoch passes unnoticed.** ZooKeeper takes zeros for the end of a log file and goes on with
   the next. The voter then has the latest position without the data. We first took a mismatch of
   ZooKeeper's tree checksum for damage. But in 60 rounds of `ChurnTest`, with a snapshot every 100
   writes, that condemned a disk that nobody had damaged; we suspect snapshots taken during writes. On

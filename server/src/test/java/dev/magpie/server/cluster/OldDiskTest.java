@@ -169,6 +169,21 @@ class OldDiskTest {
     assertThat(files(dir, "voter.damaged")).containsExactly(dir.resolve("v0/voter.damaged-1"));
   }
 
+  /** ZooKeeper sees a gap within an epoch by itself, but not one at an epoch's end. */
+  @Test
+  void theLostEndOfAnEarlierEpochIsNoticed() throws Exception {
+    Rig rig = rig(1);
+    saveWithout(rig, 0);
+    try (TestNode node = rig.startVoter(0)) {
+      node.join();
+    }
+    cutLogs(rig.dataDir(0));
+    Files.delete(snapshots(rig).get(1));
+
+    TestNode node = rig.startVoter(0);
+    await("it says so", () -> node.waitingFor().contains("holes), and there is no other copy"));
+  }
+
   @Test
   void aBlankNewestLogOnEveryVoterIsNoDamage() throws Exception {
     Rig rig = rig(3);
