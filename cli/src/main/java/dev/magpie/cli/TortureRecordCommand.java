@@ -73,7 +73,7 @@ final class TortureRecordCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    LoadPlan plan = traffic.plan(Part.parse(part));
+    LoadPlan plan = traffic.plan(Part.parseWithZero(part));
     long durationMs = Durations.parseLimitMs(duration);
     long patienceMs = Durations.parseMs(patience);
     if (plan.part().count() > 1

@@ -19,6 +19,14 @@ public record Part(int number, int count) {
   }
 
   public static Part parse(String text) {
+    Part part = parseWithZero(text);
+    if (part.number == 0) {
+      throw new IllegalArgumentException("there is no part 0 of " + part.count);
+    }
+    return part;
+  }
+
+  public static Part parseWithZero(String text) {
     Matcher form = FORM.matcher(text);
     if (!form.matches()) {
       throw new IllegalArgumentException("'" + text + "' is not a part like 1/3");
