@@ -55,6 +55,7 @@ public final class ResultFeed {
   private static final long FOLLOW_TIMEOUT_MS = FOLLOW_WAIT_MS + 400;
   private static final long TICK_MS = 25;
   private static final long CONFIRM_TIMEOUT_MS = 700;
+  private static final long CONFIRM_PAUSE_MS = 10;
   private static final long PATIENCE_MS = 2500;
 
   private final Context context;
@@ -96,13 +97,12 @@ public final class ResultFeed {
     return learnedMs > loop.nowMs() - ms;
   }
 
-  /** Like {@link #latest}, but never behind what any node showed before the call. */
+  /**
+   * Like {@link #latest}, but never behind what any node showed before the call. It always asks:
+   * "the next window has not ended yet" would rest on a clock, which may have stood still.
+   */
   public CompletableFuture<Long> confirmedLatest() {
-    long known = latest();
-    if (context.timeMs() < context.layout().endOf(known + 1)) {
-      // The next window has not even ended.
-      return CompletableFuture.completedFuture(known);
-    }
+
     CompletableFuture<Long> confirmed = new CompletableFuture<>();
     loop.execute(
         () -> {
@@ -255,17 +255,20 @@ public final class ResultFeed {
         reply -> {
           learn(reply.window(), null);
           readers.forEach(reader -> reader.complete(latest()));
-          confirming = false;
-          confirmWaiting();
+          loop.schedule(CONFIRM_PAUSE_MS, this::nextRound);
         },
         failure -> {
           Refusal refusal =
               Refusal.unavailable(
                   "cannot tell which result is the latest: " + Retry.reasonOf(failure));
           readers.forEach(reader -> reader.completeExceptionally(refusal));
-          confirming = false;
-          confirmWaiting();
+          nextRound();
         });
+  }
+
+  private void nextRound() {
+    confirming = false;
+    confirmWaiting();
   }
 
   private CompletableFuture<Latest> confirmAsPublisher() {
