@@ -34,7 +34,10 @@ import org.openjdk.jmh.annotations.Warmup;
 @OperationsPerInvocation(EVENTS)
 @Warmup(iterations = 3, time = 1)
 @Measurement(iterations = 3, time = 1)
-@Fork(value = 1, jvmArgsAppend = "-Xmx1g")
+// A heap that is fixed and already touched keeps the cost of fresh pages out of the times.
+@Fork(
+    value = 1,
+    jvmArgsAppend = {"-Xms1g", "-Xmx1g", "-XX:+AlwaysPreTouch"})
 public class RecordBenchmark {
   /** Which latency summary {@link #latencyAlone} runs. */
   @State(Scope.Benchmark)
