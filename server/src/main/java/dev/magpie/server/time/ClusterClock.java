@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,20 +32,22 @@ public final class ClusterClock {
   /** A node's own clock, and the cluster's time if it knows it. */
   public record Times(long wallMs, @Nullable Long agreedMs) {}
 
-  /**
-   * Both as offsets from this node's elapsed time. A node that knows no better believes its wall.
-   */
-  private record Sample(long wall, long belief) {}
+  /** A node's {@link Times}, as offsets from this node's elapsed time. */
+  private record Sample(long wall, @Nullable Long belief) {}
 
   private static final long TOLERANCE_MS = 1000;
   private static final long MAX_ROUND_TRIP_MS = 500;
   private static final long POLL_MS = 250;
+
+  /** How long a node that starts waits to hear from one that knows the time, before it guesses. */
+  private static final long PATIENCE_MS = 3000;
 
   private final Loop loop;
   private final Peers peers;
   private final Supplier<List<String>> references;
   private final Map<String, Sample> samples = new HashMap<>();
   private final CompletableFuture<Void> agreed = new CompletableFuture<>();
+  private final long startMs;
   private volatile long offsetMs;
 
   /** The references are the peer addresses of an odd number of nodes, the same on every node. */
@@ -53,6 +56,7 @@ public final class ClusterClock {
     this.loop = loop;
     this.peers = peers;
     this.references = references;
+    this.startMs = loop.nowMs();
     peers.serve(
         TimeQuery.class,
         query ->
@@ -78,8 +82,8 @@ public final class ClusterClock {
           // The reply was read before now, so this errs by up to half a round trip either way.
           long midwayMs = (sentMs + loop.nowMs()) / 2;
           if (loop.nowMs() - sentMs <= MAX_ROUND_TRIP_MS) {
-            long beliefMs = times.agreedMs() == null ? times.wallMs() : times.agreedMs();
-            samples.put(reference, new Sample(times.wallMs() - midwayMs, beliefMs - midwayMs));
+            Long belief = times.agreedMs() == null ? null : times.agreedMs() - midwayMs;
+            samples.put(reference, new Sample(times.wallMs() - midwayMs, belief));
             adjust();
           }
         },
@@ -89,29 +93,52 @@ public final class ClusterClock {
   private void adjust() {
     List<String> current = references.get();
     samples.keySet().retainAll(current);
-    int majority = current.size() / 2 + 1;
     long[] walls = samples.values().stream().mapToLong(Sample::wall).sorted().toArray();
-    long[] beliefs = samples.values().stream().mapToLong(Sample::belief).sorted().toArray();
-
+    long[] beliefs =
+        samples.values().stream()
+            .flatMap(sample -> Stream.ofNullable(sample.belief()))
+            .mapToLong(Long::longValue)
+            .sorted()
+            .toArray();
     OptionalLong time = consensus(walls, current.size());
     if (time.isEmpty()) {
-      time = consensus(beliefs, majority);
-      if (time.isPresent()) {
-        long[] nearWalls = near(walls, time.getAsLong());
-        if (nearWalls.length >= majority) {
-          time = OptionalLong.of(median(nearWalls));
-        } else if (agreed.isDone() && Math.abs(time.getAsLong() - offsetMs) <= TOLERANCE_MS) {
-          // Following beliefs that follow ours would let errors of measurement pile up.
-          return;
-        }
-      } else if (!agreed.isDone() && beliefs.length == current.size() && beliefs.length > 0) {
-        time = OptionalLong.of(median(beliefs));
-      }
+      time =
+          agreed.isDone()
+              ? correction(walls, beliefs, current.size() / 2 + 1)
+              : firstTime(walls, beliefs, current.size());
     }
     if (time.isPresent()) {
       offsetMs = time.getAsLong();
       agreed.complete(null);
     }
+  }
+
+  private OptionalLong correction(long[] walls, long[] beliefs, int majority) {
+    OptionalLong believed = consensus(beliefs, majority);
+    if (believed.isEmpty()) {
+      return believed;
+    }
+    long[] nearWalls = near(walls, believed.getAsLong());
+    if (nearWalls.length >= majority) {
+      return OptionalLong.of(median(nearWalls));
+    }
+    // Following beliefs that follow ours would let errors of measurement pile up.
+    return Math.abs(believed.getAsLong() - offsetMs) > TOLERANCE_MS
+        ? believed
+        : OptionalLong.empty();
+  }
+
+  /** One node that has kept the time is worth more than any majority of clocks. */
+  private OptionalLong firstTime(long[] walls, long[] beliefs, int references) {
+    if (beliefs.length > 0) {
+      return OptionalLong.of(median(beliefs));
+    }
+    if (walls.length == references && references > 0) {
+      return OptionalLong.of(median(walls));
+    }
+    return loop.nowMs() - startMs < PATIENCE_MS
+        ? OptionalLong.empty()
+        : consensus(walls, references / 2 + 1);
   }
 
   /** The median of the first run of at least {@code needed} offsets that are near one of them. */
