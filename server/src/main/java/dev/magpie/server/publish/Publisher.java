@@ -89,6 +89,7 @@ public final class Publisher {
     long due = layout.windowOf(context.timeMs() + HEAD_START_MS - context.settings().graceMs());
     while (nextToGather < due && gatherings.size() < WINDOWS_AT_ONCE) {
       long window = nextToGather++;
+      awaitAfresh();
       gatherings.addLast(new Gathering(context, loop, window, this::arrived));
     }
     Gathering next = gatherings.peekFirst();
@@ -98,6 +99,23 @@ public final class Publisher {
       publish(gatherings.removeFirst());
     }
     gatherings.forEach(Gathering::pursue);
+  }
+
+  /**
+   * A group that has delivered all that was asked of it has kept nobody waiting. Asking normally
+   * begins a grace after the window's end, and that much of its time counts as used.
+   */
+  private void awaitAfresh() {
+    long sinceMs = loop.nowMs() - context.settings().graceMs();
+    for (int group = 0; group < awaitedSinceMs.length; group++) {
+      if (!owesParts(group)) {
+        awaitedSinceMs[group] = Math.max(awaitedSinceMs[group], sinceMs);
+      }
+    }
+  }
+
+  private boolean owesParts(int group) {
+    return gatherings.stream().anyMatch(gathering -> gathering.missingGroups().contains(group));
   }
 
   private void arrived(List<Integer> groups) {
