@@ -87,11 +87,17 @@ final class GroupLog {
     private long next;
     private long end;
     private final long lastWindow;
+    private long oldestBeyond = Long.MIN_VALUE;
 
     private Scan(long next, long end, long lastWindow) {
       this.next = next;
       this.end = end;
       this.lastWindow = lastWindow;
+    }
+
+    /** The oldest open window of the entry at which the scan stopped, if it stopped at one. */
+    long oldestBeyond() {
+      return oldestBeyond;
     }
 
     /** The next entries, or none at the end. */
@@ -110,6 +116,7 @@ final class GroupLog {
                 next += entries.size();
                 if (entries.size() < read.size()) {
                   end = next;
+                  oldestBeyond = Entry.parse(read.get(entries.size())).open().oldest();
                 }
                 return entries;
               },

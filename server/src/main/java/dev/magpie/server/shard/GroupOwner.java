@@ -77,10 +77,25 @@ final class GroupOwner {
                 new Groups.Sealed(group.parts.sealedBelow(), group.parts.sealEnd())));
   }
 
-  /** Fails if the batch is too old to tell. */
+  /** Fails if the batch is too old to tell, or if a later owner may have saved it. */
   CompletableFuture<Boolean> hasSaved(BatchId id) {
     return whenServing(
-        group -> CompletableFuture.completedFuture(group.state.sessions().datingOf(id) != null));
+        group ->
+            group.state.sessions().datingOf(id) != null
+                ? CompletableFuture.completedFuture(true)
+                : confirmOwnership().thenApply(confirmed -> false));
+  }
+
+  private CompletableFuture<Void> confirmOwnership() {
+    return context
+        .directory()
+        .isCurrent(tenure.log(), tenure.epoch())
+        .thenAccept(
+            current -> {
+              if (!current) {
+                throw moved();
+              }
+            });
   }
 
   private <T> CompletableFuture<T> whenServing(Function<Serving, CompletableFuture<T>> question) {
@@ -235,7 +250,6 @@ final class GroupOwner {
     }
 
     private void sealBelow(long window) {
-      long reached = state.reached();
       long checkpoint = tenure.nextIndex();
       state
           .sealBelow(window, checkpoint)
@@ -245,7 +259,7 @@ final class GroupOwner {
       tenure.afterAppends(
           () -> {
             durableCheckpoint = checkpoint;
-            parts.sealBelow(sealedBelow, reached, end);
+            parts.sealBelow(sealedBelow, end);
           });
     }
 

@@ -100,10 +100,6 @@ final class GroupState {
     return oldestOpen;
   }
 
-  long reached() {
-    return reached;
-  }
-
   long checkpoint() {
     return checkpoint;
   }

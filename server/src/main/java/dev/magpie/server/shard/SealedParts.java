@@ -7,6 +7,8 @@ import dev.magpie.server.runtime.Loop;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * A group's parts of the windows that are sealed and not yet published. It is only a cache: any of
@@ -17,18 +19,25 @@ final class SealedParts {
   /** Bounds memory while the publisher is away. Well above the windows that it works on at once. */
   private static final int KEPT = 32;
 
+  /** The windows in {@code [from, to)} have no events. An outage leaves thousands in a row. */
+  private record Gap(long from, long to) {
+    static final Gap NONE = new Gap(0, 0);
+
+    boolean contains(long window) {
+      return from <= window && window < to;
+    }
+  }
+
   private final Context context;
   private final Tenure tenure;
   private final GroupLog log;
   private final GroupState state;
   // Also holds the futures of those who ask for a window before its seal.
   private final NavigableMap<Long, CompletableFuture<WindowPart>> parts = new TreeMap<>();
-  private CompletableFuture<?> lastRebuild = CompletableFuture.completedFuture(null);
+  // Gives the last run of windows that a rebuild found to be empty.
+  private CompletableFuture<Gap> lastRebuild = CompletableFuture.completedFuture(Gap.NONE);
   private long sealedBelow;
   private long sealEnd;
-  // The windows in [emptyFrom, emptyTo) passed while the group had no owner.
-  private long emptyFrom;
-  private long emptyTo;
 
   SealedParts(Context context, Tenure tenure, GroupLog log, GroupState state) {
     this.context = context;
@@ -54,22 +63,14 @@ final class SealedParts {
     return sealEnd;
   }
 
-  /**
-   * Notes a durable seal.
-   *
-   * @param reached no event before the seal lies in a later window
-   */
-  void sealBelow(long window, long reached, long end) {
+  /** Notes a durable seal. */
+  void sealBelow(long window, long end) {
     for (long next = sealedBelow; next < Math.min(window, sealedBelow + KEPT); next++) {
       if (parts.containsKey(next) || parts.size() < KEPT) {
         finish(next, seal(state.release(next)));
       }
     }
     long skippedFrom = Math.min(window, sealedBelow + KEPT);
-    if (skippedFrom < window) {
-      emptyFrom = reached + 1;
-      emptyTo = window;
-    }
     state.dropRecordersBelow(window);
     sealedBelow = window;
     sealEnd = end;
@@ -98,22 +99,31 @@ final class SealedParts {
   /** One at a time, so that a backlog takes no more memory than one open window. */
   private void rebuild(long window) {
     WindowRecorder recorder = state.newRecorder(window);
-    if (emptyFrom <= window && window < emptyTo) {
-      finish(window, seal(recorder));
-      return;
-    }
     long end = sealEnd;
-    CompletableFuture<WindowPart> rebuilt =
-        lastRebuild
-            .thenCompose(previous -> log.scanWindows(window, window, end))
-            .thenCompose(
-                scan ->
-                    scan.forEach(
-                        entry ->
-                            entry.batches().forEach(batch -> recorder.add(batch, entry.open()))))
-            .thenCompose(done -> seal(recorder));
-    lastRebuild = rebuilt.handle((part, failure) -> true);
+    CompletableFuture<Gap> replayed =
+        lastRebuild.thenCompose(
+            gap ->
+                gap.contains(window)
+                    ? CompletableFuture.completedFuture(gap)
+                    : replay(window, end, recorder));
+    CompletableFuture<WindowPart> rebuilt = replayed.thenCompose(gap -> seal(recorder));
+    lastRebuild = rebuilt.thenCompose(part -> replayed).exceptionally(failure -> Gap.NONE);
     finish(window, rebuilt);
+  }
+
+  /** Fills the recorder, and returns the empty windows that follow its own. */
+  private CompletableFuture<Gap> replay(long window, long end, WindowRecorder recorder) {
+    AtomicLong reached = new AtomicLong(window);
+    Consumer<Entry> record =
+        entry -> {
+          reached.accumulateAndGet(entry.reached(), Math::max);
+          entry.batches().forEach(batch -> recorder.add(batch, entry.open()));
+        };
+    return log.scanWindows(window, window, end)
+        .thenCompose(
+            scan ->
+                scan.forEach(record)
+                    .thenApply(done -> new Gap(reached.get() + 1, scan.oldestBeyond())));
   }
 
   private CompletableFuture<WindowPart> seal(WindowRecorder recorder) {
