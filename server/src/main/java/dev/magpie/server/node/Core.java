@@ -59,7 +59,12 @@ public final class Core {
     keeper =
         ownsShards
             ? new Keeper(
-                context, control, logs, this::beginTenure, () -> feed.hasNewsWithin(CHEAP_MOVE_MS))
+                context,
+                control,
+                logs,
+                this::beginTenure,
+                () -> feed.hasNewsWithin(CHEAP_MOVE_MS),
+                feed::probeStorage)
             : null;
   }
 

@@ -24,6 +24,7 @@ final class Holdings {
   private static final long STUCK_RECOVERING_MS = 4000;
   private static final long SLOWNESS_COUNTS_MS = 5000;
   private static final long FAILING_MS = 3000;
+  private static final long RECOVERED_MS = 1000;
   private static final long OFFER_STANDS_MS = 3000;
   private static final long FIRST_PENALTY_MS = 10_000;
   private static final long MAX_PENALTY_MS = 160_000;
@@ -137,7 +138,9 @@ final class Holdings {
         (log, holding) -> {
           Tenure tenure = holding.tenure;
           boolean failing =
-              failedLately(holding) && holding.lastFailureMs - holding.firstFailureMs > FAILING_MS;
+              failedLately(holding)
+                  && holding.lastFailureMs - holding.firstFailureMs > FAILING_MS
+                  && !(tenure.isServing() && loop.nowMs() - holding.lastFailureMs > RECOVERED_MS);
           boolean stuck =
               failing || tenure.stalledMs() > (tenure.isServing() ? STUCK_MS : STUCK_RECOVERING_MS);
           String trouble = null;

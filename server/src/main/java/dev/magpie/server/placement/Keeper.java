@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,11 +43,13 @@ public final class Keeper {
   private static final long UNOWNED_PATIENCE_MS = 5000;
 
   private static final long OFFER_TIMEOUT_MS = 1000;
+  private static final long PROMPT_PROBE_MS = 400;
 
   private final Context context;
   private final Loop loop;
   private final List<String> logs;
   private final BooleanSupplier cheapToMove;
+  private final Supplier<CompletableFuture<?>> storageProbe;
   private final Holdings holdings;
   private final Standby standby;
   private final long startMs;
@@ -62,17 +65,20 @@ public final class Keeper {
    *
    * @param starter begins a tenure of a log at an epoch
    * @param cheapToMove true just after a result, when a new owner has the least to replay
+   * @param storageProbe makes a small read from a log
    */
   public Keeper(
       Context context,
       Loop loop,
       List<String> logs,
       BiFunction<String, Long, Tenure> starter,
-      BooleanSupplier cheapToMove) {
+      BooleanSupplier cheapToMove,
+      Supplier<CompletableFuture<?>> storageProbe) {
     this.context = context;
     this.loop = loop;
     this.logs = logs;
     this.cheapToMove = cheapToMove;
+    this.storageProbe = storageProbe;
     this.holdings = new Holdings(context.self(), loop, starter);
     this.standby = new Standby(context, loop);
     this.startMs = loop.nowMs();
@@ -167,9 +173,26 @@ public final class Keeper {
             });
   }
 
+  /** A node without logs cannot know that its storage is slow, and to find out stalls a window. */
   private void consider(Offer offer) {
+    if (offer.urgent()) {
+      accept(offer);
+    } else if (holdings.isFit()) {
+      long startedMs = loop.nowMs();
+      loop.after(
+          storageProbe.get(),
+          read -> {
+            if (loop.nowMs() - startedMs <= PROMPT_PROBE_MS) {
+              accept(offer);
+            }
+          },
+          failed -> {});
+    }
+  }
+
+  private void accept(Offer offer) {
     boolean current = placement.view().epochOf(offer.log()) == offer.epoch();
-    if (current && !leaving && !stopped && (offer.urgent() || holdings.isFit())) {
+    if (current && !leaving && !stopped) {
       claim(offer.log(), "its owner offers it");
     }
   }

@@ -60,7 +60,7 @@ final class Standby {
   /** At each tick; a delay is half forgotten after five seconds. */
   private static final double DELAY_FADING = 0.986;
 
-  /** The further wait if no witness answers, since they may all be down. */
+  /** The further wait if no witness answers. */
   private static final long UNWITNESSED_PATIENCE_MS = 2400;
 
   /** Times here are of {@link #watchedMs}. */
@@ -122,7 +122,7 @@ final class Standby {
         ward.epoch = placement.view().epochOf(log);
         ward.attendedMs = watchedMs;
       }
-      if (shouldClaim(ward, owner, rank, fit)) {
+      if (shouldClaim(ward, owner, rank, fit, placement)) {
         abandoned.add(log);
       }
     }
@@ -131,7 +131,7 @@ final class Standby {
     return abandoned;
   }
 
-  private boolean shouldClaim(Ward ward, Member owner, int rank, boolean fit) {
+  private boolean shouldClaim(Ward ward, Member owner, int rank, boolean fit, Placement placement) {
     Watch watch = watchOf(owner);
     long turnMs = PATIENCE_MS * (fit ? rank : rank + 1);
     long silentMs = watchedMs - watch.heardMs;
@@ -142,6 +142,12 @@ final class Standby {
     }
     long patienceMs = Math.max(patienceWith(owner.id()), patienceWith(context.self()));
     boolean witnessed = watchedMs - PATIENCE_MS < watch.silenceWitnessedMs;
+    if (!witnessed && placement.view().present().contains(owner.id())) {
+      // If all who have a session seem silent, the fault is here. If they are dead, it soon shows.
+      if (!fit || !witnesses(owner, placement).isEmpty()) {
+        return false;
+      }
+    }
     return Math.min(silentMs, watchedMs - ward.attendedMs)
         > patienceMs + turnMs + (witnessed ? 0 : UNWITNESSED_PATIENCE_MS);
   }

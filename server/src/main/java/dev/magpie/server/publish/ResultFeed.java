@@ -18,6 +18,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,11 @@ public final class ResultFeed {
     }
   }
 
-  /** Asks the publisher to prove that it still is, and then to name its latest window. */
-  record Confirm() implements Peers.Request<Latest> {
+  /**
+   * Asks the publisher to prove that it still is, and then to name its latest window. Another node
+   * can be asked to pass this on.
+   */
+  record Confirm(boolean passOn) implements Peers.Request<Latest> {
     @Override
     public Class<Latest> replyType() {
       return Latest.class;
@@ -80,7 +84,9 @@ public final class ResultFeed {
     this.keptWindows = retentionMs / context.layout().windowMs() + 1;
     this.latest = new AtomicLong(context.firstWindow() - 1);
     context.peers().serve(Follow.class, this::answer);
-    context.peers().serve(Confirm.class, confirm -> confirmAsPublisher());
+    context
+        .peers()
+        .serve(Confirm.class, confirm -> confirm.passOn() ? askPublisher() : confirmAsPublisher());
     loop.repeat(TICK_MS, this::follow);
   }
 
@@ -102,7 +108,6 @@ public final class ResultFeed {
    * "the next window has not ended yet" would rest on a clock, which may have stood still.
    */
   public CompletableFuture<Long> confirmedLatest() {
-
     CompletableFuture<Long> confirmed = new CompletableFuture<>();
     loop.execute(
         () -> {
@@ -145,6 +150,14 @@ public final class ResultFeed {
                 .logs()
                 .read(Context.RESULTS_LOG, from - first, end - first)
                 .thenApply(entries -> resultsOf(entries, from)));
+  }
+
+  /** Reads the latest result from the log although it is at hand, to try the way to storage. */
+  public CompletableFuture<?> probeStorage() {
+    long index = latest() - context.firstWindow();
+    return index < 0
+        ? CompletableFuture.failedFuture(Refusal.unavailable("no window is published yet"))
+        : context.logs().read(Context.RESULTS_LOG, index, index + 1);
   }
 
   static byte[] entryOf(long window, byte[] json) {
@@ -214,7 +227,7 @@ public final class ResultFeed {
       return;
     }
     followedEpoch = epoch;
-    Member source = sourceOf(view);
+    Member source = sourceOf(view, followFailures);
     if (source != null) {
       following =
           context.peers().ask(source.peerAddress(), new Follow(latest()), FOLLOW_TIMEOUT_MS);
@@ -230,11 +243,16 @@ public final class ResultFeed {
   }
 
   /** The publisher; but while it does not answer, every other time a node that may hear it. */
-  private @Nullable Member sourceOf(ClusterView view) {
-    List<Member> others = followFailures % 2 == 0 ? List.of() : Placement.candidates(view);
-    return others.isEmpty()
-        ? view.ownerOf(Context.RESULTS_LOG)
-        : others.get(followFailures / 2 % others.size());
+  private @Nullable Member sourceOf(ClusterView view, int failures) {
+    Member owner = view.ownerOf(Context.RESULTS_LOG);
+    if (failures % 2 == 0) {
+      return owner;
+    }
+    List<Member> others =
+        Placement.candidates(view).stream()
+            .filter(node -> !node.equals(owner) && !node.id().equals(context.self()))
+            .toList();
+    return others.isEmpty() ? owner : others.get(failures / 2 % others.size());
   }
 
   /** A round serves all who asked before it began, so many readers cost no more than one. */
@@ -245,11 +263,9 @@ public final class ResultFeed {
     confirming = true;
     List<CompletableFuture<Long>> readers = List.copyOf(unconfirmed);
     unconfirmed.clear();
+    AtomicInteger failures = new AtomicInteger();
     CompletableFuture<Latest> round =
-        Retry.within(
-            PATIENCE_MS,
-            loop,
-            () -> context.askOwner(Context.RESULTS_LOG, new Confirm(), CONFIRM_TIMEOUT_MS));
+        Retry.within(PATIENCE_MS, loop, () -> confirmOnce(failures.getAndIncrement()));
     loop.after(
         round,
         reply -> {
@@ -269,6 +285,19 @@ public final class ResultFeed {
   private void nextRound() {
     confirming = false;
     confirmWaiting();
+  }
+
+  private CompletableFuture<Latest> confirmOnce(int failures) {
+    Member helper = failures % 2 == 0 ? null : sourceOf(context.directory().view(), failures);
+    return helper == null
+        ? askPublisher()
+        : context.peers().ask(helper.peerAddress(), new Confirm(true), CONFIRM_TIMEOUT_MS);
+  }
+
+  private CompletableFuture<Latest> askPublisher() {
+    return context
+        .askOwner(Context.RESULTS_LOG, new Confirm(false), CONFIRM_TIMEOUT_MS)
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Retry.asRefusal(failure)));
   }
 
   private CompletableFuture<Latest> confirmAsPublisher() {
