@@ -1,0 +1,86 @@
+package dev.magpie.server.sim;
+
+import dev.magpie.protocol.WindowResult;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Judges a result by counting and sorting the events that it speaks of. */
+final class ExactAnswer {
+  private ExactAnswer() {}
+
+  static void check(Scheduler judge, WindowResult result, List<Model.Saved> events) {
+    Map<String, Long> counts = new HashMap<>();
+    Map<String, List<Long>> latencies = new HashMap<>();
+    for (Model.Saved saved : events) {
+      counts.merge(saved.event().merchant(), 1L, Long::sum);
+      latencies
+          .computeIfAbsent(saved.event().region(), region -> new ArrayList<>())
+          .add(saved.event().latencyUs());
+    }
+    long redated = events.stream().filter(Model.Saved::redated).count();
+    judge.check(
+        result.events() == events.size()
+            && result.redatedEvents() == redated
+            && result.regions().size() == latencies.size()
+            && result.topMerchants().size() == Math.min(WindowResult.TOP, counts.size()),
+        Promise.COUNTED_ONCE,
+        () -> events.size() + " events, " + redated + " redated, but " + result);
+    checkMerchants(judge, result, counts);
+    for (WindowResult.Region region : result.regions()) {
+      checkRegion(judge, region, latencies.getOrDefault(region.region(), new ArrayList<>()));
+    }
+  }
+
+  private static void checkMerchants(
+      Scheduler judge, WindowResult result, Map<String, Long> counts) {
+    Map<String, Long> unlisted = new HashMap<>(counts);
+    for (WindowResult.Merchant merchant : result.topMerchants()) {
+      long count = counts.getOrDefault(merchant.merchant(), 0L);
+      long larger = counts.values().stream().filter(other -> other > count).count();
+      unlisted.remove(merchant.merchant());
+      judge.check(
+          merchant.lower() <= Math.min(count, merchant.count())
+              && Math.max(count, merchant.count()) <= merchant.upper()
+              && (!merchant.certain() || larger < WindowResult.TOP),
+          Promise.BOUNDS_HOLD,
+          () -> merchant + " has " + count);
+      if (merchant.lower() < merchant.upper()) {
+        judge.reach(Rare.INEXACT_COUNT);
+      }
+    }
+    judge.check(
+        unlisted.values().stream().allMatch(count -> count <= result.unlistedUpper()),
+        Promise.BOUNDS_HOLD,
+        () -> "an unlisted merchant exceeds " + result.unlistedUpper());
+  }
+
+  private static void checkRegion(Scheduler judge, WindowResult.Region region, List<Long> values) {
+    boolean counted = !values.isEmpty() && region.events() == values.size();
+    judge.check(counted, Promise.COUNTED_ONCE, () -> region + " has " + values.size());
+    if (!counted) {
+      return;
+    }
+    Collections.sort(values);
+    for (WindowResult.Percentile percentile : region.percentiles()) {
+      int rank =
+          BigDecimal.valueOf(percentile.q())
+              .multiply(BigDecimal.valueOf(values.size()))
+              .setScale(0, RoundingMode.CEILING)
+              .intValueExact();
+      long exact = values.get(rank - 1);
+      judge.check(
+          percentile.lowerUs() <= Math.min(exact, percentile.valueUs())
+              && Math.max(exact, percentile.valueUs()) <= percentile.upperUs(),
+          Promise.BOUNDS_HOLD,
+          () -> percentile + " is " + exact);
+      if (percentile.lowerUs() < percentile.upperUs()) {
+        judge.reach(Rare.INEXACT_PERCENTILE);
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.magpie.server.sim;
+
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.node.Core;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A machine, and what is wrong with it. Its id is also its address. */
+final class Host {
+  final int index;
+  final String id;
+  final Member member;
+  final Spell paused;
+  final Spell slowCpu;
+  final Spell slowLogs;
+  final Spell noLogs;
+  final Spell noDirectory;
+  final Spell wrongClock;
+  long cpuDelayMs;
+  long logDelayMs;
+  long clockErrorMs;
+  @Nullable Life life;
+
+  private final Scheduler scheduler;
+  private final long skewMs;
+
+  Host(Scheduler scheduler, int index, boolean ownsShards) {
+    this.scheduler = scheduler;
+    this.index = index;
+    this.id = "n" + index;
+    Set<Role> roles = ownsShards ? Set.of(Role.INGEST, Role.SHARD) : Set.of(Role.INGEST);
+    this.member = new Member(id, "machine-" + index % 4, roles, id, id, id, false);
+    this.skewMs = scheduler.between(-50, 50);
+    paused = new Spell(scheduler);
+    slowCpu = new Spell(scheduler);
+    slowLogs = new Spell(scheduler);
+    noLogs = new Spell(scheduler);
+    noDirectory = new Spell(scheduler);
+    wrongClock = new Spell(scheduler);
+  }
+
+  long wallMs() {
+    return scheduler.timeOfDayMs() + skewMs + (wrongClock.isOn() ? clockErrorMs : 0);
+  }
+
+  /** How long a task waits for a processor. */
+  long taskDelayMs() {
+    if (slowCpu.isOn()) {
+      return scheduler.between(0, cpuDelayMs);
+    }
+    return scheduler.chance(0.02) ? scheduler.between(1, 10) : 0;
+  }
+
+  @Nullable Core core() {
+    return life == null ? null : life.core;
+  }
+
+  void crash() {
+    life = null;
+  }
+
+  @Override
+  public String toString() {
+    return id;
+  }
+}

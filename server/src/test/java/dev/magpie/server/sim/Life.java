@@ -1,0 +1,97 @@
+package dev.magpie.server.sim;
+
+import dev.magpie.server.node.Core;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One process on a host, from its start to its end. Nothing of it runs afterwards. */
+final class Life {
+  final Host host;
+  final Map<Class<?>, Function<Peers.Request<?>, CompletableFuture<?>>> handlers = new HashMap<>();
+  @Nullable Core core;
+
+  private final Scheduler scheduler;
+  private final Consumer<Core> afterEachStep;
+  private final long originMs;
+
+  Life(Scheduler scheduler, Host host, Consumer<Core> afterEachStep) {
+    this.scheduler = scheduler;
+    this.host = host;
+    this.afterEachStep = afterEachStep;
+    this.originMs = scheduler.nowMs() - scheduler.between(0, 2000);
+  }
+
+  boolean isAlive() {
+    return equals(host.life);
+  }
+
+  /** Runs the task on some thread of this process, after the delay and any pause. */
+  void later(long delayMs, Runnable task) {
+    scheduler.after(delayMs, () -> run(task));
+  }
+
+  void compute(Runnable task) {
+    later(host.taskDelayMs() + scheduler.between(0, 2), task);
+  }
+
+  Loop newLoop() {
+    return new SimulatedLoop();
+  }
+
+  private void run(Runnable task) {
+    if (!isAlive()) {
+      return;
+    }
+    if (host.paused.isOn()) {
+      later(host.paused.leftMs(), task);
+      return;
+    }
+    task.run();
+    if (core != null) {
+      afterEachStep.accept(core);
+    }
+  }
+
+  private final class SimulatedLoop implements Loop {
+    // The task that is running stays at the head.
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+
+    @Override
+    public long nowMs() {
+      return scheduler.nowMs() - originMs;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+      if (tasks.size() == 1) {
+        later(host.taskDelayMs(), this::runNext);
+      }
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {
+      if (delayMs <= 0) {
+        execute(task);
+      } else {
+        scheduler.after(delayMs, () -> execute(task));
+      }
+    }
+
+    private void runNext() {
+      tasks.element().run();
+      tasks.remove();
+      if (!tasks.isEmpty()) {
+        later(host.taskDelayMs(), this::runNext);
+      }
+    }
+  }
+}

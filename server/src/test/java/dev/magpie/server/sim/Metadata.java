@@ -1,0 +1,186 @@
+package dev.magpie.server.sim;
+
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Ownership;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The metadata store: one truth, of which each node has a view that lags. */
+final class Metadata {
+  private static final long SESSION_MS = 5000;
+
+  final Spell down;
+
+  /** Views lag by seconds, and calls take effect late, or without saying so. */
+  final Spell flaky;
+
+  private final Scheduler scheduler;
+  private final SortedMap<String, Member> members = new TreeMap<>();
+  private final Set<String> present = new HashSet<>();
+  private final SortedMap<String, Ownership> owners = new TreeMap<>();
+  private final SortedMap<String, Client> clients = new TreeMap<>();
+  private ClusterView truth = new ClusterView(members, present, owners);
+  private long version;
+  private long claims;
+
+  Metadata(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    down = new Spell(scheduler);
+    flaky = new Spell(scheduler);
+    scheduler.every(200, () -> List.copyOf(clients.values()).forEach(Client::heartbeat));
+  }
+
+  ClusterView truth() {
+    return truth;
+  }
+
+  /** How often any log has changed hands. */
+  long claims() {
+    return claims;
+  }
+
+  boolean isReachableFrom(Host host) {
+    return !down.isOn() && !host.noDirectory.isOn();
+  }
+
+  Directory join(Life life) {
+    Client client = new Client(life);
+    clients.put(life.host.id, client);
+    members.put(life.host.id, life.host.member);
+    present.add(life.host.id);
+    changed();
+    client.see(truth, version);
+    return client;
+  }
+
+  private void changed() {
+    truth = new ClusterView(members, present, owners);
+    version++;
+    clients.values().forEach(Client::refreshSoon);
+  }
+
+  private long delayMs() {
+    return flaky.isOn() ? scheduler.upTo(2000) : scheduler.between(1, 8);
+  }
+
+  private final class Client implements Directory {
+    private final Life life;
+    private ClusterView view = truth;
+    private long viewVersion;
+    private long heardMs = scheduler.nowMs();
+
+    Client(Life life) {
+      this.life = life;
+    }
+
+    void heartbeat() {
+      boolean heard = life.isAlive() && !life.host.paused.isOn() && isReachableFrom(life.host);
+      if (heard || down.isOn()) {
+        heardMs = scheduler.nowMs();
+      }
+      String id = life.host.id;
+      boolean expired = scheduler.nowMs() - heardMs > SESSION_MS;
+      if (heard ? present.add(id) : expired && present.remove(id)) {
+        changed();
+      } else if (heard && viewVersion < version) {
+        refreshSoon();
+      }
+    }
+
+    void refreshSoon() {
+      ClusterView news = truth;
+      long newsVersion = version;
+      if (isReachableFrom(life.host)) {
+        life.later(delayMs(), () -> see(news, newsVersion));
+      }
+    }
+
+    void see(ClusterView news, long newsVersion) {
+      if (newsVersion > viewVersion) {
+        view = news;
+        viewVersion = newsVersion;
+      }
+    }
+
+    @Override
+    public ClusterView view() {
+      return view;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> claim(String log, long epoch) {
+      boolean replyLost = losesReply();
+      return call(
+              replyLost,
+              () -> {
+                if (truth.epochOf(log) != epoch) {
+                  return false;
+                }
+                if (replyLost) {
+                  scheduler.reach(Rare.CLAIM_FAILED_YET_WON);
+                }
+                scheduler.note(life.host + " claims " + log + " at epoch " + (epoch + 1));
+                owners.put(log, new Ownership(life.host.id, epoch + 1));
+                claims++;
+                changed();
+                return true;
+              })
+          .thenApply(
+              won -> {
+                if (won) {
+                  see(truth, version);
+                }
+                return won;
+              });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isCurrent(String log, long epoch) {
+      return call(losesReply(), () -> truth.epochOf(log) == epoch);
+    }
+
+    @Override
+    public CompletableFuture<Void> announce(Member self) {
+      Supplier<Boolean> write =
+          () -> {
+            // A session's writes never land after those of the node's next session.
+            if (equals(clients.get(self.id()))) {
+              members.put(self.id(), self);
+              changed();
+            }
+            return true;
+          };
+      return call(losesReply(), write).thenAccept(written -> see(truth, version));
+    }
+
+    private boolean losesReply() {
+      return flaky.isOn() && scheduler.chance(0.3);
+    }
+
+    private <T> CompletableFuture<T> call(boolean replyLost, Supplier<T> action) {
+      if (!isReachableFrom(life.host)) {
+        return CompletableFuture.failedFuture(new Outage("metadata"));
+      }
+      CompletableFuture<T> outcome = new CompletableFuture<>();
+      if (replyLost) {
+        life.later(delayMs(), () -> outcome.completeExceptionally(new Outage("metadata")));
+      }
+      scheduler.after(
+          delayMs(),
+          () -> {
+            T value = action.get();
+            if (!replyLost) {
+              life.later(delayMs(), () -> outcome.complete(value));
+            }
+          });
+      return outcome;
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package dev.magpie.server.sim;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.Context;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * What is really saved and published: every event by itself, from the bytes that become durable. It
+ * shares no logic with the server, and judges each entry as it lands.
+ */
+final class Model {
+  /** Nodes measure the voters' clocks to within half of a round trip of up to 500 ms. */
+  static final long CLOCK_SLACK_MS = 350;
+
+  static final long UNSAVED = Long.MIN_VALUE;
+
+  /** A batch that a source made, and the window in which each of its events is saved. */
+  record Sent(BatchId id, List<Event> events, long[] windows) {
+    boolean isSaved() {
+      return Arrays.stream(windows).noneMatch(window -> window == UNSAVED);
+    }
+  }
+
+  record Saved(BatchId id, int shard, Event event, boolean redated) {}
+
+  /** {@code lateMs} runs from the window's end until the result was durable. */
+  record Published(WindowResult result, byte[] json, long lateMs) {
+    @Override
+    public String toString() {
+      return result.window() + " after " + lateMs + " ms, without " + result.missingShards();
+    }
+  }
+
+  private static final class Group {
+    long sealedBelow = Long.MIN_VALUE;
+    boolean inCheckpoint;
+    // For each entry, the last window in which it has an event.
+    final List<Long> lastWindows = new ArrayList<>();
+  }
+
+  final long firstWindow;
+
+  private final Scheduler scheduler;
+  private final Plan plan;
+  private final ClusterSettings settings;
+  private final Layout layout;
+  private final List<String> groupLogs;
+  private final List<Group> groups;
+  private final Map<BatchId, Sent> sent = new HashMap<>();
+  private final Map<Long, List<Saved>> windows = new HashMap<>();
+  private final List<Published> published = new ArrayList<>();
+
+  Model(Scheduler scheduler, Plan plan) {
+    this.scheduler = scheduler;
+    this.plan = plan;
+    this.settings = plan.settings();
+    this.layout = plan.layout();
+    this.firstWindow = layout.windowOf(scheduler.timeOfDayMs());
+    this.groupLogs = IntStream.range(0, layout.groups()).mapToObj(Context::groupLog).toList();
+    this.groups = groupLogs.stream().map(log -> new Group()).toList();
+  }
+
+  Sent send(BatchId id, List<Event> events) {
+    Sent batch = new Sent(id, events, new long[events.size()]);
+    Arrays.fill(batch.windows(), UNSAVED);
+    sent.put(id, batch);
+    return batch;
+  }
+
+  List<Saved> savedIn(long window) {
+    return windows.getOrDefault(window, List.of());
+  }
+
+  List<Published> published() {
+    return published;
+  }
+
+  /** Before the first window if none is published. */
+  long latest() {
+    return firstWindow + published.size() - 1;
+  }
+
+  boolean isSealed(int group, long window) {
+    return window < groups.get(group).sealedBelow;
+  }
+
+  boolean isOlderThan(long window, long ageMs) {
+    return scheduler.timeOfDayMs() + CLOCK_SLACK_MS - layout.endOf(window) >= ageMs;
+  }
+
+  void tookOver(String log) {
+    if (groupLogs.contains(log) && groups.get(groupLogs.indexOf(log)).inCheckpoint) {
+      scheduler.reach(Rare.TORN_CHECKPOINT);
+    }
+  }
+
+  void durable(String log, byte[] entry) {
+    ByteSource in = new ByteSource(entry);
+    in.unsigned(); // The format's version.
+    if (log.equals(Context.RESULTS_LOG)) {
+      in.signed(); // The window, which the result names too.
+      publish(in.sized());
+    } else {
+      append(groupLogs.indexOf(log), in);
+    }
+  }
+
+  void trimmed(String log, long from, long before) {
+    boolean results = log.equals(Context.RESULTS_LOG);
+    long retentionMs = results ? plan.resultsRetentionMs() : settings.retentionMs();
+    for (long index = from; index < before; index++) {
+      long window =
+          results
+              ? firstWindow + index
+              : groups.get(groupLogs.indexOf(log)).lastWindows.get((int) index);
+      scheduler.check(
+          window == UNSAVED || (window <= latest() && isOlderThan(window, retentionMs)),
+          Promise.RETAINED,
+          () -> log + " loses window " + window);
+    }
+  }
+
+  private void append(int number, ByteSource in) {
+    Group group = groups.get(number);
+    long kind = in.unsigned();
+    long oldest = in.signed();
+    long newest = in.signed();
+    in.signed(); // These two only help the server to find its way.
+    in.signed();
+    scheduler.check(
+        oldest >= group.sealedBelow
+            && (oldest == firstWindow || isOlderThan(oldest - 1, settings.graceMs())),
+        Promise.SEALED_ON_TIME,
+        () -> "group " + number + " seals below " + oldest + ", after " + group.sealedBelow);
+    scheduler.check(
+        newest == oldest || isOlderThan(newest - 2, 0),
+        Promise.OWN_WINDOW,
+        () -> "group " + number + " takes events for window " + newest);
+    if (oldest - 32 > Math.max(firstWindow, group.sealedBelow)) {
+      scheduler.reach(Rare.SEAL_OF_OVER_32_WINDOWS);
+    }
+    group.sealedBelow = oldest;
+    group.inCheckpoint = kind == 1;
+    long lastWindow = UNSAVED;
+    while (kind == 0 && in.hasMore()) {
+      lastWindow = Math.max(lastWindow, save(number, Batch.parse(in.sized()), oldest, newest));
+    }
+    group.lastWindows.add(lastWindow);
+  }
+
+  /** Returns the last window that gets an event. */
+  private long save(int group, Batch piece, long oldest, long newest) {
+    BatchId id = piece.id();
+    Sent batch = sent.getOrDefault(id, new Sent(id, List.of(), new long[0]));
+    List<Event> expected = new ArrayList<>();
+    long lastWindow = UNSAVED;
+    for (int i = 0; i < batch.events().size(); i++) {
+      Event event = batch.events().get(i);
+      int shard = layout.shardOf(id.source(), event.merchant());
+      if (layout.groupOf(shard) == group) {
+        expected.add(event);
+        scheduler.check(batch.windows()[i] == UNSAVED, Promise.SAVED_ONCE, () -> id + " twice");
+        long own = layout.windowOf(event.timeMs());
+        long window = own < oldest || own > newest ? oldest : own;
+        batch.windows()[i] = window;
+        lastWindow = Math.max(lastWindow, window);
+        windows
+            .computeIfAbsent(window, unused -> new ArrayList<>())
+            .add(new Saved(id, shard, event, window != own));
+      }
+    }
+    scheduler.check(
+        expected.equals(piece.events()), Promise.SAVED_ONCE, () -> id + " is not what was sent");
+    return lastWindow;
+  }
+
+  private void publish(byte[] json) {
+    WindowResult result = Json.read(json, WindowResult.class);
+    long window = latest() + 1;
+    scheduler.check(
+        result.window() == window,
+        Promise.PUBLISHED_ONCE,
+        () -> "window " + result.window() + " is published in the place of " + window);
+    List<Integer> missing = result.missingShards();
+    scheduler.check(
+        result.complete() == missing.isEmpty()
+            && (result.complete() || isOlderThan(window, settings.partialAfterMs())),
+        Promise.PARTIAL_IN_TIME,
+        () -> "window " + window + " is " + result.status() + " without " + missing);
+    if (!result.complete()) {
+      scheduler.reach(Rare.PARTIAL_RESULT);
+    }
+    // A sealed group takes no more events for the window, so what is checked now stays true.
+    scheduler.check(
+        IntStream.range(0, layout.shards())
+            .allMatch(shard -> missing.contains(shard) || isSealed(layout.groupOf(shard), window)),
+        Promise.COUNTED_ONCE,
+        () -> "window " + window + " includes a shard that has not sealed it");
+    ExactAnswer.check(
+        scheduler,
+        result,
+        savedIn(window).stream().filter(saved -> !missing.contains(saved.shard())).toList());
+    long lateMs = scheduler.timeOfDayMs() - layout.endOf(window);
+    published.add(new Published(result, json, lateMs));
+    scheduler.note("window " + window + " is out after " + lateMs + " ms, without " + missing);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.magpie.server.sim;
+
+/** What a run can find broken. */
+enum Promise {
+  /** A log holds only events that were sent, each at most once. */
+  SAVED_ONCE,
+  /** A receipt's events are durable, in the windows that it names. A refusal is true too. */
+  TRUE_RECEIPT,
+  /** An event is redated only if its window is sealed or more than one ahead. */
+  OWN_WINDOW,
+  /** No window is sealed before its time, or opened again. */
+  SEALED_ON_TIME,
+  /** A result counts each event of the shards that it includes exactly once. */
+  COUNTED_ONCE,
+  BOUNDS_HOLD,
+  /** Results are durable before they are shown, come in order and never change. */
+  PUBLISHED_ONCE,
+  /** A result is partial only after its deadline, and says so. */
+  PARTIAL_IN_TIME,
+  /** No node names a latest window that is behind what any node has shown. */
+  NEVER_STALE,
+  /** A replay holds exactly the saved events. */
+  EXACT_REPLAY,
+  /** Nothing is deleted that is unpublished or within its retention. */
+  RETAINED,
+  /** A request fails only for reasons that the world gave it. */
+  NO_SURPRISE,
+  /** Once faults stop, the cluster gets well by itself. */
+  PROGRESS
+}

@@ -1,0 +1,45 @@
+package dev.magpie.server.sim;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.RegionRegistry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A fixed list of regions, from which one can be retired for a while. */
+final class Regions implements RegionRegistry {
+  static final String RETIRING = "sa";
+  static final List<String> NAMES = List.of("eu", "eu", "eu", "us", "us", "ap", RETIRING);
+
+  final Spell retired;
+
+  Regions(Scheduler scheduler) {
+    retired = new Spell(scheduler);
+  }
+
+  @Override
+  public boolean knowsAll(List<String> regions) {
+    return !retired.isOn() || !regions.contains(RETIRING);
+  }
+
+  @Override
+  public CompletableFuture<Void> register(List<String> regions) {
+    return knowsAll(regions)
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.failedFuture(Refusal.invalid("region", "is not listed"));
+  }
+
+  @Override
+  public CompletableFuture<Listing> list() {
+    throw new UnsupportedOperationException("only operators call this");
+  }
+
+  @Override
+  public CompletableFuture<Listing> retire(String region) {
+    return list();
+  }
+
+  @Override
+  public CompletableFuture<Listing> replace(Listing listing) {
+    return list();
+  }
+}

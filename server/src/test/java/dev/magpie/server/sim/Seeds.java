@@ -1,0 +1,104 @@
+package dev.magpie.server.sim;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.LongStream;
+import org.slf4j.LoggerFactory;
+
+/** Runs a range of seeds side by side, and sums up what they found and reached. */
+public final class Seeds {
+  private final SortedMap<Long, Throwable> failures = new TreeMap<>();
+  private final Map<Rare, Long> seedsThatReached = new EnumMap<>(Rare.class);
+  private final Map<Rare, Long> timesReached = new EnumMap<>(Rare.class);
+  private long simulatedMs;
+
+  /** Takes {@code SEED} to tell its story, or {@code FIRST COUNT THREADS}. */
+  public static void main(String[] args) {
+    long first = Long.parseLong(args[0]);
+    if (args.length == 1) {
+      System.out.printf(
+          "passed, with trace %x%n", Simulation.run(first, System.out::println).trace());
+      return;
+    }
+    long count = Long.parseLong(args[1]);
+    Seeds seeds = run(first, count, Integer.parseInt(args[2]));
+    seeds.timesReached.forEach(
+        (path, times) ->
+            System.out.printf(
+                "%-34s %,11d times in %,7d seeds%n", path, times, seeds.seedsReaching(path)));
+    seeds.failures.forEach(
+        (seed, failure) -> System.out.printf("seed %d: %.300s%n", seed, failure));
+    System.out.printf(
+        "%d of %d seeds failed; %d simulated minutes%n",
+        seeds.failures.size(), count, seeds.simulatedMs / 60_000);
+    System.exit(seeds.failures.isEmpty() ? 0 : 1);
+  }
+
+  static Seeds run(long first, long count, int threads) {
+    silenceNodes();
+    Seeds seeds = new Seeds();
+    ForkJoinPool pool = new ForkJoinPool(threads);
+    try {
+      pool.submit(() -> LongStream.range(first, first + count).parallel().forEach(seeds::run))
+          .join();
+    } finally {
+      pool.shutdown();
+    }
+    return seeds;
+  }
+
+  /** The first of these seeds to fail and why, or nothing. Called across class loaders. */
+  public static String firstFailure(long count) {
+    silenceNodes();
+    for (long seed = 0; seed < count; seed++) {
+      try {
+        Simulation.run(seed, line -> {});
+      } catch (AssertionError | RuntimeException failure) {
+        return "seed " + seed + ": " + failure;
+      }
+    }
+    return "";
+  }
+
+  /** Nodes warn of every takeover and partial result. */
+  static void silenceNodes() {
+    for (String part : new String[] {"placement", "publish"}) {
+      ((Logger) LoggerFactory.getLogger("dev.magpie.server." + part)).setLevel(Level.OFF);
+    }
+  }
+
+  synchronized SortedMap<Long, Throwable> failures() {
+    return failures;
+  }
+
+  synchronized long seedsReaching(Rare path) {
+    return seedsThatReached.getOrDefault(path, 0L);
+  }
+
+  private void run(long seed) {
+    try {
+      passed(Simulation.run(seed, line -> {}));
+    } catch (AssertionError | RuntimeException failure) {
+      failed(seed, failure);
+    }
+  }
+
+  private synchronized void passed(Scheduler run) {
+    simulatedMs += run.nowMs();
+    run.reached()
+        .forEach(
+            (path, times) -> {
+              timesReached.merge(path, times, Long::sum);
+              seedsThatReached.merge(path, 1L, Long::sum);
+            });
+  }
+
+  private synchronized void failed(long seed, Throwable failure) {
+    failures.put(seed, failure);
+  }
+}

@@ -1,0 +1,235 @@
+package dev.magpie.server.sim;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.node.Core;
+import dev.magpie.server.placement.Keeper;
+import dev.magpie.server.placement.LogState;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.time.ClusterClock;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A cluster of production cores in a simulated world, with its sources and readers. */
+final class Simulation {
+  /** From the last fault until all is answered and results are complete and prompt again. */
+  private static final long RECOVERY_MS = 20_000;
+
+  /** A node that kept losing its logs waits up to 160 s before it takes its share again. */
+  private static final long REBALANCING_MS = 200_000;
+
+  /** A standby may act on a pulse from just before its owner got well. */
+  private static final long CLAIM_MS = 400;
+
+  private static final long HAND_OVER_MS = 4000;
+
+  final Scheduler scheduler;
+  final Plan plan;
+  final List<Host> hosts;
+  final Model model;
+  final Network network;
+  final Logs logs;
+  final Metadata metadata;
+  final Regions regions;
+  final Calls calls;
+  final List<Source> sources = new ArrayList<>();
+
+  private final Readers readers;
+
+  /** No node runs yet. */
+  Simulation(Scheduler scheduler, Plan plan) {
+    this.scheduler = scheduler;
+    this.plan = plan;
+    scheduler.note(plan.toString());
+    hosts =
+        IntStream.range(0, plan.nodes())
+            .mapToObj(index -> new Host(scheduler, index, index < plan.shardNodes()))
+            .toList();
+    model = new Model(scheduler, plan);
+    network = new Network(scheduler, hosts);
+    logs = new Logs(scheduler, model);
+    metadata = new Metadata(scheduler);
+    regions = new Regions(scheduler);
+    calls = new Calls(scheduler, hosts);
+    readers = new Readers(scheduler, plan, model, calls);
+  }
+
+  /** The whole run of one seed: a random cluster, random faults, and then recovery. */
+  static Scheduler run(long seed, Consumer<String> story) {
+    Scheduler scheduler = new Scheduler(seed, story);
+    Simulation world = new Simulation(scheduler, Plan.random(scheduler));
+    for (long i = scheduler.between(2, 5); i > 0; i--) {
+      long errorMs = scheduler.chance(0.3) ? scheduler.upTo(10_000_000) : 0;
+      world.addSource(scheduler.between(100, 800), scheduler.chance(0.5) ? errorMs : -errorMs);
+    }
+    new Nemesis(world).rage(scheduler.between(4000, 15_000));
+    world.demandRecovery();
+    return scheduler;
+  }
+
+  void addSource(long pauseMs, long clockErrorMs) {
+    Source source =
+        new Source(this, "api-" + scheduler.between(0, 9), "s" + sources.size(), clockErrorMs);
+    sources.add(source);
+    scheduler.every(pauseMs, () -> source.send(scheduler.upTo(8), 20));
+  }
+
+  /** Starts a node as {@code Node} does, unless it is running. */
+  void start(Host host) {
+    if (host.life != null) {
+      return;
+    }
+    scheduler.note(host + " starts");
+    Life life = new Life(scheduler, host, readers::watch);
+    host.life = life;
+    Loop control = life.newLoop();
+    Peers peers = network.peersOf(life);
+    List<String> voters = hosts.stream().limit(plan.voters()).map(voter -> voter.id).toList();
+    ClusterClock clock =
+        new ClusterClock(control, peers, () -> Instant.ofEpochMilli(host.wallMs()), () -> voters);
+    clock.whenAgreed().thenRun(() -> life.later(0, () -> join(life, control, peers, clock)));
+  }
+
+  private void join(Life life, Loop control, Peers peers, ClusterClock clock) {
+    if (!metadata.isReachableFrom(life.host)) {
+      life.later(200, () -> join(life, control, peers, clock));
+      return;
+    }
+    Context context =
+        new Context(
+            life.host.id,
+            plan.settings(),
+            model.firstWindow,
+            metadata.join(life),
+            logs.storeOf(life),
+            peers,
+            clock::timeMs,
+            life::compute);
+    life.core =
+        new Core(
+            context,
+            control,
+            List.of(life.newLoop(), life.newLoop()),
+            regions,
+            life.host.member.has(Role.SHARD),
+            plan.resultsRetentionMs());
+  }
+
+  /** Hands the node's logs over as {@code Node} does, ends it, and then runs the task. */
+  void stop(Host host, Runnable then) {
+    Life life = host.life;
+    Core core = host.core();
+    Keeper keeper = core == null ? null : core.keeper();
+    if (life == null || core == null || keeper == null) {
+      return;
+    }
+    Runnable exit =
+        () -> {
+          host.crash();
+          then.run();
+        };
+    life.later(HAND_OVER_MS, exit);
+    core.context()
+        .directory()
+        .announce(host.member.asLeaving())
+        .thenCompose(announced -> keeper.handOver())
+        .thenRun(
+            () -> {
+              scheduler.reach(Rare.HAND_OVER);
+              keeper.stop();
+              life.later(5, exit);
+            });
+  }
+
+  /** To be called when the last fault has ended. */
+  void demandRecovery() {
+    long healedMs = scheduler.nowMs();
+    long window = plan.layout().windowOf(scheduler.timeOfDayMs());
+    long closeMs = plan.layout().windowMs() + plan.settings().graceMs();
+    scheduler.note("the faults are over");
+    await(
+        "every request is answered and every node shows window " + window,
+        RECOVERY_MS + closeMs,
+        () ->
+            calls.areAnsweredUpTo(healedMs)
+                && sources.stream().allMatch(source -> source.isAnsweredUpTo(healedMs))
+                && allShow(window));
+    Spell unsettled = new Spell(scheduler);
+    unsettled.lastFor(CLAIM_MS);
+    await(
+        "the logs are spread evenly",
+        REBALANCING_MS,
+        () -> {
+          if (!isBalanced()) {
+            unsettled.lastFor(CLAIM_MS);
+          }
+          return !unsettled.isOn();
+        });
+
+    scheduler.note("the cluster is well");
+    long claims = metadata.claims();
+    long next = plan.layout().windowOf(scheduler.timeOfDayMs() + 2000);
+    await("every node shows window " + next, 3000 + closeMs, () -> allShow(next));
+    Model.Published last = model.published().get((int) (next - model.firstWindow));
+    demand(last.result().complete(), "results are complete");
+    demand(metadata.claims() == claims, "logs stay where they are");
+  }
+
+  void await(String what, long limitMs, BooleanSupplier condition) {
+    for (long waitedMs = 0; waitedMs < limitMs && !condition.getAsBoolean(); waitedMs += 100) {
+      scheduler.runFor(100);
+    }
+    demand(condition.getAsBoolean(), what);
+  }
+
+  private void demand(boolean holds, String what) {
+    scheduler.check(holds, Promise.PROGRESS, () -> "it is not true that " + what);
+    scheduler.runFor(1);
+  }
+
+  private boolean allShow(long window) {
+    return hosts.stream()
+        .map(Host::core)
+        .allMatch(core -> core != null && core.feed().latest() >= window);
+  }
+
+  /** Whether every log is served, and no node has two more than another. */
+  boolean isBalanced() {
+    IntSummaryStatistics served =
+        hosts.stream().limit(plan.shardNodes()).mapToInt(this::logsServedBy).summaryStatistics();
+    return served.getSum() == plan.layout().groups() + 1 && served.getMax() - served.getMin() <= 1;
+  }
+
+  int logsServedBy(Host host) {
+    Core core = host.core();
+    Keeper keeper = core == null ? null : core.keeper();
+    List<LogState> states = keeper == null ? List.of() : keeper.states();
+    ClusterView truth = metadata.truth();
+    return (int)
+        states.stream()
+            .filter(state -> state.trouble() == null && state.epoch() == truth.epochOf(state.log()))
+            .count();
+  }
+
+  Host ownerOf(String log) {
+    return hosts.stream()
+        .filter(host -> host.member.equals(metadata.truth().ownerOf(log)))
+        .findAny()
+        .orElseThrow();
+  }
+
+  /** Cuts the host's links to the other nodes in both directions. */
+  void cutFromPeers(Host host, long ms) {
+    for (Host other : hosts) {
+      network.link(host, other).cut.lastFor(ms);
+      network.link(other, host).cut.lastFor(ms);
+    }
+  }
+}

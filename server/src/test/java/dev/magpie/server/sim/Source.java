@@ -1,0 +1,138 @@
+package dev.magpie.server.sim;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.sim.Model.Sent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * One session of a sender. It sends each batch to any node until it has an answer, so batches
+ * overtake each other; and it sends some again afterwards, as if the answer had been lost.
+ */
+final class Source {
+  private static final int REMEMBERED = 1024;
+
+  private final Scheduler scheduler;
+  private final Model model;
+  private final Calls calls;
+  private final Layout layout;
+  private final String name;
+  private final String session;
+  private final boolean saysWhatIsSettled;
+  private final long clockErrorMs;
+  // By sequence, when each was made.
+  private final NavigableMap<Long, Long> unanswered = new TreeMap<>();
+  private long nextSequence;
+  private long highestSaved = -1;
+  private long settledBelow;
+
+  Source(Simulation world, String name, String session, long clockErrorMs) {
+    this.scheduler = world.scheduler;
+    this.model = world.model;
+    this.calls = world.calls;
+    this.layout = world.plan.layout();
+    this.name = name;
+    this.session = session;
+    this.saysWhatIsSettled = scheduler.chance(0.4);
+    this.clockErrorMs = clockErrorMs;
+  }
+
+  boolean isAnsweredUpTo(long ms) {
+    return unanswered.isEmpty() || unanswered.firstEntry().getValue() > ms;
+  }
+
+  /** Leaves sequences out, as a group sees it when most batches have nothing for it. */
+  void skip(long sequences) {
+    nextSequence += sequences;
+  }
+
+  void send(long size, long merchants) {
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < size; i++) {
+      events.add(
+          new Event(
+              scheduler.timeOfDayMs() + clockErrorMs - scheduler.between(0, 100),
+              "m"
+                  + (scheduler.chance(0.5)
+                      ? scheduler.upTo(merchants)
+                      : scheduler.between(1, merchants)),
+              scheduler.pick(Regions.NAMES),
+              scheduler.upTo(10_000_000)));
+    }
+    unanswered.put(nextSequence, scheduler.nowMs());
+    persist(model.send(new BatchId(name, session, nextSequence++), events));
+  }
+
+  private void persist(Sent batch) {
+    if (unanswered.containsKey(batch.id().sequence())) {
+      attempt(batch);
+      scheduler.after(scheduler.between(10, 2000), () -> persist(batch));
+    }
+  }
+
+  private void attempt(Sent batch) {
+    long sequence = batch.id().sequence();
+    if (saysWhatIsSettled && !unanswered.isEmpty()) {
+      settledBelow = Math.max(settledBelow, unanswered.firstKey());
+    }
+    BatchBuilder builder = new BatchBuilder();
+    batch.events().forEach(builder::add);
+    Batch bytes = Batch.parse(builder.toBytes(batch.id(), Math.min(settledBelow, sequence)));
+    boolean wasSaved = batch.isSaved();
+    boolean someWasSaved = Arrays.stream(batch.windows()).anyMatch(w -> w != Model.UNSAVED);
+    calls.askAny(
+        core -> core.ingest().save(bytes),
+        receipt -> received(batch, receipt, wasSaved),
+        refusal -> refused(batch, refusal, someWasSaved));
+  }
+
+  private void received(Sent batch, Receipt receipt, boolean wasSaved) {
+    List<Receipt.Redated> redated = new ArrayList<>();
+    for (int i = 0; i < batch.events().size(); i++) {
+      if (batch.windows()[i] != layout.windowOf(batch.events().get(i).timeMs())) {
+        redated.add(new Receipt.Redated(i, batch.windows()[i]));
+      }
+    }
+    scheduler.check(
+        batch.isSaved() && receipt.equals(new Receipt(batch.events().size(), redated)),
+        Promise.TRUE_RECEIPT,
+        () -> batch.id() + " is in " + Arrays.toString(batch.windows()) + ", but " + receipt);
+    long sequence = batch.id().sequence();
+    if (wasSaved) {
+      scheduler.reach(
+          redated.isEmpty() ? Rare.RETRY_OF_A_SAVED_BATCH : Rare.RETRY_OF_A_REDATED_BATCH);
+    } else if (sequence < highestSaved) {
+      scheduler.reach(Rare.SAVED_AFTER_A_LATER_BATCH);
+    }
+    highestSaved = Math.max(highestSaved, sequence);
+    unanswered.remove(sequence);
+    if (scheduler.chance(0.15)) {
+      scheduler.after(scheduler.upTo(15_000), () -> attempt(batch));
+    }
+  }
+
+  private void refused(Sent batch, Refusal refusal, boolean someWasSaved) {
+    if (refusal.retryable()) {
+      return;
+    }
+    long sequence = batch.id().sequence();
+    boolean tooOld = refusal.status() == Refusal.TOO_OLD;
+    scheduler.reach(tooOld ? Rare.TOO_OLD_TO_TELL : Rare.REGION_REFUSED);
+    scheduler.check(
+        tooOld
+            ? sequence < Math.max(settledBelow, nextSequence - REMEMBERED)
+            : refusal.status() == Refusal.INVALID && !someWasSaved,
+        Promise.TRUE_RECEIPT,
+        () -> batch.id() + " is refused with " + refusal.status() + ": " + refusal.detail());
+    unanswered.remove(sequence);
+  }
+}
