@@ -20,6 +20,7 @@ import java.util.TreeMap;
  */
 final class Source {
   private static final int REMEMBERED = 1024;
+  private static final int BUFFERED = 60;
 
   private final Scheduler scheduler;
   private final Model model;
@@ -55,7 +56,11 @@ final class Source {
     nextSequence += sequences;
   }
 
+  /** Sends nothing while its buffer is full. */
   void send(long size, long merchants) {
+    if (unanswered.size() >= BUFFERED) {
+      return;
+    }
     List<Event> events = new ArrayList<>();
     for (int i = 0; i < size; i++) {
       events.add(
