@@ -37,8 +37,8 @@ final class Network {
 
   Network lose(int percent, Collection<String> from, Collection<String> to) {
     rules.add(
-        "ip saddr {%s} ip daddr {%s} numgen random mod 100 < %d drop"
-            .formatted(String.join(",", from), String.join(",", to), percent));
+        "ip saddr {%s} ip daddr {%s} numgen random mod 100 <= %d drop"
+            .formatted(String.join(",", from), String.join(",", to), percent - 1));
     return this;
   }
 

@@ -41,7 +41,7 @@ public record Torture(
     List<Harm> harms,
     long durationMs,
     Path out) {
-  private static final long PATIENCE_MS = 90_000;
+  private static final long PATIENCE_MS = 45_000;
   // Short, so that some outages are long enough for a node's copies to be rebuilt elsewhere.
   private static final long REPLACE_AFTER_MS = 10_000;
   // Events lie in a journal for a while too, and go some time after their retention.
@@ -68,7 +68,8 @@ public record Torture(
         cluster.start();
         try (Recorder recorder =
             new Recorder(Target.discover(cluster.urls()), load, true, notebook)) {
-          recorder.finish(torment(cluster, notebook) ? PATIENCE_MS : 0);
+          torment(cluster, notebook);
+          recorder.finish(PATIENCE_MS);
         }
       } finally {
         for (LocalNode node : cluster.nodes()) {
@@ -84,8 +85,7 @@ public record Torture(
     return file;
   }
 
-  /** Returns whether the cluster is well at the end. */
-  private boolean torment(LocalCluster cluster, Notebook notebook) throws InterruptedException {
+  private void torment(LocalCluster cluster, Notebook notebook) throws InterruptedException {
     SplittableRandom random = new SplittableRandom(load.seed());
     long endMs = notebook.nowMs() + durationMs;
     List<Harm> deck = new ArrayList<>();
@@ -100,19 +100,17 @@ public record Torture(
         scene.sleep(0, 3_000);
         try {
           deck.remove(0).episode.play(scene);
-          scene.network.heal();
         } finally {
+          scene.network.heal();
           scene.end();
         }
       } while (durationMs == 0 ? !deck.isEmpty() : notebook.nowMs() < endMs);
       new Scene(cluster, random, notebook).awaitHealth();
-      return true;
     } catch (Scene.Stuck stuck) {
       notebook.broken(Promise.RESUMES, String.valueOf(stuck.getMessage()));
     } catch (IOException | RuntimeException failure) {
       notebook.cannotTell(Promise.RESUMES, "a fault could not be injected: " + failure);
     }
-    return false;
   }
 
   /** Gives each node a movable clock and a debugger; in a sandbox, an address and a disk too. */
