@@ -2,6 +2,7 @@ package dev.magpie.lab.torture.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JacksonException;
 import dev.magpie.protocol.Json;
 import java.io.BufferedReader;
 import java.io.EOFException;
@@ -53,8 +54,7 @@ public final class RecordReader {
     PriorityQueue<Head> heads = new PriorityQueue<>(Comparator.comparing(head -> head.fact.atMs()));
     try {
       for (Path file : files) {
-        InputStream lines = new GZIPInputStream(Files.newInputStream(file), 1 << 16);
-        readers.add(new BufferedReader(new InputStreamReader(lines, UTF_8)));
+        readers.add(new BufferedReader(new InputStreamReader(unzip(file), UTF_8)));
         next(readers, readers.size() - 1).ifPresent(heads::add);
       }
       for (Head head; (head = heads.poll()) != null; ) {
@@ -68,13 +68,26 @@ public final class RecordReader {
     }
   }
 
+  private static InputStream unzip(Path file) throws IOException {
+    return new GZIPInputStream(Files.newInputStream(file), 1 << 16) {
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        try {
+          return super.read(into, offset, length);
+        } catch (EOFException cutOff) {
+          return -1;
+        }
+      }
+    };
+  }
+
   private static Optional<Head> next(List<BufferedReader> readers, int record) throws IOException {
     try {
       String line = readers.get(record).readLine();
       return line == null
           ? Optional.empty()
           : Optional.of(new Head(record, Json.MAPPER.readValue(line, Fact.class)));
-    } catch (EOFException cutOff) {
+    } catch (JacksonException cutOff) {
       return Optional.empty();
     }
   }

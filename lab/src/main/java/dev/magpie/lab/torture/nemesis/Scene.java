@@ -2,6 +2,7 @@ package dev.magpie.lab.torture.nemesis;
 
 import dev.magpie.lab.http.ClusterApi;
 import dev.magpie.lab.http.NodeApi;
+import dev.magpie.lab.http.ResultFeed;
 import dev.magpie.lab.local.LocalCluster;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.lab.torture.history.Fact;
@@ -117,6 +118,18 @@ final class Scene {
       Thread.sleep(POLL_MS);
       if (notebook.nowMs() - startMs > RECOVERY_MS) {
         throw new Stuck("no recovery in " + RECOVERY_MS / 1000 + " s: " + ailment.get());
+      }
+    }
+  }
+
+  /** The results by which a fault is judged must be out before the next fault can delay them. */
+  void awaitResults() throws IOException, InterruptedException {
+    if (demand == Fact.Demand.CARRY_ON) {
+      long ended = settings().layout().windowOf(notebook.nowMs()) - 1;
+      try (ResultFeed feed = ResultFeed.from(cluster.urls(), ended)) {
+        if (feed.next(RECOVERY_MS).isEmpty()) {
+          throw new Stuck("window " + ended + " was not published: " + status().waitingFor());
+        }
       }
     }
   }

@@ -104,6 +104,7 @@ public record Torture(
           scene.network.heal();
           scene.end();
         }
+        scene.awaitResults();
       } while (durationMs == 0 ? !deck.isEmpty() : notebook.nowMs() < endMs);
       new Scene(cluster, random, notebook).awaitHealth();
     } catch (Scene.Stuck stuck) {
