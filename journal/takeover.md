@@ -31,6 +31,25 @@ when storage is down for everyone, logs mostly stay where they are.
 each would have to know when a new publisher needs a part again; as it is, no node but the publisher
 holds any state about a fold, and that state can be lost.
 
+## The storm
+
+The first run on five 2-core VMs showed what the decisions above had missed. With the CPUs saturated,
+each node logged dozens of takeovers in two minutes, and no window was complete. The penalty for
+losing a log did not help, because it only delayed the next wrong verdict by 0.6 s.
+
+The wrong guess was that witnesses would stop this. Under overload the witnesses time out too.
+
+Three changes, made together, took the count to zero in the same test:
+
+- Messages between nodes got threads of their own, and forwarding left the loop that answers pings.
+- Patience is four times the longest delay lately seen to *end*: a round trip to that owner, or the
+  standby's own late tick. Overload announces itself in this way and a dead machine does not, so a
+  healthy cluster still reacts in 0.6 s.
+- A log is taken from an owner that still answers only by a node whose own ticks and appends have
+  been prompt for five seconds.
+
+The price: a node that dies while the machines are saturated is given up after as much as 4.8 s.
+
 ## The clock
 
 The median of the voters' clocks survives one wrong clock, but two that jump together would seal
