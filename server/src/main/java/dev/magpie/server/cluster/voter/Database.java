@@ -11,8 +11,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.jute.InputArchive;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
@@ -25,10 +25,13 @@ final class Database extends ZKDatabase {
   private static final Pattern NUMBERED = Pattern.compile("(?:snapshot|log|before)\\.([0-9a-f]+)");
   private static final int KEPT_SNAPSHOTS = 3;
   private static final int LEAST_ROOM_BYTES = 256 * 1024;
+  private static final long NOT_READ = -1;
 
   private final Consumer<IOException> writeFailed;
   // Not the last applied: the other voters may commit a write before this one has logged it.
   private volatile long lastLogged;
+  // The files must reach this far whenever they are read again.
+  private volatile long syncedZxid = NOT_READ;
 
   Database(Path dir, Consumer<IOException> writeFailed) throws IOException {
     super(new FileTxnSnapLog(dir.toFile(), dir.toFile()));
@@ -150,10 +153,47 @@ final class Database extends ZKDatabase {
     if (isInitialized()) {
       return getDataTreeLastProcessedZxid();
     }
-    dropBlankLog();
-    long zxid = super.loadDataBase();
+    long expected = syncedZxid;
+    File[] logs = FileTxnLog.getLogFiles(allFiles(), 0);
+    if (expected == NOT_READ && logs.length > 0) {
+      LogEnd.mend(logs[logs.length - 1].toPath());
+    }
+    long reached = super.loadDataBase();
+    checkReread(expected == NOT_READ || (reached >= expected && !hasHoles()));
     lastLogged = getmaxCommittedLog();
-    return zxid;
+    syncedZxid = reached;
+    return reached;
+  }
+
+  /** At the end of a term the server reads back what it has logged and not yet applied. */
+  @Override
+  public long fastForwardDataBase() throws IOException {
+    long expected = syncedZxid;
+    long reached = super.fastForwardDataBase();
+    checkReread(reached >= expected);
+    return reached;
+  }
+
+  /** The voter counts as proven, so it must restart if its disk no longer holds what it wrote. */
+  private void checkReread(boolean whole) throws IOException {
+    if (!whole) {
+      IOException lost = new IOException("writes have vanished from its log");
+      writeFailed.accept(lost);
+      throw lost;
+    }
+  }
+
+  @Override
+  public boolean truncateLog(long zxid) throws IOException {
+    // The start of an epoch is a position, but no write.
+    syncedZxid = ZxidUtils.getCounterFromZxid(zxid) == 0 ? 0 : Math.min(zxid, syncedZxid);
+    return super.truncateLog(zxid);
+  }
+
+  @Override
+  public void deserializeSnapshot(InputArchive leadersTree) throws IOException {
+    syncedZxid = 0;
+    super.deserializeSnapshot(leadersTree);
   }
 
   @Override
@@ -162,16 +202,12 @@ final class Database extends ZKDatabase {
     lastLogged = 0;
   }
 
-  /** A power cut can leave the newest log as mere padding, and on all voters at once. */
-  private void dropBlankLog() throws IOException {
-    File[] logs = FileTxnLog.getLogFiles(allFiles(), 0);
-    if (logs.length > 0) {
-      Path newest = logs[logs.length - 1].toPath();
-      byte[] bytes = Files.readAllBytes(newest);
-      if (IntStream.range(0, bytes.length).allMatch(at -> bytes[at] == 0)) {
-        Files.delete(newest);
-      }
-    }
+  /**
+   * A follower that is far behind gets the tree. The log may have holes, and would pass them on.
+   */
+  @Override
+  public boolean isTxnLogSyncEnabled() {
+    return false;
   }
 
   @Override
@@ -195,7 +231,9 @@ final class Database extends ZKDatabase {
   @Override
   public void commit() throws IOException {
     try {
+      long zxid = lastLogged;
       super.commit();
+      syncedZxid = Math.max(syncedZxid, zxid);
     } catch (IOException e) {
       writeFailed.accept(e);
       throw e;
