@@ -56,6 +56,7 @@ public final class Core {
     ingest = new Ingest(context, groupLoops, groups, regions);
     replays = new Replays(context, control);
     Folder.serve(context, control, groups);
+    Keeper.serveAsWitness(context);
     keeper =
         ownsShards
             ? new Keeper(

@@ -99,6 +99,11 @@ public final class Keeper {
     loop.repeat(Standby.PING_MS, this::tick);
   }
 
+  /** For every node, with a keeper or without: any may be asked whether it hears an owner. */
+  public static void serveAsWitness(Context context) {
+    Standby.serveAsWitness(context);
+  }
+
   /** The logs that this node owns. Thread-safe. */
   public List<LogState> states() {
     return states;

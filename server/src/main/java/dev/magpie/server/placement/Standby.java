@@ -89,6 +89,9 @@ final class Standby {
     this.context = context;
     this.loop = loop;
     this.lastTickMs = loop.nowMs();
+  }
+
+  static void serveAsWitness(Context context) {
     context
         .peers()
         .serve(

@@ -62,6 +62,14 @@ class FailureScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
+  void nodesWithoutShardsAreWitnessesToo() {
+    Plan small = Plan.of(3, 1000, 8000);
+    Simulation world = settled(seed, new Plan(8, 2, small.settings(), small.resultsRetentionMs()));
+    world.hosts.get(seed % 2).crash();
+    assertCompleteFor(world, 10_000, FRESH_MS);
+  }
+
+  @RepeatedTest(SEEDS)
   void aNodeThatComesBackFromIsolationSeizesNothing() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, 8000));
     Host host = victim(world);
