@@ -100,10 +100,6 @@ final class GroupState {
     return oldestOpen;
   }
 
-  long checkpoint() {
-    return checkpoint;
-  }
-
   /** An event may be dated up to one window ahead. */
   OpenWindows openWindows() {
     return new OpenWindows(oldestOpen, Math.max(oldestOpen, context.currentWindow() + 1));

@@ -1,0 +1,89 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.Scenario.FRESH_MS;
+import static dev.magpie.server.sim.Scenario.assertCompleteFor;
+import static dev.magpie.server.sim.Scenario.settled;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Limits that the short random runs never meet. The model objects if a batch is saved twice. */
+class RetryScenariosTest {
+  private static final int SAVED = 200;
+  private static final String SHOP = "s".repeat(128);
+  private static final long MINUTE_MS = 60_000;
+
+  private final Simulation world = settled(1, Plan.of(3, 10_000, 8000));
+  private final Layout layout = world.plan.layout();
+  private final Host owner =
+      world.ownerOf(Context.groupLog(layout.groupOf(layout.shardOf("api", SHOP))));
+  private final Host other = world.hosts.get((owner.index + 1) % 3);
+
+  @Test
+  void aReceiptRepeatsForFifteenMinutesAndThenTheRetryIsRefused() {
+    Batch batch = batch(0, 1);
+    assertThat(answerTo(batch)).isEqualTo(SAVED);
+    world.scheduler.runFor(15 * MINUTE_MS - 2 * FRESH_MS);
+    assertThat(answerTo(batch)).isEqualTo(SAVED);
+    world.scheduler.runFor(MINUTE_MS / 2);
+    owner.crash();
+    assertThat(answerTo(batch)).isEqualTo(Refusal.TOO_OLD);
+    assertThat(answerTo(batch(1, 1))).isEqualTo(SAVED);
+  }
+
+  @Test
+  void anOutageDoesNotAgeASession() {
+    Batch batch = batch(0, 1);
+    assertThat(answerTo(batch)).isEqualTo(SAVED);
+    world.hosts.forEach(Host::crash);
+    world.scheduler.leap(60 * MINUTE_MS);
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    assertThat(answerTo(batch)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void aGroupWhoseLogIsAwayRefusesWhatItCannotHoldAndTakesItLater() {
+    world.logs.down.lastFor(300);
+    List<Batch> batches = new ArrayList<>();
+    for (int sequence = 0; sequence < 12; sequence++) {
+      batches.add(batch(sequence, 15_000));
+    }
+    List<CompletableFuture<Integer>> answers =
+        batches.stream().map(batch -> send(owner, batch)).toList();
+    assertThat(answers.get(11)).isCompletedWithValue(Refusal.OVERLOADED);
+    world.scheduler.runFor(FRESH_MS);
+    assertThat(batches).allMatch(batch -> answerTo(batch) == SAVED);
+    assertCompleteFor(world, 20_000, FRESH_MS);
+  }
+
+  private Batch batch(long sequence, int size) {
+    BatchId id = new BatchId("api", "session", sequence);
+    Event event = new Event(world.scheduler.timeOfDayMs(), SHOP, "eu", 1);
+    return Batch.of(id, world.model.send(id, Collections.nCopies(size, event)).events());
+  }
+
+  private int answerTo(Batch batch) {
+    CompletableFuture<Integer> answer = send(other, batch);
+    world.scheduler.runFor(FRESH_MS);
+    return answer.getNow(0);
+  }
+
+  private static CompletableFuture<Integer> send(Host host, Batch batch) {
+    return requireNonNull(host.core())
+        .ingest()
+        .save(batch)
+        .handle((receipt, failure) -> failure == null ? SAVED : ((Refusal) failure).status());
+  }
+}
