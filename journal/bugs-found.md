@@ -40,3 +40,80 @@ Found by reading, as were the next two.
 - "A key above 1/1,025 is listed" needs names of 48 bytes at most.
 
 Only the text was wrong. No published bound was affected.
+
+## Found with the simulation
+
+Most of these were suspected while reading the code, and then shown by a named scenario, which failed
+at the seeds given and passes now. A seed replays only on the code that it ran on, since any change
+shifts the dice. None lost or doubled an event, or broke a bound.
+
+### Two voters that restarted with wrong clocks sealed hours of the future
+
+- **Cause:** a node that did not know the time yet offered its wall clock as its belief. Two such
+  beliefs were a majority, which even the voter that had kept the right time followed.
+- **Fix:** only a node that knows the time has a belief, and one belief outweighs any majority of
+  clocks. A node that starts waits up to 3 s for one.
+- **Test:** `votersThatStartWithWrongClocksLearnTheTimeFromOneThatKnowsIt`, all 16 seeds.
+
+### `latest` went backwards
+
+- **Cause:** a node did not ask the publisher if, by its own time, the next window had not ended. Its
+  time lags when its processor is slow, or when all clocks have just leapt.
+- **Fix:** it always asks; through another node, if its own link to the publisher is bad. The price
+  is a 503 for `latest` while the metadata store has no quorum.
+- **Test:** random seeds 184, 281 and 291, and 32 in all of the first 2,300.
+
+### A backlog listed healthy shards as missing
+
+- **Symptom:** with 2 of 16 shards unreachable, the ninth window of a backlog lacked 14.
+- **Cause:** the publisher works on eight windows at once. While it waited 8 s for the dead group, the
+  others had nothing left to deliver, yet that time counted against them.
+- **Fix:** a group that owes nothing is awaited afresh with each new window.
+- **Test:** `inABacklogOnlyTheUnreachableShardsAreMissing`, 7 of 20 seeds. The first draft made its
+  backlog by a leap of all clocks, which the cluster rightly ignores while a voter is cut off.
+
+### A node that reached the stores but no peers fought for logs
+
+- **Symptom:** over 200 takeovers in a minute, where three would do. A node that came back from
+  isolation seized logs in the same way.
+- **Cause:** after 3 s without any witness, a standby claimed regardless.
+- **Fix:** without a witness, it claims only once the owner's session has ended, or if no other node
+  has one. So an owner that dies along with all three witnesses is replaced only then.
+- **Test:** `aNodeThatReachesOnlyTheStoresDoesNotFightForLogs` and
+  `aNodeThatComesBackFromIsolationSeizesNothing`, all 20 seeds.
+
+### Nodes without shards were asked to be witnesses, and never answered
+
+- **Symptom:** with separate roles, a crash delayed a result by 6 s.
+- **Fix:** every node serves as a witness.
+- **Test:** `nodesWithoutShardsAreWitnessesToo`, all 20 seeds.
+
+### A node with slow storage kept taking logs back
+
+- **Symptom:** 15 of 120 results were more than 3 s late.
+- **Cause:** a node without logs has no sign that it is slow. After each penalty it tried again.
+- **Fix:** before it accepts an offer, it times one read from a log.
+- **Test:** `aSlowNodeGivesUpItsLogsAndSeldomTriesAgain`, seeds 2, 4 and 6.
+
+### A log was taken from an owner that had recovered
+
+- **Cause:** after a storage outage, an owner called itself stuck for 3 s although it was serving.
+- **Fix:** that ends once it serves, a second after its last failure. The check was too sharp as
+  well: it took one balanced instant as settled, while a claim could be on its way. Balance must now
+  hold for 400 ms, and no log may move after that.
+- **Test:** random seeds 211 and 1157.
+
+### Catching up after hours took more than half a minute
+
+- **Cause:** only the owner that sealed an outage's windows knew that they were empty. After one more
+  move, each was looked for in the log by itself.
+- **Fix:** one look at the log reveals the whole gap, to any owner.
+- **Test:** `aRestartAfterHoursDoesNotTurnTheBacklogPartial`, seeds 1, 4 and 5.
+
+### A saved batch was refused with "none is saved"
+
+- **Cause:** a retry whose region was retired meanwhile is refused only if no owner has it. An owner
+  that had been replaced without noticing said that it had not.
+- **Fix:** an owner confirms that it still is one before it says no. A try that is still on its way
+  when the region is retired can yet be saved after another try's 400; [api.md](../docs/api.md) says so.
+- **Test:** `anOwnerThatWasReplacedDoesNotDenyThatABatchIsSaved`, all 20 seeds.

@@ -21,7 +21,7 @@ the clock it would blame everyone; by its own ticks, no time has passed.
 
 **Witnesses.** With one broken link, each end would take the other's logs, again and again. So a
 standby also pings through up to three other nodes, and claims only if one of them reports silence
-too. A node that is cut off hears no witness, and so does not rush to claim.
+too. A node that is cut off hears no witness, and so does not claim while the owner has a session.
 
 **A struggling owner says so.** If its appends stay slow or keep failing, its pulse marks the log
 as stuck. Only a node that is itself doing well takes a log from an owner that still answers, so
@@ -54,5 +54,5 @@ The price: a node that dies while the machines are saturated is given up after a
 
 The median of the voters' clocks survives one wrong clock, but two that jump together would seal
 the future, which cannot be undone. So the agreed time runs on elapsed time; a majority near it may
-correct it, a majority of what the voters *believe* sets it on a node that starts, and only
+correct it, a voter that has kept it passes it to a node that starts, and only
 unanimous clocks may make it leap.
