@@ -1,0 +1,138 @@
+"""Lies told in a real record, one at a time, to show that each judge can fail."""
+
+import json
+
+from judges import JUDGES, answers, receipted, refused
+
+
+def with_result(record, change, wanted=lambda r: len(r["top_merchants"]) == 100):
+    window, result = next((w, r) for w, body in record["results"].items() if wanted(r := json.loads(body)))
+    change(result)
+    return {"results": {window: json.dumps(result).encode()}}
+
+
+def top(change):
+    return lambda record: with_result(record, lambda result: change(result["top_merchants"][0]))
+
+
+def tail(change):
+    return lambda record: with_result(record, lambda result: change(result["regions"][0]["percentiles"][1]))
+
+
+def good(record):
+    return next(b for b in record["batches"] if answers(b, 200) and b["id"][0] == "ties")
+
+
+def good_row(record):
+    event, window = receipted(record, good(record))[0]
+    return next(row for row in record["replay"] if row[:5] == event and row[6] == window)
+
+
+def without(rows, row):
+    at = rows.index(row)
+    return rows[:at] + rows[at + 1:]
+
+
+def with_answer(record, replace=False, **changes):
+    batch = good(record)
+    answer = {**answers(batch, 200)[0], **changes}
+    return {"batches": [{**batch, "attempts": [answer] if replace else [*batch["attempts"], answer]}]}
+
+
+def with_read(record, kind, status, body):
+    return {"reads": [*record["reads"], {"url": "", "kind": kind, "asked": record["first"], "began": 2e10,
+                                         "ended": 2e10, "status": status, "body": body}]}
+
+
+def first_result(record):
+    return record["results"][record["first"]]
+
+
+def redated_on_time(record):
+    at = good(record)["events"][0][0] // record["window_ms"] * record["window_ms"] / 1000 + 0.001
+    return with_answer(record, True, began=at, ended=at, body=b'{"redated": [{"index": 0, "window": 1}]}')
+
+
+def falsely_certain(record):
+    def change(result):
+        rare = next(row[2] for row in record["replay"] if row[6] == result["window"] and row[2].startswith("once-"))
+        result["top_merchants"][99].update(merchant=rare, lower=0, certain=True)
+        result["unlisted_upper"] = 10**9
+    return with_result(record, change, lambda r: r["status"] == "complete" and r["top_merchants"][99:]
+                       and r["top_merchants"][99]["lower"] > 5)
+
+
+def wrong_rollup(record):
+    read = next(r for r in record["reads"] if r["kind"] == "rollup" and r["status"] == 200)
+    return {"reads": [{**read, "body": json.dumps({**json.loads(read["body"]), "events": -1}).encode()}]}
+
+
+def java_row(record):
+    return next(row for row in record["replay"] if row[1].startswith("java-"))
+
+
+# Each gives the parts of the record to replace, or raises StopIteration if the run has nothing to doctor.
+DOCTORS = [
+    ("saved", "one event is lost", lambda r: {"replay": without(r["replay"], good_row(r))}),
+    ("saved", "one event moves a window", lambda r: {
+        "replay": [*without(r["replay"], good_row(r)), (*good_row(r)[:6], good_row(r)[6] + 1)]}),
+    ("once", "one event is doubled", lambda r: {"replay": [*r["replay"], good_row(r)]}),
+    ("two-copies", "a receipt falls in an outage", lambda r: {"alone": [(0, 2e10)]}),
+    ("same-receipt", "a retry is redated", lambda r: with_answer(r, body=json.dumps(
+        {"saved": len(good(r)["events"]), "redated": [{"index": 0, "window": 1}]}).encode())),
+    ("own-window", "a punctual event is redated", redated_on_time),
+    ("refusal", "a refused event is saved", lambda r: {
+        "replay": [*r["replay"], (*next(b for b in r["batches"] if refused(b))["events"][0], 0, r["first"])]}),
+    ("refusal", "a retry is refused", lambda r: with_answer(r, status=400)),
+    ("errors", "a 500", lambda r: with_answer(r, status=500, body=b'{"status": 500, "title": ""}')),
+    ("errors", "no Retry-After", lambda r: with_answer(r, status=503, body=b'{"status": 503, "title": ""}')),
+    ("region-limit", "one region too many", lambda r: {
+        "region_limit": len(next(iter(r["regions"].values()))["regions"]) - 1}),
+    ("java-client", "one event is doubled", lambda r: {"replay": [*r["replay"], java_row(r)]}),
+    ("java-client", "one event is lost", lambda r: {"replay": without(r["replay"], java_row(r))}),
+    ("complete", "one event too many", lambda r: with_result(
+        r, lambda x: x.update(events=x["events"] + 1), lambda x: x["status"] == "complete")),
+    ("complete", "a partial result poses as complete", lambda r: with_result(
+        r, lambda x: x.update(status="complete", missing_shards=[]),
+        lambda x: x["missing_shards"] and x["events"] < sum(row[6] == x["window"] for row in r["replay"]))),
+    ("partial", "an included shard is called missing", lambda r: with_result(
+        r, lambda x: x.update(status="partial", missing_shards=[good_row(r)[5]]),
+        lambda x: x["status"] == "complete" and x["window"] == good_row(r)[6])),
+    ("labelled", "complete with a missing shard", lambda r: with_result(
+        r, lambda x: x.update(status="complete", missing_shards=[3]))),
+    ("counts", "bounds above the truth", top(lambda m: m.update(dict.fromkeys(("count", "lower", "upper"), m["upper"] + 1)))),
+    ("counts", "unlisted_upper is 0", lambda r: with_result(r, lambda x: x.update(unlisted_upper=0))),
+    ("counts", "99 merchants", lambda r: with_result(r, lambda x: x["top_merchants"].pop())),
+    ("counts", "a rare merchant is certain", falsely_certain),
+    ("percentiles", "bounds above the truth", tail(lambda p: p.update(
+        dict.fromkeys(("value_us", "lower_us", "upper_us"), p["upper_us"] + 1)))),
+    ("narrow", "a wide count", top(lambda m: m.update(lower=0))),
+    ("narrow", "a wide percentile", tail(lambda p: p.update(upper_us=p["upper_us"] * 2 + 1))),
+    ("immutable", "one more space", lambda r: with_read(r, "window", 200, first_result(r) + b" ")),
+    ("in-order", "a stream skips", lambda r: {"streams": [r["streams"][0][:1] + r["streams"][0][2:]]}),
+    ("in-order", "a window is missing", lambda r: {"results": dict(list(r["results"].items())[::2])}),
+    ("never-back", "a late 404", lambda r: with_read(r, "window", 404, b"{}")),
+    ("never-back", "an old latest", lambda r: with_read(r, "latest", 200, first_result(r))),
+    ("stable-replay", "an earlier replay had more", lambda r: {
+        "replays": [{**r["replays"][0], "rows": [*r["replays"][0]["rows"], good_row(r)]}]}),
+    ("placement", "an event in a second shard", lambda r: {
+        "replay": [good_row(r), (*good_row(r)[:5], good_row(r)[5] ^ 1, 0)]}),
+    ("rollup", "a wrong total", wrong_rollup),
+    ("fold", "a wrong total", lambda r: {"fold": [{**next(iter(r["fold"])), "events": -1}, *r["fold"][1:]]}),
+    ("recovers", "a batch is never answered", lambda r: with_answer(r, True, status=503)),
+    ("surface", "a page is missing", lambda r: {"surface": {"GET /doctored": (404, 200)}}),
+]
+
+
+def try_doctors(record):
+    """For each lie that the record allows: whether its judge makes a complaint that it did not make before."""
+    caught, before = {}, {}
+    for name, lie, doctor in DOCTORS:
+        try:
+            doctored = {**record, **doctor(record)}
+        except StopIteration:
+            continue
+        if name not in before:
+            before[name] = set(JUDGES[name](record))
+        caught[f"{name}: {lie}"] = any(case and case not in before[name] for case in JUDGES[name](doctored))
+    return caught

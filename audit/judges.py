@@ -1,0 +1,433 @@
+"""One judge for each promise. A judge reads a record, and yields None for each case that is right
+and a sentence for each that is wrong. A judge that yields nothing has checked nothing."""
+
+import json
+from bisect import bisect_right
+from collections import Counter, defaultdict
+from itertools import accumulate
+
+JUDGES = {}
+REFUSED = (400, 401, 403, 413)
+QUANTILES = {0.5: 500, 0.99: 990, 0.999: 999}
+
+
+def judge(function):
+    JUDGES[function.__name__.replace("_", "-")] = function
+    return function
+
+
+def derived(*keys):
+    """Works something out once for each version of those parts of the record."""
+    def wrap(function):
+        known = []
+
+        def cached(record):
+            for parts, value in known:
+                if all(part is record[key] for part, key in zip(parts, keys)):
+                    return value
+            known[1:] = [([record[key] for key in keys], function(record))]
+            return known[-1][1]
+        return cached
+    return wrap
+
+
+def unless(right, complaint, *about):
+    return None if right else f"{complaint}: {about!r:.600}"
+
+
+def answers(batch, *statuses):
+    return [a for a in batch["attempts"] if a["status"] in statuses]
+
+
+def receipted(record, batch):
+    """The batch's events, each with the window that its first receipt gives it."""
+    moved = {r["index"]: r["window"] for r in json.loads(answers(batch, 200)[0]["body"])["redated"]}
+    return [(e, moved.get(i, e[0] // record["window_ms"])) for i, e in enumerate(batch["events"])]
+
+
+def refused(batch):
+    return not answers(batch, 200) and (batch["kind"] in ("bad", "torn") or bool(answers(batch, *REFUSED)))
+
+
+@derived("batches", "replay")
+def ledger(record):
+    """What receipts promise, what may have been saved without one, and what the replay holds."""
+    promised, unknown = Counter(), Counter()
+    for batch in record["batches"]:
+        if answers(batch, 200):
+            promised.update(receipted(record, batch))
+        elif not refused(batch):
+            unknown.update(batch["events"])
+    return promised, unknown, Counter((row[:5], row[6]) for row in record["replay"] if not row[1].startswith("java-"))
+
+
+@derived("replay")
+def rows_by_window(record):
+    rows = defaultdict(list)
+    for row in record["replay"]:
+        rows[row[6]].append(row)
+    return rows
+
+
+class Truth:
+    def __init__(self, rows, window_ms):
+        self.events = len(rows)
+        self.redated = sum(row[0] // window_ms != row[6] for row in rows)
+        self.counts = Counter(row[2] for row in rows)
+        self.latencies = defaultdict(list)
+        for row in sorted(rows, key=lambda row: row[4]):
+            self.latencies[row[3]].append(row[4])
+
+
+def truth_of(record, results):
+    rows = []
+    for result in results:
+        missing = set(result["missing_shards"])
+        rows += [row for row in rows_by_window(record)[result["window"]] if row[5] not in missing]
+    return Truth(rows, record["window_ms"])
+
+
+@derived("results", "replay")
+def published(record):
+    results = [json.loads(body) for body in record["results"].values()]
+    return [(result, truth_of(record, [result])) for result in results]
+
+
+@derived("reads", "streams")
+def sightings(record):
+    """Each result that any reader got in any way, as (window, bytes, when, where)."""
+    seen = [(e["id"], e["body"], e["ended"], e["url"]) for stream in record["streams"] for e in stream]
+    windows = {}
+    for read in record["reads"]:
+        if read["status"] == 200 and read["kind"] in ("latest", "window", "range"):
+            for line in read["body"].splitlines():
+                window = windows.get(line) or windows.setdefault(line, json.loads(line)["window"])
+                seen.append((read["asked"] if read["kind"] == "window" else window, line, read["ended"], read["url"]))
+    return seen
+
+
+@judge
+def saved(record):
+    """An acknowledged event is never lost, and lies in the window that its receipt gives."""
+    promised, _, found = ledger(record)
+    for (event, window), times in promised.items():
+        yield unless(found[event, window] >= times, "acknowledged, and not in its window's replay", event, window)
+
+
+@judge
+def once(record):
+    """No event is saved more often than it was sent, however it is retried. None is invented or altered."""
+    promised, unknown, found = ledger(record)
+    extra = Counter()
+    for (event, window), times in found.items():
+        extra[event] += max(0, times - promised[event, window])
+    for event, times in extra.items():
+        yield unless(times <= unknown[event], "saved without being sent that often", event, times)
+
+
+@judge
+def two_copies(record):
+    """Nothing new is acknowledged while only one node runs."""
+    for began, ended in record["alone"]:
+        for batch in record["batches"]:
+            if batch["attempts"] and began < min(a["began"] for a in batch["attempts"]) < ended:
+                early = [a for a in answers(batch, 200) if a["ended"] < ended]
+                yield unless(not early, "acknowledged by a lone node", batch["id"], early)
+
+
+@judge
+def same_receipt(record):
+    """A receipt covers the whole batch, and a retry through any node gets the same one."""
+    for batch in record["batches"]:
+        receipts = [json.loads(a["body"]) for a in answers(batch, 200)]
+        for receipt in receipts:
+            yield unless(receipt == receipts[0] and receipt["saved"] == len(batch["events"]),
+                         "wrong or differing receipt", batch["id"], receipt, receipts[0])
+
+
+@judge
+def own_window(record):
+    """An event counts in its own window if that is open, so surely if it is sent and saved within it."""
+    length = record["window_ms"]
+    for batch in record["batches"]:
+        if answers(batch, 200):
+            began, ended = min(a["began"] for a in batch["attempts"]), answers(batch, 200)[0]["ended"]
+            for event, window in receipted(record, batch):
+                own = event[0] // length
+                if own * length <= began * 1000 and ended * 1000 < (own + 1) * length:
+                    yield unless(window == own, "on time, yet redated", batch["id"], event, window, began, ended)
+
+
+@judge
+def refusal(record):
+    """A bad batch is refused and none of it is saved. A good batch is never refused."""
+    promised, unknown, found = ledger(record)
+    present, excused = {e for e, _ in found}, {e for e, _ in promised} | set(unknown)
+    for batch in record["batches"]:
+        if batch["kind"] == "bad":
+            yield unless(not answers(batch, 200, 409), "a bad batch was not refused", batch["id"], batch["sent"])
+        elif batch["kind"] != "new-region" or answers(batch, 200):
+            yield unless(not answers(batch, *REFUSED), "a good batch was refused", batch["id"], answers(batch, *REFUSED))
+        if refused(batch):
+            leaked = [e for e in batch["events"] if e in present and e not in excused]
+            yield unless(not leaked, "refused, yet saved", batch["id"], leaked)
+
+
+@judge
+def errors(record):
+    """Only documented statuses occur. Errors are problem documents that name the field; 429 and 503 say when to retry."""
+    for batch in record["batches"]:
+        for answer in batch["attempts"]:
+            status = answer["status"]
+            if status not in (0, 200):
+                problem = json.loads(answer["body"]) if answer["body"].startswith(b"{") else {}
+                right = status in (*REFUSED, 409, 429, 503) and problem.get("status") == status and "title" in problem
+                right = right and (status not in (429, 503) or answer["retry_after"])
+                right = right and (status != 400 or "field" not in batch or problem.get("field") == batch["field"])
+                yield unless(right, "wrong error", batch["id"], batch.get("field"), answer)
+    for read in record["reads"]:
+        if read["kind"] in ("latest", "window", "range") and read["status"]:
+            yield unless(read["status"] in (200, 404, 429, 503), "wrong status", read)
+
+
+@judge
+def region_limit(record):
+    """Regions are registered for the whole cluster, never past the limit, and refused only at it."""
+    listed, used = record["regions"], {row[3] for row in record["replay"]}
+    for url, regions in listed.items():
+        yield unless(used <= set(regions["regions"]) and len(regions["regions"]) <= record["region_limit"],
+                     "a saved region is not listed, or there are too many", url, regions, used)
+        for batch in record["batches"]:
+            if batch["kind"] == "new-region" and refused(batch):
+                yield unless(len(regions["regions"]) == record["region_limit"], "refused below the limit", batch["id"])
+
+
+@judge
+def java_client(record):
+    """What the Java client reports as saved is in the replay once, unaltered, and it accounts for every event."""
+    if record["client"]:
+        report, events = record["client"]["report"], record["client"]["events"]
+        rows = [row for row in record["replay"] if row[1].startswith("java-")]
+        sent, found = Counter((e[0] + report["shift_ms"], *e[1:]) for e in events), Counter(row[:5] for row in rows)
+        for event, times in found.items():
+            yield unless(times <= sent[event], "saved without being sent that often", event)
+        redated = sum(row[0] // record["window_ms"] != row[6] for row in rows)
+        yield unless(report["saved"] <= len(rows) <= report["saved"] + report["unknown"]
+                     and report["redated"] <= redated <= report["redated"] + report["unknown"]
+                     and report["saved"] + report["dropped"] + report["unknown"] == len(events),
+                     "the client's account differs from the replay", report, len(events), len(rows), redated)
+
+
+def total_cases(answer, truth):
+    regions = sorted((r["region"], r["events"]) for r in answer["regions"])
+    yield unless(answer["events"] == truth.events, "wrong events", answer["window"], answer["events"], truth.events)
+    yield unless(regions == sorted((r, len(v)) for r, v in truth.latencies.items()), "wrong regions", answer["window"])
+
+
+def count_cases(answer, truth):
+    top, window = answer["top_merchants"], answer["window"]
+    names, counts = {m["merchant"] for m in top}, [m["count"] for m in top]
+    yield unless(len(names) == len(top) == min(100, len(truth.counts)) and counts == sorted(counts, reverse=True),
+                 "not the top 100, largest first", window, len(top), len(truth.counts))
+    ascending = sorted(truth.counts.values())
+    for m in top:
+        true = truth.counts[m["merchant"]]
+        yield unless(m["lower"] <= min(true, m["count"]) and max(true, m["count"]) <= m["upper"] and true > 0,
+                     "count out of bounds", window, m, true)
+        if m["certain"]:
+            yield unless(len(ascending) - bisect_right(ascending, true) < 100, "falsely certain", window, m, true)
+    unlisted = max((n for name, n in truth.counts.items() if name not in names), default=0)
+    yield unless(unlisted <= answer["unlisted_upper"], "unlisted_upper is too low", window, unlisted)
+
+
+def percentiles_of(answer, truth):
+    for region in answer["regions"]:
+        values = truth.latencies.get(region["region"])
+        for p in region["percentiles"] if values else []:
+            rank = -(-QUANTILES[p["q"]] * len(values) // 1000)
+            yield p, values, rank, (answer["window"], region["region"], p, values[rank - 1])
+
+
+def percentile_cases(answer, truth):
+    for region in answer["regions"]:
+        yield unless([p["q"] for p in region["percentiles"]] == list(QUANTILES), "wrong q", answer["window"], region)
+    for p, values, rank, about in percentiles_of(answer, truth):
+        yield unless(all(p["lower_us"] <= v <= p["upper_us"] for v in (values[rank - 1], p["value_us"])),
+                     "percentile out of bounds", *about)
+
+
+def all_cases(answer, truth):
+    for cases in (total_cases, count_cases, percentile_cases):
+        yield from cases(answer, truth)
+
+
+def totals(record, status):
+    for result, truth in published(record):
+        if result["status"] == status:
+            yield from total_cases(result, truth)
+            yield unless(result["redated_events"] == truth.redated, "wrong redated_events", result["window"])
+
+
+@judge
+def complete(record):
+    """In a complete result every shard enters exactly once: all its totals equal the replay's."""
+    return totals(record, "complete")
+
+
+@judge
+def partial(record):
+    """In a partial result every shard that is not listed as missing enters exactly once, and no other."""
+    return totals(record, "partial")
+
+
+@judge
+def labelled(record):
+    """A result is `partial` exactly when it lists missing shards, and never with `--partial-after never`."""
+    for result, _ in published(record):
+        missing, start = result["missing_shards"], result["window"] * record["window_ms"]
+        yield unless(result["status"] == ("partial" if missing else "complete")
+                     and len(set(missing) & set(range(256))) == len(missing)
+                     and not (missing and record["partial_after"] == "never")
+                     and (result["start_ms"], result["end_ms"]) == (start, start + record["window_ms"]),
+                     "wrong label", result["window"], result["status"], missing)
+
+
+@judge
+def counts(record):
+    """The list has 100 merchants or all, largest first. Bounds, `certain` and `unlisted_upper` are true."""
+    for result, truth in published(record):
+        yield from count_cases(result, truth)
+
+
+@judge
+def percentiles(record):
+    """Each region has p50, p99 and p99.9, and the true value and the estimate lie within the bounds."""
+    for result, truth in published(record):
+        yield from percentile_cases(result, truth)
+
+
+@judge
+def narrow(record):
+    """Intervals are as narrow as docs/error-bounds.md and its latency page say."""
+    for result, truth in published(record):
+        share = 14 if any(len(name.encode()) > 48 for name in truth.counts) else 10
+        for m in result["top_merchants"]:
+            yield unless((m["upper"] - m["lower"]) * 10_000 <= share * truth.events, "wide count", result["window"], m)
+        for p, values, rank, about in percentiles_of(result, truth):
+            width, slack = p["upper_us"] - p["lower_us"], (len(values) - rank) // 50
+            yield unless(width == 0 or (width * 128 < p["lower_us"] and len(values) > 1024
+                                        and values[max(0, rank - 1 - slack)] <= p["lower_us"]
+                                        and p["upper_us"] <= values[rank - 1 + slack]), "wide percentile", *about)
+
+
+@judge
+def immutable(record):
+    """A published window is the same bytes from every node, in every form, for ever."""
+    known = dict(record["results"])
+    for window, body, when, url in sightings(record):
+        yield unless(known.setdefault(window, body) == body, "a result changed", window, url, when, body)
+
+
+@judge
+def in_order(record):
+    """Every window has a result, none before its end. Ranges and resumed streams have no gap or repeat."""
+    def consecutive(windows, first):
+        return windows == list(range(first, first + len(windows)))
+
+    yield unless(consecutive(list(record["results"]), record["first"]), "a window has no result", list(record["results"]))
+    for stream in record["streams"]:
+        for before, event in zip([{"id": record["first"] - 1}, *stream], stream):
+            yield unless(event["id"] == before["id"] + 1, "the stream jumps", before["id"], event["id"], event["url"])
+    for read in record["reads"]:
+        if read["kind"] == "range" and read["status"] == 200:
+            windows = [json.loads(line)["window"] for line in read["body"].splitlines()]
+            yield unless(consecutive(windows, read["asked"][0]) and max(windows, default=0) <= read["asked"][1],
+                         "wrong range", read["asked"], windows)
+    for window, _, when, url in sightings(record):
+        yield unless(when * 1000 >= (window + 1) * record["window_ms"], "published early", window, when, url)
+
+
+@judge
+def never_back(record):
+    """Once anyone has seen a window, no node calls it or an earlier one unpublished, or an earlier one the latest."""
+    seen = sorted((when, window) for window, _, when, _ in sightings(record))
+    newest = [0, *accumulate((window for _, window in seen), max)]
+    for read in record["reads"]:
+        known = newest[bisect_right(seen, (read["began"], 0))]
+        about = (known, {k: v for k, v in read.items() if k != "body"})
+        if read["kind"] == "window" and read["status"] == 404:
+            yield unless(read["asked"] > known, "404 for a published window", *about)
+        elif read["kind"] == "latest" and read["status"] in (200, 404):
+            window = json.loads(read["body"]).get("window", 0)
+            yield unless(window >= known, "a stale latest", window, *about)
+        elif read["kind"] == "range" and read["status"] == 200:
+            first, last = read["asked"]
+            yield unless(first + len(read["body"].splitlines()) > min(last, known), "a range cut short", *about)
+
+
+@judge
+def stable_replay(record):
+    """A window's replay is the same from every node, during faults and after them."""
+    for replay in record["replays"]:
+        first, last = replay["asked"]
+        final = [row for window in range(first, last + 1) for row in rows_by_window(record)[window]]
+        yield unless(sorted(replay["rows"]) == sorted(final), "replays differ", replay["url"], replay["asked"],
+                     len(replay["rows"]), len(final))
+
+
+@judge
+def placement(record):
+    """An event's source picks one of `spread` rows of shards, and its merchant a column."""
+    columns, row_of, column_of = 256 // record["spread"], {}, {}
+    for source, merchant, shard in {(row[1], row[2], row[5]) for row in record["replay"]}:
+        place = (row_of.setdefault(source, shard // columns), column_of.setdefault(merchant, shard % columns))
+        yield unless(0 <= shard < 256 and divmod(shard, columns) == place, "misplaced", source, merchant, shard)
+
+
+@judge
+def rollup(record):
+    """A rollup's totals are exact and its bounds hold, over the shards that its windows include."""
+    results = {result["window"]: result for result, _ in published(record)}
+    for read in {r["body"]: r for r in record["reads"] if r["kind"] == "rollup" and r["status"] == 200}.values():
+        answer, (first, last) = json.loads(read["body"]), read["asked"]
+        windows = range(answer.get("from", first), answer.get("to", last) + 1)
+        yield from all_cases({**answer, "window": windows}, truth_of(record, [results[w] for w in windows]))
+
+
+@judge
+def fold(record):
+    """`magpie fold` gives a true result for each window of a file, in order."""
+    if record["fold"]:
+        rows = defaultdict(list)
+        for event in record["client"]["events"]:
+            rows[event[0] // 20_000].append((*event, 0, event[0] // 20_000))
+        yield unless([r["window"] for r in record["fold"]] == list(range(min(rows), max(rows) + 1)), "wrong windows")
+        for result in record["fold"]:
+            yield from all_cases(result, Truth(rows[result["window"]], 20_000))
+
+
+@judge
+def recovers(record):
+    """After each fault the cluster repairs itself and publishes again, and every retried batch gets its answer."""
+    for fault in record["faults"]:
+        yield unless(not fault["stuck"], "no recovery", fault["name"], fault["stuck"])
+    for batch in record["batches"]:
+        if batch["kind"] in ("valid", "new-region"):
+            yield unless(answers(batch, 200, 409, *REFUSED), "never answered", batch["id"], batch["attempts"][-1:])
+
+
+@judge
+def surface(record):
+    """The promised pages exist on every node, `magpie verify` passes, and commands give the promised exit status."""
+    for what, (got, expected) in record["surface"].items():
+        yield unless(got == expected, "wrong status", what, got, expected)
+
+
+def verdicts(record):
+    """For each promise: how many cases were checked, how many are wrong, and the first of those."""
+    out = {}
+    for name, function in JUDGES.items():
+        cases = list(function(record))
+        wrong = [case for case in cases if case]
+        out[name] = {"cases": len(cases), "wrong": len(wrong), "examples": wrong[:5]}
+    return out

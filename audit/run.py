@@ -1,0 +1,247 @@
+#!/usr/bin/env python3
+"""Runs clusters under hostile traffic and faults, judges what was seen, and writes a report. See README.md."""
+
+import argparse
+import json
+import pickle
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import traffic
+from cluster import FAULTS, MAGPIE, PATIENCE, Cluster, Stuck, call
+from doctors import DOCTORS, try_doctors
+from judges import JUDGES, answers, verdicts
+
+HERE = Path(__file__).resolve().parent
+RUNS = {
+    "a": dict(nodes=3, spread=16, window_ms=1000, partial_after="1s", client=True, faults=
+              "kill-publisher pause-all-but-one flap wiped last-copy-old damaged rotten crash-all-old cut-publisher cut-one-link"),
+    "b": dict(nodes=5, spread=256, window_ms=2000, partial_after="1500ms", client=True, faults=
+              "kill-two pause-two pause-publisher cascade clean-stop damaged last-copy-wiped crash-all-old cut-minority clock-slow"),
+    "c": dict(nodes=3, spread=1, window_ms=2000, partial_after="never", client=False, faults=
+              "kill kill-two pause-publisher stop-all crash-all-wiped crash-all-damaged ancient last-copy-rotten cut-outgoing add-node clock-fast-crash-all"),
+    "d": dict(nodes=5, spread=1, window_ms=1000, partial_after="3s", client=True, faults=
+              "kill-two pause-all-but-one flap wiped old rotten last-copy-old crash-all cut-publisher clock-fast"),
+}
+PAGES = ["/v1/status", "/metrics", "/-/healthy", "/-/ready", "/openapi.json", "/"]
+CLIENT_SECONDS, CLIENT_RATE = 90, 2500
+
+
+def magpie(*arguments):
+    return subprocess.run([MAGPIE, *map(str, arguments)], capture_output=True, timeout=5 * PATIENCE)
+
+
+def free_ports():
+    while True:
+        base = random.SystemRandom().randrange(10_000, 32_000)
+        try:
+            for port in range(base, base + 40):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base
+        except OSError:
+            pass
+
+
+def fetch(cluster, url, path):
+    got = []
+    cluster.until(lambda: got.append(call(url, "GET", path, timeout=PATIENCE)) or got[-1][0] == 200, f"{url}{path}")
+    return got[-1][1]
+
+
+def exercise(cluster, load, record, folder, faults):
+    """Traffic and faults, until every sender has its answers."""
+    url = cluster.urls()[0]
+    regions = json.dumps({"regions": traffic.REGIONS, "limit": traffic.REGION_LIMIT})
+    cluster.until(lambda: call(url, "PUT", "/v1/regions", regions)[0] == 200, "the regions")
+    cluster.settle()
+    cluster.snapshot(cluster.ancient, "ancient")
+    record["first"] = json.loads(fetch(cluster, url, f"/v1/windows?from=0&to={2**40}").splitlines()[0])["window"]
+    client = record["client"] and subprocess.Popen(
+        [MAGPIE, "load", "--url", ",".join(cluster.urls()), "--csv", folder / "client.csv"],
+        stdout=subprocess.PIPE, stderr=open(folder / "client.log", "w"))
+    try:
+        load.start()
+        for name in faults:
+            cluster.wait(1, 3)
+            fault = {"name": name, "steps": [], "stuck": None}
+            record["faults"].append(fault)
+            try:
+                FAULTS[name](cluster)
+                load.watch()
+                cluster.settle()
+                cluster.note("repaired")
+            except Stuck as stuck:
+                fault["stuck"] = str(stuck)
+                cluster.send(cluster.nodes, signal.SIGCONT)
+                break
+            finally:
+                print(folder.name, name, fault["stuck"] or "", file=sys.stderr)
+        if client:
+            record["client"]["report"] = json.loads(client.communicate(timeout=3 * PATIENCE)[0].splitlines()[-1])
+    finally:
+        if client:
+            client.kill()
+    load.quiet.set()
+    deadline = time.time() + PATIENCE
+    for sender in load.senders:
+        sender.join(max(0, deadline - time.time()))
+    time.sleep(4)  # The senders whose clocks are 3 s fast have written that far ahead.
+    load.over.set()
+    for thread in load.senders + load.readers:
+        thread.join()
+
+
+def collect(cluster, record, folder):
+    """The last word: every result from every node, the whole replay, and what the commands say."""
+    urls = [n["url"] for name, n in cluster.nodes.items() if cluster.alive(name)]
+    first, last = record["first"], int(time.time() * 1000) // record["window_ms"]
+    for url in urls:
+        fetch(cluster, url, f"/v1/windows/{last}")
+        body = fetch(cluster, url, f"/v1/windows?from={first}&to={last}")
+        record["reads"].append({"url": url, "kind": "range", "asked": (first, last), "began": time.time(),
+                                "ended": time.time(), "status": 200, "body": body})
+        record["results"] = {json.loads(line)["window"]: line for line in body.splitlines()}
+        record["regions"][url] = json.loads(fetch(cluster, url, "/v1/regions"))
+        for page in [*PAGES, f"/v1/rollup?from={first}&to={first}"]:
+            record["surface"][f"GET {url}{page}"] = (call(url, "GET", page, timeout=PATIENCE)[0], 200)
+    span = ("--url", urls[-1], "--from", first, "--to", last)
+    commands = [(("replay", *span), 0), (("verify", *span), 0), (("status", "--url", urls[0]), 0),
+                (("verify", "--url", urls[0], "--from", last + 10**6, "--to", last + 10**6), 1), (("replay",), 2)]
+    if record["client"]:
+        commands.append((("fold", folder / "client.csv", "--window", "20s", "--spread", record["spread"]), 0))
+    with ThreadPoolExecutor(3) as pool:
+        outputs = pool.map(lambda command: magpie(*command[0]), commands)
+        record["replay"] = traffic.parse_replay(fetch(cluster, urls[0], f"/v1/replay?from={first}&to={last}"))
+    for (command, expected), done in zip(commands, outputs):
+        record["surface"]["magpie " + " ".join(map(str, command))] = (done.returncode, expected)
+        if command[0] == "replay" and done.returncode == 0:
+            record["replays"].append({"url": "magpie replay", "asked": (first, last), "rows": traffic.parse_replay(done.stdout)})
+        elif command[0] == "fold":
+            record["fold"] = [json.loads(line) for line in done.stdout.splitlines()]
+    record["replays"][:0] = [{"url": r["url"], "asked": r["asked"], "rows": traffic.parse_replay(r["body"])}
+                             for r in record["reads"] if r["kind"] == "replay" and r["status"] == 200]
+
+
+def figures(record):
+    results = [json.loads(body) for body in record["results"].values()]
+    statuses = Counter(a["status"] for b in record["batches"] for a in b["attempts"])
+    return {
+        "batches sent over HTTP": len(record["batches"]),
+        "answers to them (0 is none)": ", ".join(f"{s}: {n}" for s, n in sorted(statuses.items())),
+        "batches with several receipts": sum(len(answers(b, 200)) > 1 for b in record["batches"]),
+        "events in the replay": len(record["replay"]),
+        "of them from the Java client": sum(row[1].startswith("java-") for row in record["replay"]),
+        "reads": len(record["reads"]) + sum(map(len, record["streams"])),
+        "results": len(results),
+        "partial results": sum(r["status"] == "partial" for r in results),
+        "inexact counts": sum(m["lower"] < m["upper"] for r in results for m in r["top_merchants"]),
+        "inexact percentiles": sum(p["lower_us"] < p["upper_us"] for r in results for g in r["regions"] for p in g["percentiles"]),
+    }
+
+
+def one_run(name, seed, folder, own_network, only_faults):
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    plan, rng = RUNS[name], random.Random(f"{seed} {name}")
+    record = {**plan, "faults": [], "batches": [], "reads": [], "streams": [], "alone": [], "replays": [], "fold": [],
+              "regions": {}, "surface": {}, "region_limit": traffic.REGION_LIMIT}
+    if plan["client"]:
+        record["client"] = {"events": traffic.client_file(folder / "client.csv", rng, CLIENT_SECONDS, CLIENT_RATE)}
+    cluster = Cluster(folder / "cluster", rng, record, own_network)
+    faults = list(filter(cluster.can, (only_faults or plan["faults"]).split()))
+    rng.shuffle(faults)
+    summary = {"faults": record["faults"], "verdicts": {}, "doctors": {}, "figures": {}, "unfinished": None}
+    try:
+        cluster.start(*map(str, ["--nodes", plan["nodes"], "--base-port", free_ports(), "--spread", plan["spread"],
+                                 "--window", f"{plan['window_ms']}ms", "--partial-after", plan["partial_after"]]))
+        exercise(cluster, traffic.Traffic(cluster, record, f"{seed} {name}"), record, folder, faults)
+        collect(cluster, record, folder)
+    except Stuck as stuck:
+        summary["unfinished"] = str(stuck)
+    finally:
+        cluster.refresh()
+        cluster.send(cluster.nodes, signal.SIGKILL)
+        (folder / "record.pickle").write_bytes(pickle.dumps(record))
+    if not summary["unfinished"]:
+        summary.update(verdicts=verdicts(record), doctors=try_doctors(record), figures=figures(record))
+    (folder / "summary.json").write_text(json.dumps(summary, indent=1))
+
+
+def report(seed, commit, seconds, runs):
+    """Gives the report, and whether all is well."""
+    def table(head, rows):
+        return ["", *("| " + " | ".join(map(str, row)) + " |" for row in [head, ["---"] * len(head), *rows]), ""]
+
+    doctors = [(lie, caught) for run in runs.values() for lie, caught in run["doctors"].items()]
+    trouble = [f"Run {n} could not be judged: {run['unfinished']}" for n, run in runs.items() if run["unfinished"]]
+    trouble += [f"Run {n}, {f['name']}: {f['stuck']}" for n, run in runs.items() for f in run["faults"] if f["stuck"]]
+    trouble += [f"A judge missed a lie: {lie}" for lie, caught in doctors if not caught]
+    promises = []
+    for name, function in JUDGES.items():
+        found = {n: run["verdicts"][name] for n, run in runs.items() if run["verdicts"]}
+        cases, wrong = (sum(v[key] for v in found.values()) for key in ("cases", "wrong"))
+        lies = len({lie for lie, caught in doctors if caught and lie.startswith(name + ":")})
+        promises.append([name, function.__doc__, "**broken**" if wrong else "kept" if cases else "not checked",
+                         f"{cases:,}", wrong, f"{lies} of {sum(d[0] == name for d in DOCTORS)}"])
+        trouble += [f"Run {n}, {name}: {example}" for n, v in found.items() for example in v["examples"][:3]]
+    lines = ["# Audit report", "", f"Commit `{commit}`, by `audit/run.py --seed {seed}`, in {seconds:.0f} s.",
+             "[README.md](README.md) says how each promise is judged, and lists those that are **not checked** at all."]
+    lines += table(["Judge", "Promise", "Verdict", "Cases", "Wrong", "Lies caught"], promises)
+    if trouble:
+        lines += ["## What went wrong", "", "```", *trouble, "```", ""]
+    rows = [[key, *(RUNS[n][key] for n in runs)] for key in ("nodes", "spread", "window_ms", "partial_after")]
+    rows += [["faults, in order", *(", ".join(f["name"] for f in run["faults"]) for run in runs.values())]]
+    keys = dict.fromkeys(key for run in runs.values() for key in run["figures"])
+    rows += [[key, *(run["figures"].get(key, "") for run in runs.values())] for key in keys]
+    return "\n".join([*lines, "## The runs", *table(["", *runs], rows)]), not trouble
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6))
+    parser.add_argument("--runs", default="".join(RUNS), help="which runs, as letters (%(default)s)")
+    parser.add_argument("--faults", default="", help="these in place of each run's own: " + " ".join(FAULTS))
+    parser.add_argument("--report", type=Path, default=HERE / "report.md")
+    parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
+    parser.add_argument("--own-network", action="store_true", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if options.inside:
+        return one_run(options.runs, options.seed, options.inside, options.own_network, options.faults)
+
+    subprocess.run([MAGPIE, "--version"], check=True, stdout=sys.stderr)
+    commit = subprocess.check_output(["git", "describe", "--always", "--dirty"], cwd=HERE, text=True).strip()
+    began, root = time.time(), Path(tempfile.mkdtemp(prefix=f"magpie-audit-{options.seed}-"))
+    namespace = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
+    own_network = bool(shutil.which("unshare")) and subprocess.run([*namespace, "nft", "list", "ruleset"]).returncode == 0
+    print(f"Seed {options.seed}, in {root}." + ("" if own_network else " No partitions: they need root and nft."), file=sys.stderr)
+
+    def launch(name):
+        (root / name).mkdir()
+        command = [sys.executable, __file__, "--inside", root / name, "--runs", name,
+                   "--seed", str(options.seed), "--faults", options.faults]
+        if subprocess.run([*namespace, *command, "--own-network"] if own_network else command).returncode:
+            return {"faults": [], "verdicts": {}, "doctors": {}, "figures": {}, "unfinished": "the audit itself failed"}
+        return json.loads((root / name / "summary.json").read_text())
+
+    with ThreadPoolExecutor(2) as pool:
+        runs = dict(zip(options.runs, pool.map(launch, options.runs)))
+    text, well = report(options.seed, commit, time.time() - began, runs)
+    options.report.write_text(text)
+    print(text)
+    if well:
+        shutil.rmtree(root)
+    else:
+        print(f"The records and the nodes' logs are kept in {root}", file=sys.stderr)
+    return 0 if well else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
