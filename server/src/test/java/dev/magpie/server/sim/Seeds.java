@@ -6,8 +6,9 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ForkJoinPool;
-import java.util.stream.LongStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /** Runs a range of seeds side by side, and sums up what they found and reached. */
@@ -31,8 +32,6 @@ public final class Seeds {
         (path, times) ->
             System.out.printf(
                 "%-34s %,11d times in %,7d seeds%n", path, times, seeds.seedsReaching(path)));
-    seeds.failures.forEach(
-        (seed, failure) -> System.out.printf("seed %d: %.300s%n", seed, failure));
     System.out.printf(
         "%d of %d seeds failed; %d simulated minutes%n",
         seeds.failures.size(), count, seeds.simulatedMs / 60_000);
@@ -42,13 +41,19 @@ public final class Seeds {
   static Seeds run(long first, long count, int threads) {
     silenceNodes();
     Seeds seeds = new Seeds();
-    ForkJoinPool pool = new ForkJoinPool(threads);
-    try {
-      pool.submit(() -> LongStream.range(first, first + count).parallel().forEach(seeds::run))
-          .join();
-    } finally {
-      pool.shutdown();
-    }
+    AtomicLong next = new AtomicLong(first);
+    Runnable work =
+        () -> {
+          for (long seed = next.getAndIncrement();
+              seed < first + count;
+              seed = next.getAndIncrement()) {
+            seeds.run(seed);
+          }
+        };
+    Stream.generate(() -> CompletableFuture.runAsync(work, task -> new Thread(task).start()))
+        .limit(threads)
+        .toList()
+        .forEach(CompletableFuture::join);
     return seeds;
   }
 
@@ -100,5 +105,6 @@ public final class Seeds {
 
   private synchronized void failed(long seed, Throwable failure) {
     failures.put(seed, failure);
+    System.out.printf("seed %d: %.300s%n", seed, failure);
   }
 }
