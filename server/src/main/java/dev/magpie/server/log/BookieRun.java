@@ -66,7 +66,7 @@ final class BookieRun implements AutoCloseable {
   private @Nullable BookieServer server;
 
   /** Opens the store in this folder and replays its journal, but does not listen yet. */
-  BookieRun(Path folder, StorageSettings settings, Disk disk, byte[] key)
+  BookieRun(Path folder, StorageSettings settings, Disk disk, Addressee self)
       throws IOException, InterruptedException {
     loadIndexLibrary();
     conf = configuration(folder, settings, disk.fileMegabytes());
@@ -87,7 +87,7 @@ final class BookieRun implements AutoCloseable {
       throw e;
     }
     try {
-      bookie = new GuardedBookie(conf, storage, dirs, disk, key);
+      bookie = new GuardedBookie(conf, storage, dirs, disk, self);
     } catch (IOException | BookieException | RuntimeException e) {
       storage.shutdown();
       throw new IOException(e);
@@ -134,7 +134,7 @@ final class BookieRun implements AutoCloseable {
   }
 
   boolean hasStopped() {
-    return !bookie.isRunning() || storage.failure() != null;
+    return !bookie.isRunning() || storage.failure() != null || bookie.isSuperseded();
   }
 
   /** Such an index opens, but refuses writes again as soon as it meets the damage. */
@@ -150,6 +150,9 @@ final class BookieRun implements AutoCloseable {
   }
 
   String whyStopped() {
+    if (bookie.isSuperseded()) {
+      return "another process has started under this node's id";
+    }
     Exception failure = storage.failure();
     return failure == null ? "its journal cannot be written" : Futures.messageOf(failure);
   }

@@ -66,7 +66,7 @@ final class Bookies implements AutoCloseable {
   private record Target(BookieId id, byte[] key) {}
 
   private final Function<String, byte[]> keyOf;
-  private final Map<String, Target> targets = new ConcurrentHashMap<>();
+  private final Map<String, BookieId> ids = new ConcurrentHashMap<>();
   private final EventLoopGroup sockets;
   private final OrderedExecutor callbacks;
   private final ScheduledExecutorService timeouts;
@@ -225,7 +225,7 @@ final class Bookies implements AutoCloseable {
   }
 
   private Target targetOf(String node) {
-    return targets.computeIfAbsent(node, n -> new Target(BookieId.parse(n), keyOf.apply(n)));
+    return new Target(ids.computeIfAbsent(node, BookieId::parse), keyOf.apply(node));
   }
 
   private static Added addedOf(int code) {

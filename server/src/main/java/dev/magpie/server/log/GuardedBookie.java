@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
@@ -48,13 +47,15 @@ final class GuardedBookie extends BookieImpl {
 
   private final FailStopStorage storage;
   private final Disk disk;
-  private final byte[] key;
+  private final Addressee self;
 
   private final Map<Long, Witness> witnessed = new ConcurrentHashMap<>();
   // By log number, the newest ledger that was deleted. Its fence has gone with it.
   private final Map<Integer, Long> deletedUpTo = new ConcurrentHashMap<>();
   private final Map<Long, Long> foundWanting = new ConcurrentHashMap<>();
   private volatile long trustedFrom = Long.MAX_VALUE;
+  private volatile long run;
+  private volatile boolean superseded;
   private boolean started;
 
   GuardedBookie(
@@ -62,7 +63,7 @@ final class GuardedBookie extends BookieImpl {
       FailStopStorage storage,
       LedgerDirsManager dirs,
       Disk disk,
-      byte[] key)
+      Addressee self)
       throws IOException, InterruptedException, BookieException {
     super(
         conf,
@@ -76,13 +77,28 @@ final class GuardedBookie extends BookieImpl {
         BookieServiceInfo.NO_INFO);
     this.storage = storage;
     this.disk = disk;
-    this.key = key;
+    this.self = self;
   }
 
-  /**
-   * Called before it listens, with an id above every ledger that an earlier run has seen, and later
-   * only with higher ones.
-   */
+  /** Called before it listens, with the boundary that is recorded as this run. */
+  void begin(long boundary) {
+    run = boundary;
+    trustedFrom = boundary;
+  }
+
+  /** Takes note of a run of this node, and says whether that or another has come after this one. */
+  boolean hearOf(long otherRun) {
+    if (otherRun > run) {
+      superseded = true;
+    }
+    return superseded;
+  }
+
+  boolean isSuperseded() {
+    return superseded;
+  }
+
+  /** Gives up the ledgers below this later boundary. */
   void trustFrom(long ledger) {
     trustedFrom = ledger;
   }
@@ -240,7 +256,7 @@ final class GuardedBookie extends BookieImpl {
   }
 
   private void checkAddressee(byte[] to) throws BookieException {
-    if (!Arrays.equals(to, key)) {
+    if (!self.isNamedIn(to) || hearOf(Addressee.runIn(to))) {
       throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
     }
   }

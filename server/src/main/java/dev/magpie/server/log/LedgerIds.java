@@ -7,13 +7,18 @@ import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Hands out ledger ids from a counter in the metadata store, so that an id asked for after another
- * was handed out is higher. An id's last five digits number its log. Thread-safe.
+ * was handed out is higher. An id's last five digits number its log.
+ *
+ * <p>The counter also holds each node's current run, so whoever takes an id learns in the same step
+ * which bookies may hold that ledger. Thread-safe.
  */
 final class LedgerIds {
   private static final String NAME = "storage/ledger-ids";
@@ -23,18 +28,23 @@ final class LedgerIds {
    * The stored counter.
    *
    * @param logs in the order of their numbers
+   * @param runs by node, the boundary at which its bookie last started
    */
-  record Counter(long next, List<String> logs) {
+  record Counter(long next, List<String> logs, Map<String, Long> runs) {
+    static final Counter FIRST = new Counter(1, List.of(), Map.of());
+
     static Counter parse(Document document) {
       return document.version() == Documents.ABSENT
-          ? new Counter(1, List.of())
+          ? FIRST
           : Json.read(document.bytes(), Counter.class);
     }
   }
 
-  private record Request(@Nullable String log, long above, CompletableFuture<Long> id) {}
+  private record Request(
+      @Nullable String log, @Nullable String starting, long above, CompletableFuture<Long> id) {}
 
   private final Documents documents;
+  private volatile Counter newest = Counter.FIRST;
   // One write serves all who are waiting: a node takes over many logs at once.
   private List<Request> waiting = new ArrayList<>();
   private boolean writing;
@@ -48,24 +58,47 @@ final class LedgerIds {
   }
 
   CompletableFuture<Long> next(String log) {
-    return ask(log, 0);
+    return ask(log, null, 0);
+  }
+
+  /** A number above every id handed out before the call, and below every id asked for after it. */
+  CompletableFuture<Long> boundary() {
+    return ask(null, null, 0);
   }
 
   /**
-   * A number above every id handed out before the call, and below every id asked for after it.
+   * A boundary that is recorded as this node's current run.
    *
    * @param known an id that is in use, in case an operator has put the metadata back in time
    */
-  CompletableFuture<Long> boundary(long known) {
-    return ask(null, known);
+  CompletableFuture<Long> beginRun(String node, long known) {
+    return ask(null, node, known);
+  }
+
+  /** The node's latest run that is known here, or 0. */
+  long runOf(String node) {
+    return newest.runs().getOrDefault(node, 0L);
+  }
+
+  /** Completes once every run that began before this id was handed out is known here. */
+  CompletableFuture<?> learnRunsBefore(long ledger) {
+    return ledger / MAX_LOGS < newest.next() ? completedFuture(null) : read(true);
   }
 
   CompletableFuture<Counter> read(boolean latest) {
-    return (latest ? documents.readLatest(NAME) : documents.read(NAME)).thenApply(Counter::parse);
+    return (latest ? documents.readLatest(NAME) : documents.read(NAME))
+        .thenApply(document -> learn(Counter.parse(document)));
   }
 
-  private CompletableFuture<Long> ask(@Nullable String log, long above) {
-    Request request = new Request(log, above, new CompletableFuture<>());
+  private synchronized Counter learn(Counter seen) {
+    if (seen.next() > newest.next()) {
+      newest = seen;
+    }
+    return seen;
+  }
+
+  private CompletableFuture<Long> ask(@Nullable String log, @Nullable String starting, long above) {
+    Request request = new Request(log, starting, above, new CompletableFuture<>());
     synchronized (this) {
       waiting.add(request);
       if (writing) {
@@ -104,6 +137,7 @@ final class LedgerIds {
   private CompletableFuture<Void> advance(Document document, List<Request> requests, int attempt) {
     Counter old = Counter.parse(document);
     List<String> logs = new ArrayList<>(old.logs());
+    Map<String, Long> runs = new TreeMap<>(old.runs());
     long next = old.next();
     long[] ids = new long[requests.size()];
     for (int i = 0; i < ids.length; i++) {
@@ -113,18 +147,24 @@ final class LedgerIds {
       }
       next = Math.max(next, requests.get(i).above() / MAX_LOGS + 1);
       ids[i] = next++ * MAX_LOGS + (log == null ? 0 : logs.indexOf(log));
+      String starting = requests.get(i).starting();
+      if (starting != null) {
+        runs.put(starting, ids[i]);
+      }
     }
     if (logs.size() > MAX_LOGS) {
       return Futures.failure("a cluster can have " + MAX_LOGS + " logs at most");
     }
+    Counter advanced = new Counter(next, logs, runs);
     return documents
-        .write(NAME, Json.toBytes(new Counter(next, logs)), document.version())
+        .write(NAME, Json.toBytes(advanced), document.version())
         .thenCompose(
             written -> {
               if (!written) {
                 return Futures.after(ThreadLocalRandom.current().nextInt(Math.min(attempt, 50)))
                     .thenCompose(unused -> serve(requests, attempt + 1));
               }
+              learn(advanced);
               for (int i = 0; i < ids.length; i++) {
                 requests.get(i).id().complete(ids[i]);
               }

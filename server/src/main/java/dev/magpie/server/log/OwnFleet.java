@@ -1,6 +1,5 @@
 package dev.magpie.server.log;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -9,15 +8,13 @@ import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.net.BookieSocketAddress;
 import org.apache.bookkeeper.proto.BookieAddressResolver;
-import org.apache.bookkeeper.proto.BookieProtocol;
 
 /** The cluster's storage nodes. They read the manifests themselves, to repair and to delete. */
 final class OwnFleet implements Fleet {
@@ -27,13 +24,14 @@ final class OwnFleet implements Fleet {
   private final Bookies bookies;
   private final LedgerIds ids;
   private final WriteOffs writeOffs;
+  private final Map<String, Addressee> addressees = new ConcurrentHashMap<>();
 
   OwnFleet(String self, String clusterId, Directory directory, Documents documents) {
     this.self = self;
     this.clusterId = clusterId;
     this.directory = directory;
-    this.bookies = new Bookies(this::resolve, this::keyOf);
     this.ids = new LedgerIds(documents);
+    this.bookies = new Bookies(this::resolve, this::keyOf);
     this.writeOffs = new WriteOffs(documents);
   }
 
@@ -53,18 +51,8 @@ final class OwnFleet implements Fleet {
     return writeOffs;
   }
 
-  /**
-   * Names the addressee in each append and fence, in the place of BookKeeper's master key. An
-   * address may have passed to another node, which must not be counted twice.
-   */
-  byte[] keyOf(String node) {
-    try {
-      byte[] hash =
-          MessageDigest.getInstance("SHA-256").digest((clusterId + "/" + node).getBytes(UTF_8));
-      return Arrays.copyOf(hash, BookieProtocol.MASTER_KEY_LENGTH);
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError(e);
-    }
+  Addressee addresseeOf(String node) {
+    return addressees.computeIfAbsent(node, unused -> new Addressee(clusterId, node));
   }
 
   @Override
@@ -98,6 +86,23 @@ final class OwnFleet implements Fleet {
 
   @Override
   public CompletableFuture<Long> recover(Segment open) {
+    return ids.learnRunsBefore(open.ledger()).thenCompose(unused -> findEnd(open));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> holders(Segment segment) {
+    return completedFuture(segment.members());
+  }
+
+  @Override
+  public void changed(String log, Manifest manifest) {}
+
+  @Override
+  public void close() {
+    bookies.close();
+  }
+
+  private CompletableFuture<Long> findEnd(Segment open) {
     // The write-offs cost a read, and matter only if somebody does not answer.
     return new Recovery(bookies, open, WriteOffs.Listing.NONE)
         .run()
@@ -112,17 +117,8 @@ final class OwnFleet implements Fleet {
                                 : failedFuture(failure)));
   }
 
-  @Override
-  public CompletableFuture<List<String>> holders(Segment segment) {
-    return completedFuture(segment.members());
-  }
-
-  @Override
-  public void changed(String log, Manifest manifest) {}
-
-  @Override
-  public void close() {
-    bookies.close();
+  private byte[] keyOf(String node) {
+    return addresseeOf(node).key(ids.runOf(node));
   }
 
   private BookieSocketAddress resolve(BookieId id) {

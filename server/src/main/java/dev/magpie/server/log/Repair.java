@@ -137,7 +137,10 @@ final class Repair implements AutoCloseable {
     WriteOffs.Listing writeOffs = await(fleet.writeOffs().read());
     if (writeOffs.isGone(fleet.self())) {
       // Nobody will wait for its copies of the older ledgers, so it must take no more of them.
-      long boundary = await(fleet.ids().boundary(0));
+      long boundary = await(fleet.ids().boundary());
+      if (bookie.hearOf(fleet.ids().runOf(fleet.self()))) {
+        throw new LogException("a later run must end the write-off");
+      }
       bookie.trustFrom(boundary);
       await(fleet.writeOffs().set(fleet.self(), boundary));
     }

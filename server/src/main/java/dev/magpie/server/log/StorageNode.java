@@ -115,8 +115,8 @@ public final class StorageNode implements AutoCloseable {
       tendBallast();
     }
     try (BookieRun run = open()) {
-      // Taken while no earlier run is alive, so every ledger that one has seen lies below it.
-      run.bookie().trustFrom(fleet.ids().boundary(run.bookie().newestLedger()).join());
+      // An earlier run, dead or alive, is sent no ledger above this boundary.
+      run.bookie().begin(fleet.ids().beginRun(fleet.self(), run.bookie().newestLedger()).join());
       run.listen();
       problem = "is stopping";
       try (Repair running = new Repair(store, fleet, run.bookie(), disk, settings.replaceAfter())) {
@@ -158,9 +158,9 @@ public final class StorageNode implements AutoCloseable {
     if (corrupt) {
       setAside("its index is corrupt");
     }
-    byte[] key = fleet.keyOf(fleet.self());
+    Addressee self = fleet.addresseeOf(fleet.self());
     try {
-      BookieRun run = new BookieRun(disk.store(), settings, disk, key);
+      BookieRun run = new BookieRun(disk.store(), settings, disk, self);
       failedOpens = 0;
       return run;
     } catch (IOException | RuntimeException e) {
@@ -170,7 +170,7 @@ public final class StorageNode implements AutoCloseable {
       if (failedOpens >= TRIES_BEFORE_SETTING_ASIDE) {
         failedOpens = 0;
         Disk.delete(disk.scratch());
-        new BookieRun(disk.scratch(), settings, disk, key).close();
+        new BookieRun(disk.scratch(), settings, disk, self).close();
         Disk.delete(disk.scratch());
         setAside(Futures.messageOf(e));
       }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FailedFlushTest {
   private static final long LEDGER = 100_000;
-  private static final byte[] KEY = {1};
+  private static final Addressee SELF = new Addressee(StorageCluster.ID, "a");
 
   /** The journal takes the entry, but the file that it should move to cannot be made. */
   @Test
@@ -23,18 +23,18 @@ class FailedFlushTest {
     StorageSettings settings = new StorageSettings(folder, "127.0.0.1", 1, 1 << 30, Duration.ZERO);
     Entry entry = Entry.of(LEDGER, 0, -1, 100, new byte[100]);
     try (Disk disk = new Disk(folder, "test", settings.maxStoredBytes())) {
-      try (BookieRun run = new BookieRun(disk.store(), settings, disk, KEY)) {
+      try (BookieRun run = new BookieRun(disk.store(), settings, disk, SELF)) {
         run.bookie().trustFrom(LEDGER);
         Path obstacle = Files.createDirectory(disk.store().resolve("ledgers/current/lastId"));
         CompletableFuture<Integer> synced = new CompletableFuture<>();
         WriteCallback callback = (code, ledger, id, bookie, context) -> synced.complete(code);
-        run.bookie().addEntry(entry.writeTo(Unpooled.buffer()), false, callback, this, KEY);
+        run.bookie().addEntry(entry.writeTo(Unpooled.buffer()), false, callback, this, SELF.key(0));
         assertThat(synced.get()).isZero();
         // Long enough for the flush that fails, and for a checkpoint after it.
         Thread.sleep(2000);
         Files.delete(obstacle);
       }
-      try (BookieRun run = new BookieRun(disk.store(), settings, disk, KEY)) {
+      try (BookieRun run = new BookieRun(disk.store(), settings, disk, SELF)) {
         assertThat(run.bookie().check(LEDGER, 0)).isEqualTo(entry.size());
       }
     }

@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,6 +132,10 @@ final class StorageCluster implements AutoCloseable {
       return requireNonNull(storage);
     }
 
+    FaultyDocuments documents() {
+      return requireNonNull(client).documents;
+    }
+
     void awaitRepair() throws Exception {
       await(() -> storage().shortSegments() == 0, () -> id + ": " + storage().waitingFor());
     }
@@ -170,6 +175,7 @@ final class StorageCluster implements AutoCloseable {
   private final Path folder;
   final MetadataServer metadata;
   private final Map<String, Node> nodes = new TreeMap<>();
+  private final List<Node> replaced = new ArrayList<>();
   private final List<Client> clients = new CopyOnWriteArrayList<>();
   LogSettings settings = new LogSettings(3, LogSettings.SEGMENT_BYTES, log -> Duration.ofHours(1));
   Duration replaceAfter = Duration.ofMinutes(5);
@@ -206,6 +212,25 @@ final class StorageCluster implements AutoCloseable {
     }
   }
 
+  /**
+   * Starts an empty machine under this id, and gives the old one. That runs on, cut off from the
+   * other nodes and the metadata store, but within reach of the clients that exist by now.
+   */
+  Node replace(String id) throws Exception {
+    Node old = node(id);
+    old.documents().out = true;
+    replaced.add(old);
+    add(id);
+    node(id).disk = folder.resolve(id + "-" + replaced.size());
+    for (Node other : nodes.values()) {
+      if (other.client != null) {
+        other.client.to(id).reset(node(id).port);
+      }
+    }
+    start(id);
+    return old;
+  }
+
   Node node(String id) {
     return requireNonNull(nodes.get(id));
   }
@@ -217,6 +242,9 @@ final class StorageCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     stop(nodes.keySet().toArray(String[]::new));
+    for (Node node : replaced) {
+      node.stop();
+    }
     for (Client client : clients) {
       client.close();
     }
