@@ -8,9 +8,12 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.summary.FoldSettings;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The world as the protocol logic of one node sees it. A simulation supplies its own.
@@ -33,6 +36,13 @@ public record Context(
 
   public static String groupLog(int group) {
     return "group-" + group;
+  }
+
+  /** The groups' logs in order, and then the results log. */
+  public static List<String> logsOf(Layout layout) {
+    return Stream.concat(
+            IntStream.range(0, layout.groups()).mapToObj(Context::groupLog), Stream.of(RESULTS_LOG))
+        .toList();
   }
 
   public static FoldSettings foldSettings(ClusterSettings settings) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -127,8 +128,15 @@ final class Health implements AutoCloseable {
    * machines. An absent one is better than none: it fetches its copy when it returns.
    */
   List<String> choose(int copies) {
+    return choose(copies, Optional.empty());
+  }
+
+  /** Among equally fit ones, this node's own comes first, and then the preferred one. */
+  List<String> choose(int copies, Optional<String> preferred) {
     Set<String> machines = new HashSet<>();
-    return sorted(sites, site -> 2 * of(site.node()).rank() + (site.local() ? 0 : 1)).stream()
+    ToIntFunction<Site> taste =
+        site -> site.local() ? 0 : preferred.equals(Optional.of(site.node())) ? 1 : 2;
+    return sorted(sites, site -> 3 * of(site.node()).rank() + taste.applyAsInt(site)).stream()
         .filter(site -> machines.add(site.machine()))
         .limit(copies)
         .map(Site::node)

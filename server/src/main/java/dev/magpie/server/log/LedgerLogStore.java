@@ -43,7 +43,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     this.health = new Health(fleet);
     this.manifests = new Manifests(documents);
     this.reader = new SegmentReader(fleet, health);
-    Ledgers ledgers = new Ledgers(fleet, health, settings.copies(), thread);
+    Ledgers ledgers = new Ledgers(fleet, health, settings, thread);
     this.context =
         new SegmentWriter.Context(
             settings, manifests, ledgers, fleet, thread, ConcurrentHashMap.newKeySet());

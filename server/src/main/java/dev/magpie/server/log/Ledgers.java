@@ -3,9 +3,11 @@ package dev.magpie.server.log;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
+import java.util.function.Function;
 
 /** Starts ledgers on the best members. */
 final class Ledgers {
@@ -15,18 +17,20 @@ final class Ledgers {
   private final Fleet fleet;
   private final Health health;
   private final int copies;
+  private final Function<String, Optional<String>> heir;
   private final ScheduledExecutorService thread;
 
-  Ledgers(Fleet fleet, Health health, int copies, ScheduledExecutorService thread) {
+  Ledgers(Fleet fleet, Health health, LogSettings settings, ScheduledExecutorService thread) {
     this.fleet = fleet;
     this.health = health;
-    this.copies = copies;
+    this.copies = settings.copies();
+    this.heir = settings.heir();
     this.thread = thread;
   }
 
   /** Gives a ledger whose marker is durable. If no manifest comes to list it, it is garbage. */
   CompletableFuture<LedgerWriter> open(String log) {
-    List<String> members = health.choose(copies);
+    List<String> members = health.choose(copies, heir.apply(log));
     String obstacle = health.obstacle(members, copies);
     if (obstacle != null) {
       return Futures.failure(obstacle);

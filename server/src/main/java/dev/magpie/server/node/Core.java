@@ -14,7 +14,6 @@ import dev.magpie.server.shard.Replays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All of a node's protocol logic, wired up and running. It does no I/O of its own. */
@@ -25,7 +24,7 @@ public final class Core {
   private final Context context;
   private final Loop control;
   private final List<Loop> groupLoops;
-  private final List<String> logs = new ArrayList<>();
+  private final List<String> logs;
   private final List<Tenure> groupTenures = new ArrayList<>();
   private final ResultFeed feed;
   private final Groups groups;
@@ -49,8 +48,7 @@ public final class Core {
     this.context = context;
     this.control = control;
     this.groupLoops = groupLoops;
-    IntStream.range(0, context.layout().groups()).mapToObj(Context::groupLog).forEach(logs::add);
-    logs.add(Context.RESULTS_LOG);
+    logs = Context.logsOf(context.layout());
     feed = new ResultFeed(context, control, resultsRetentionMs);
     groups = new Groups(context, feed::latest);
     ingest = new Ingest(context, groupLoops, groups, regions);

@@ -9,6 +9,7 @@ import dev.magpie.server.log.LedgerLogStore;
 import dev.magpie.server.log.LogSettings;
 import dev.magpie.server.log.StorageNode;
 import dev.magpie.server.log.StorageSettings;
+import dev.magpie.server.placement.Placement;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,8 +22,13 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
   private static final long MAX_SEGMENT_AGE_MS = Durations.parseMs("1h");
 
   static Storage open(NodeConfig config, Metadata metadata) throws IOException {
+    List<String> names = Context.logsOf(config.settings().layout());
     LogSettings settings =
-        new LogSettings(config.copies(), LogSettings.SEGMENT_BYTES, log -> segmentAge(config, log));
+        new LogSettings(
+            config.copies(),
+            LogSettings.SEGMENT_BYTES,
+            log -> segmentAge(config, log),
+            log -> Placement.heirOf(log, metadata.directory().view(), names));
     String external = config.bookkeeper();
     if (external != null) {
       return new Storage(

@@ -43,6 +43,11 @@ public final class Placement {
         .toList();
   }
 
+  /** The id of the node that is first in line for the log. */
+  public static Optional<String> heirOf(String log, ClusterView view, List<String> logs) {
+    return new Placement(view, logs).standbysOf(log).stream().map(Member::id).findFirst();
+  }
+
   ClusterView view() {
     return view;
   }

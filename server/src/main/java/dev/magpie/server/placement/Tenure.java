@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One unbroken spell as a log's writer. The first failure ends it, and nothing that was started
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * the log. Belongs to its loop, apart from the methods that say otherwise.
  */
 public final class Tenure {
+  private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
+
   /** An append that takes longer than this is a sign of trouble. */
   private static final long PROMPT_MS = 500;
 
@@ -29,6 +33,7 @@ public final class Tenure {
   private final String log;
   private final long epoch;
   private final Loop loop;
+  private final long beganMs;
   private final Deque<Append> appends = new ArrayDeque<>();
   private final List<Runnable> endActions = new ArrayList<>();
   private volatile @Nullable LogWriter writer;
@@ -42,7 +47,8 @@ public final class Tenure {
     this.log = log;
     this.epoch = epoch;
     this.loop = loop;
-    this.progressMs = loop.nowMs();
+    this.beganMs = loop.nowMs();
+    this.progressMs = beganMs;
   }
 
   /** Fences earlier writers, then runs the task with {@link #nextIndex} at the log's end. */
@@ -66,6 +72,9 @@ public final class Tenure {
   /** Says that recovery is over. From now on, progress means that appends are prompt. */
   public void beginServing() {
     serving = true;
+    if (loop.nowMs() - beganMs > PROMPT_MS) {
+      LOG.info("Recovering {} took {} ms", log, loop.nowMs() - beganMs);
+    }
     repeat(
         CHECK_MS,
         () -> {
