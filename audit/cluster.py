@@ -1,7 +1,6 @@
 """A local cluster, known only through `magpie`, cluster.json and HTTP, and the faults that hit it."""
 
 import http.client
-import itertools
 import json
 import os
 import re
@@ -39,20 +38,17 @@ class Cluster:
         self.dir, self.rng, self.record, self.own_network = folder, rng, record, own_network
         self.nodes = {}
         self.ancient = rng.choice(["n1", "n2", "n3"])  # Its disk is copied before the first event.
-        self.gids = itertools.count(40000)
         self.preload = {}
         if shutil.which("cc"):
-            self.preload["LD_PRELOAD"] = library = str(folder.parent / "clock.so")
-            subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("clock.c"), "-ldl"], check=True)
+            self.preload["LD_PRELOAD"] = library = str(folder.parent / "preload.so")
+            subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("preload.c"), "-ldl"], check=True)
 
     def can(self, fault):
-        return self.own_network if fault.startswith("cut-") else self.preload or not fault.startswith("clock-")
+        return {"cut": self.preload and self.own_network, "clock": self.preload}.get(fault.split("-")[0], True)
 
     def start(self, *options):
-        # The firewall tells the nodes apart by their group id, so each start gets a new one.
-        gid = next(self.gids) if self.own_network else None
         done = subprocess.run([MAGPIE, "cluster", "start", "--dir", self.dir, *options], env={**os.environ, **self.preload},
-                              capture_output=True, text=True, errors="replace", group=gid)
+                              capture_output=True, text=True, errors="replace")
         self.refresh()
         if done.returncode:
             raise Stuck(f"cluster start exited with {done.returncode}: {done.stderr[-700:]}")
@@ -214,12 +210,8 @@ class Cluster:
 
     def partition(self, side, others=None, both_ways=True):
         """Drops every packet of connections between two sets of nodes. Clients still reach all."""
-        rest = [n for n in self.nodes if n not in side]
-        others = others or rest
-        for node in side + (others if others != rest else []):
-            if [self.gid(n) for n in self.nodes].count(self.gid(node)) > 1:
-                self.outage([node], signal.SIGTERM, 0, 0)
-                self.settle()
+        others = others or [n for n in self.nodes if n not in side]
+        assert len(set(map(self.gid, self.nodes))) == len(self.nodes), "two nodes share a group id"
         pairs = [(a, b) for a in side for b in others]
         pairs += [(b, a) for a, b in pairs] if both_ways else []
         marks = "".join(f"meta skgid {self.gid(a)} tcp dport {{ {self.ports(b)} }} ct mark set 1\n" for a, b in pairs)

@@ -80,6 +80,7 @@ DOCTORS = [
     ("two-copies", "a receipt falls in an outage", lambda r: {"alone": [(0, 2e10)]}),
     ("same-receipt", "a retry is redated", lambda r: with_answer(r, body=json.dumps(
         {"saved": len(good(r)["events"]), "redated": [{"index": 0, "window": 1}]}).encode())),
+    ("any-order", "a new batch is too old", lambda r: with_answer(r, True, status=409)),
     ("own-window", "a punctual event is redated", redated_on_time),
     ("refusal", "a refused event is saved", lambda r: {
         "replay": [*r["replay"], (*next(b for b in r["batches"] if refused(b))["events"][0], 0, r["first"])]}),

@@ -146,6 +146,14 @@ def same_receipt(record):
 
 
 @judge
+def any_order(record):
+    """Batches may arrive out of order: one that is a dozen places late is not too old to be saved."""
+    for batch in record["batches"]:
+        if batch["kind"] == "valid" and batch["id"][0] != "leaper" and answers(batch, 200, 409):
+            yield unless(answers(batch, 200), "too old, though never acknowledged", batch["id"], answers(batch, 409))
+
+
+@judge
 def own_window(record):
     """An event counts in its own window if that is open, so surely if it is sent and saved within it."""
     length = record["window_ms"]

@@ -2,7 +2,9 @@
 """Runs clusters under hostile traffic and faults, judges what was seen, and writes a report. See README.md."""
 
 import argparse
+import gc
 import json
+import multiprocessing
 import pickle
 import random
 import shutil
@@ -11,9 +13,10 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import traffic
@@ -33,6 +36,7 @@ RUNS = {
               "kill-two pause-all-but-one flap wiped old rotten last-copy-old crash-all cut-publisher clock-fast"),
 }
 PAGES = ["/v1/status", "/metrics", "/-/healthy", "/-/ready", "/openapi.json", "/"]
+UNJUDGED = {"faults": [], "verdicts": {}, "doctors": {}, "figures": {}, "unfinished": "the audit itself failed"}
 CLIENT_SECONDS, CLIENT_RATE = 90, 2500
 
 
@@ -149,30 +153,36 @@ def figures(record):
 
 
 def one_run(name, seed, folder, own_network, only_faults):
+    gc.disable()  # The record is large and has no cycles; collections would only stall the senders.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     plan, rng = RUNS[name], random.Random(f"{seed} {name}")
     record = {**plan, "faults": [], "batches": [], "reads": [], "streams": [], "alone": [], "replays": [], "fold": [],
-              "regions": {}, "surface": {}, "region_limit": traffic.REGION_LIMIT}
+              "regions": {}, "surface": {}, "unfinished": None, "region_limit": traffic.REGION_LIMIT}
     if plan["client"]:
         record["client"] = {"events": traffic.client_file(folder / "client.csv", rng, CLIENT_SECONDS, CLIENT_RATE)}
     cluster = Cluster(folder / "cluster", rng, record, own_network)
     faults = list(filter(cluster.can, (only_faults or plan["faults"]).split()))
     rng.shuffle(faults)
-    summary = {"faults": record["faults"], "verdicts": {}, "doctors": {}, "figures": {}, "unfinished": None}
     try:
         cluster.start(*map(str, ["--nodes", plan["nodes"], "--base-port", free_ports(), "--spread", plan["spread"],
                                  "--window", f"{plan['window_ms']}ms", "--partial-after", plan["partial_after"]]))
         exercise(cluster, traffic.Traffic(cluster, record, f"{seed} {name}"), record, folder, faults)
         collect(cluster, record, folder)
     except Stuck as stuck:
-        summary["unfinished"] = str(stuck)
+        record["unfinished"] = str(stuck)
     finally:
         cluster.refresh()
         cluster.send(cluster.nodes, signal.SIGKILL)
         (folder / "record.pickle").write_bytes(pickle.dumps(record))
-    if not summary["unfinished"]:
+
+
+def judge_run(folder):
+    gc.disable()
+    record = pickle.loads((folder / "record.pickle").read_bytes())
+    summary = {**UNJUDGED, "faults": record["faults"], "unfinished": record["unfinished"]}
+    if not record["unfinished"]:
         summary.update(verdicts=verdicts(record), doctors=try_doctors(record), figures=figures(record))
-    (folder / "summary.json").write_text(json.dumps(summary, indent=1))
+    return summary
 
 
 def report(seed, commit, seconds, runs):
@@ -227,11 +237,12 @@ def main():
         (root / name).mkdir()
         command = [sys.executable, __file__, "--inside", root / name, "--runs", name,
                    "--seed", str(options.seed), "--faults", options.faults]
-        if subprocess.run([*namespace, *command, "--own-network"] if own_network else command).returncode:
-            return {"faults": [], "verdicts": {}, "doctors": {}, "figures": {}, "unfinished": "the audit itself failed"}
-        return json.loads((root / name / "summary.json").read_text())
+        with clusters:
+            done = subprocess.run([*namespace, *command, "--own-network"] if own_network else command)
+        return UNJUDGED if done.returncode else judging.submit(judge_run, root / name).result()
 
-    with ThreadPoolExecutor(2) as pool:
+    clusters = threading.Semaphore(2)
+    with ProcessPoolExecutor(4, multiprocessing.get_context("spawn")) as judging, ThreadPoolExecutor(4) as pool:
         runs = dict(zip(options.runs, pool.map(launch, options.runs)))
     text, well = report(options.seed, commit, time.time() - began, runs)
     options.report.write_text(text)
