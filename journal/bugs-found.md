@@ -10,6 +10,38 @@
 - **Fix:** that answer travels under a code which V2 does know, "no such ledger".
 - **Test:** `RecoveryIT.aCrashOfAllNodesLosesNothingAndChangesNoResult`, and the log's own fault tests.
 
+## A replaced process that was still alive could lose acknowledged entries
+
+Found by reading, and at first only written down as a limit. But replacing a machine that seems dead
+is just what an operator does.
+
+- **History:** node a is replaced under its id while its old process is cut off. A writer with an open
+  connection to the old one makes a new ledger, and has entries acknowledged by old a and b. A takeover
+  hears "never had it" from new a and c, and ends the log: 10 of 20 acknowledged entries were gone. It
+  also worked the other way round, with old a denying what new a had taken.
+- **Cause:** a run trusted every ledger made after its start, including those made after its successor's.
+- **Fix:** the ledger counter records each node's current run, and requests carry the latest run that
+  their sender knows. An earlier run refuses them and hangs up.
+- **Not chosen:** a lease needs clocks, and a paused process outlives it. Runs in each segment of the
+  manifest would do, but make manifests larger for nothing that the counter does not tell. Vouching only
+  for ledgers whose marker a run has taken would make takeovers wait whenever a member had missed it.
+  A superseded bookie that stays down for good could be the replacement, if the old process started its
+  own last; so it restarts, and membership decides which process leaves.
+- **Test:** `ReplacedNodeTest`, whose two cases for these histories failed first.
+- **Left:** a voter's twin, which [metadata.md](../docs/metadata.md#limits) states as a limit. ZooKeeper's
+  quorum protocol has no place for a run, so the guard would have to track and cut its connections.
+
+## Two more ways for a takeover to go wrong
+
+Found by reading. Their tests came after the fixes, and fail when those are taken out.
+
+- A bookie that was out of file descriptors said "may have lost it" of entries that it had, and three
+  such answers end a log. It now gives no answer unless it can open a file. `OutOfFilesTest`. (It also
+  reads three times, in case a flush moves the entry. No test provokes that race.)
+- BookKeeper matches the answers to adds by entry alone. A fenced writer could be given the "synced" that
+  was meant for a takeover's write-back of the same entry. Write-backs now have their own connection.
+  `BookiesTest`.
+
 ## Damage to a running voter's log could spread
 
 Found by reading, as were the next two.

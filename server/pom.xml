@@ -75,4 +75,16 @@
       <artifactId>logback-classic</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- These tests mostly wait, so their classes run side by side: one JVM to two cores. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.5C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

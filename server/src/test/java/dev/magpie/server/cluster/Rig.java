@@ -4,21 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
+import dev.magpie.server.FreePorts;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,8 +23,6 @@ import java.util.stream.Stream;
 final class Rig implements AutoCloseable {
   static final ClusterSettings SETTINGS =
       new ClusterSettings(Layout.of(10_000, 256, 16), "auto", "auto", 500, 8000, 3_600_000);
-
-  private static final Set<Integer> TAKEN = ConcurrentHashMap.newKeySet();
 
   final Path dir;
   final List<Endpoint> voters;
@@ -43,16 +38,7 @@ final class Rig implements AutoCloseable {
   }
 
   static int port() {
-    while (true) {
-      int port = ThreadLocalRandom.current().nextInt(10_000, 32_768);
-      try (ServerSocket probe = new ServerSocket(port)) {
-        if (TAKEN.add(port)) {
-          return port;
-        }
-      } catch (IOException inUse) {
-        TAKEN.add(port);
-      }
-    }
+    return FreePorts.freePort();
   }
 
   NodeConfig config(Endpoint self) {

@@ -1,6 +1,6 @@
 package dev.magpie.server.log;
 
-import static dev.magpie.server.log.StorageCluster.freePort;
+import static dev.magpie.server.FreePorts.freePort;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;

@@ -2,6 +2,7 @@ package dev.magpie.server.log;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.magpie.server.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -38,7 +39,7 @@ final class StockBookies implements AutoCloseable {
       ServerConfiguration conf = new ServerConfiguration();
       conf.setMetadataServiceUri(uri);
       conf.setBookieId(name).setAdvertisedAddress("127.0.0.1").setAllowLoopback(true);
-      conf.setBookiePort(ports.computeIfAbsent(name, unused -> StorageCluster.freePort()));
+      conf.setBookiePort(ports.computeIfAbsent(name, unused -> FreePorts.freePort()));
       conf.setJournalDirName(diskOf(name).resolve("journal").toString());
       conf.setLedgerDirNames(new String[] {diskOf(name).resolve("ledgers").toString()});
       conf.setLedgerStorageClass(DbLedgerStorage.class.getName());

@@ -1,5 +1,6 @@
 package dev.magpie.server.log;
 
+import static dev.magpie.server.FreePorts.freePort;
 import static java.util.Objects.requireNonNull;
 
 import dev.magpie.server.cluster.ClusterView;
@@ -8,7 +9,6 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.cluster.Role;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,10 +21,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -170,8 +168,6 @@ final class StorageCluster implements AutoCloseable {
     }
   }
 
-  private static final Set<Integer> PORTS_GIVEN = ConcurrentHashMap.newKeySet();
-
   private final Path folder;
   final MetadataServer metadata;
   private final Map<String, Node> nodes = new TreeMap<>();
@@ -272,19 +268,6 @@ final class StorageCluster implements AutoCloseable {
     for (long began = System.nanoTime(); !condition.call(); Thread.sleep(10)) {
       if (Futures.millisSince(began) > 60_000) {
         throw new AssertionError("waited a minute for " + what.get());
-      }
-    }
-  }
-
-  static int freePort() {
-    while (true) {
-      int port = ThreadLocalRandom.current().nextInt(10_000, 32_000);
-      try (ServerSocket socket = new ServerSocket(port)) {
-        if (PORTS_GIVEN.add(socket.getLocalPort())) {
-          return port;
-        }
-      } catch (IOException taken) {
-        // Try another.
       }
     }
   }

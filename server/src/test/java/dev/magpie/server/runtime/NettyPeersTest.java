@@ -1,12 +1,12 @@
 package dev.magpie.server.runtime;
 
+import static dev.magpie.server.FreePorts.freePort;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Refusal;
 import java.io.IOException;
-import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -176,16 +175,5 @@ class NettyPeersTest {
 
   private static String addressOf(int port) {
     return LOOPBACK.getHostAddress() + ":" + port;
-  }
-
-  private static int freePort() throws IOException {
-    while (true) {
-      try (ServerSocket probe =
-          new ServerSocket(10_000 + ThreadLocalRandom.current().nextInt(22_000), 1, LOOPBACK)) {
-        return probe.getLocalPort();
-      } catch (BindException taken) {
-        // Another try picks another port.
-      }
-    }
   }
 }
