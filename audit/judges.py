@@ -396,9 +396,9 @@ def placement(record):
 def rollup(record):
     """A rollup's totals are exact and its bounds hold, over the shards that its windows include."""
     results = {result["window"]: result for result, _ in published(record)}
-    for read in {r["body"]: r for r in record["reads"] if r["kind"] == "rollup" and r["status"] == 200}.values():
+    for read in {(r["asked"], r["body"]): r for r in record["reads"] if r["kind"] == "rollup" and r["status"] == 200}.values():
         answer, (first, last) = json.loads(read["body"]), read["asked"]
-        windows = range(answer.get("from", first), answer.get("to", last) + 1)
+        windows = range(first, last + 1)
         yield from all_cases({**answer, "window": windows}, truth_of(record, [results[w] for w in windows]))
 
 
@@ -435,7 +435,10 @@ def verdicts(record):
     """For each promise: how many cases were checked, how many are wrong, and the first of those."""
     out = {}
     for name, function in JUDGES.items():
-        cases = list(function(record))
+        try:
+            cases = list(function(record))
+        except (KeyError, TypeError, ValueError) as error:
+            cases = [f"an answer could not be read: {error!r}"]
         wrong = [case for case in cases if case]
         out[name] = {"cases": len(cases), "wrong": len(wrong), "examples": wrong[:5]}
     return out

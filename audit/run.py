@@ -117,6 +117,8 @@ def collect(cluster, record, folder):
         record["regions"][url] = json.loads(fetch(cluster, url, "/v1/regions"))
         for page in [*PAGES, f"/v1/rollup?from={first}&to={first}"]:
             record["surface"][f"GET {url}{page}"] = (call(url, "GET", page, timeout=PATIENCE)[0], 200)
+        traces = call(url, "POST", "/v1/traces", b"", {"Content-Type": "application/x-protobuf"}, PATIENCE)
+        record["surface"][f"POST {url}/v1/traces"] = (traces[0], 200)
     span = ("--url", urls[-1], "--from", first, "--to", last)
     commands = [(("replay", *span), 0), (("verify", *span), 0), (("status", "--url", urls[0]), 0),
                 (("verify", "--url", urls[0], "--from", last + 10**6, "--to", last + 10**6), 1), (("replay",), 2)]

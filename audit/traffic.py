@@ -258,7 +258,7 @@ class Traffic:
                 if kind == "window":
                     self.read(url, kind, f"/v1/windows/{first}", first)
                 else:
-                    last = first if kind == "replay" else last
+                    last = {"replay": first, "rollup": max(first, min(last, self.newest))}.get(kind, last)
                     path = "windows" if kind == "range" else kind
                     self.read(url, kind, f"/v1/{path}?from={first}&to={last}", (first, last))
 
