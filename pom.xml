@@ -26,6 +26,8 @@
   </modules>
 
   <properties>
+    <!-- The last that runs on Java 17. -->
+    <google-java-format.version>1.28.0</google-java-format.version>
     <jazzer.version>0.30.0</jazzer.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
@@ -242,7 +244,7 @@
             <configuration>
               <java>
                 <googleJavaFormat>
-                  <version>1.28.0</version>
+                  <version>${google-java-format.version}</version>
                 </googleJavaFormat>
                 <removeUnusedImports/>
               </java>
@@ -258,6 +260,17 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <profile>
+      <id>java-25</id>
+      <activation>
+        <jdk>[25,)</jdk>
+      </activation>
+      <properties>
+        <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+        <!-- The first that runs on Java 25. It must format as the older one does. -->
+        <google-java-format.version>1.30.0</google-java-format.version>
+      </properties>
     </profile>
     <!-- For scripts/fuzz. -->
     <profile>

@@ -39,6 +39,7 @@ record Cli(int exit, String out, String err) {
   static ProcessBuilder command(List<String> javaOptions, Object... arguments) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("--enable-native-access=ALL-UNNAMED");
     command.addAll(javaOptions);
     command.addAll(
         List.of("-cp", Path.of("target/lib").toRealPath() + "/*", Magpie.class.getName()));

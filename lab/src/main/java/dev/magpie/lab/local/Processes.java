@@ -35,6 +35,7 @@ final class Processes {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     // These counters live in a file under /tmp, which a killed JVM leaves behind.
     command.add("-XX:-UsePerfData");
+    command.add("--enable-native-access=ALL-UNNAMED");
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);
     builder

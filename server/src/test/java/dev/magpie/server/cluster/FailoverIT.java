@@ -115,6 +115,7 @@ class FailoverIT {
       Process started =
           new ProcessBuilder(
                   Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "--enable-native-access=ALL-UNNAMED",
                   "-Xmx128m",
                   "-cp",
                   System.getProperty("java.class.path"),
