@@ -69,10 +69,20 @@ final class Routes {
     addFile("/live.css", "live.css", "text/css");
   }
 
+  /** Over plain HTTP, a browser sends Sec-Fetch-Site to loopback only, but Origin to every host. */
+  private static boolean isFromAnotherSite(Request request) {
+    String site = request.headers().get("Sec-Fetch-Site");
+    if (site != null) {
+      return site.equals("cross-site");
+    }
+    String origin = request.headers().get("Origin");
+    return origin != null && !origin.endsWith("://" + request.headers().get("Host"));
+  }
+
   /** Throws, or fails its future with, whatever should become a problem document. */
   CompletableFuture<Response> answer(Request request) {
     String method = request.method().equals("HEAD") ? "GET" : request.method();
-    if (!method.equals("GET") && "cross-site".equals(request.headers().get("Sec-Fetch-Site"))) {
+    if (!method.equals("GET") && isFromAnotherSite(request)) {
       // Any page that an operator visits can make the browser post to a node.
       throw new Refusal(403, null, "a page of another site may not change anything here");
     }

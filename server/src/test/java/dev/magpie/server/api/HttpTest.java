@@ -149,7 +149,11 @@ class HttpTest extends ServedApi {
         .isEqualTo("{\"regions\":[\"eu\"],\"limit\":1024,\"fixed\":true}");
 
     HttpRequest.Builder forged = at("/v1/nodes/n3/give-up").POST(BodyPublishers.noBody());
-    problem(403, send(forged.header("Sec-Fetch-Site", "cross-site")));
+    problem(403, send(forged.copy().header("Sec-Fetch-Site", "cross-site")));
+    problem(403, send(forged.copy().header("Origin", "http://elsewhere.example")));
+    problem(403, send(forged.copy().header("Origin", "null")));
+    String own = "http://" + forged.build().uri().getAuthority();
+    problem(400, send(at("/v1/events").POST(BodyPublishers.noBody()).header("Origin", own)));
     assertThat(call("POST", "/v1/nodes/n2/give-up", "").statusCode()).isEqualTo(200);
     assertThat(backend.givenUp).containsExactly("n2");
   }
