@@ -3,6 +3,9 @@ package dev.magpie.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.PrintWriter;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -49,8 +52,19 @@ public final class Magpie {
   }
 
   private static int report(Exception failure, CommandLine command, ParseResult parsed) {
-    String reason = failure.getMessage() == null ? failure.toString() : failure.getMessage();
-    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + reason);
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + reasonOf(failure));
     return failure instanceof IllegalArgumentException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+
+  private static String reasonOf(Exception failure) {
+    // The JDK's message for these is the path alone.
+    if (failure instanceof AccessDeniedException) {
+      return failure.getMessage() + ": permission denied";
+    } else if (failure instanceof NoSuchFileException) {
+      return failure.getMessage() + ": no such file or folder";
+    } else if (failure instanceof FileAlreadyExistsException) {
+      return failure.getMessage() + ": a file of that name is in the way";
+    }
+    return failure.getMessage() == null ? failure.toString() : failure.getMessage();
   }
 }

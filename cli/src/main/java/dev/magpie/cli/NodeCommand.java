@@ -23,7 +23,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    if (!Files.isReadable(config)) {
+    if (!Files.isReadable(config) || Files.isDirectory(config)) {
       throw new IllegalArgumentException("cannot read " + config);
     }
     Node node = Node.start(NodeConfig.read(config), InstantSource.system());

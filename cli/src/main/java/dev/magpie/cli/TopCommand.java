@@ -44,6 +44,9 @@ final class TopCommand implements Callable<Integer> {
       out.flush();
       return 0;
     }
+    if (latest.isEmpty()) {
+      spec.commandLine().getErr().println("Waiting for the first window to end...");
+    }
     long patienceMs = settings.layout().windowMs() + OVERDUE_MS;
     try (ResultFeed feed =
         latest

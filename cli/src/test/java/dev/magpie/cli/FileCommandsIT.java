@@ -64,6 +64,13 @@ class FileCommandsIT {
     assertThat(outcome.err).contains(reason).doesNotContain("\tat ");
   }
 
+  @Test
+  void aPathThatCannotBeUsedGetsAReason(@TempDir Path folder) throws Exception {
+    Outcome outcome = run(folder, EVENTS, "cluster start --dir events.csv");
+    assertThat(outcome.status).isEqualTo(1);
+    assertThat(outcome.err).contains("events.csv: a file of that name is in the way");
+  }
+
   private static Outcome run(Path folder, String events, String arguments)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();

@@ -19,6 +19,7 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -130,7 +131,8 @@ public record NodeApi(URI url, int silenceMs) {
       }
       return connection.getInputStream();
     } catch (IOException e) {
-      throw new IOException("no answer from " + url + ": " + e.getMessage(), e);
+      String reason = e instanceof UnknownHostException ? "unknown host" : e.getMessage();
+      throw new IOException("no answer from " + url + ": " + reason, e);
     }
   }
 

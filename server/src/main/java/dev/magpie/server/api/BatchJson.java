@@ -81,7 +81,9 @@ final class BatchJson {
       try {
         return reader.readBatch();
       } catch (JsonProcessingException e) {
-        throw reader.invalid("is not valid JSON: " + printable(e.getOriginalMessage()));
+        // Jackson ends some messages with a place in its source, which it says is redacted.
+        String reason = e.getOriginalMessage().replaceFirst(" \\([^(]*\\[Source: .*", "");
+        throw reader.invalid("is not valid JSON: " + printable(reason));
       }
     }
   }
