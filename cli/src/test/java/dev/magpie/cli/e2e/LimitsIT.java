@@ -186,10 +186,10 @@ class LimitsIT {
     return events;
   }
 
-  /** Without the ballast, whose size is fixed and which appears a moment after the start. */
+  /** Without the 32 MB that the ballast may take, since it appears a moment after the start. */
   private static long bytesIn(File file) {
     if (file.getName().equals("ballast")) {
-      return 0;
+      return Math.max(0, file.length() - 32 * MB);
     }
     File[] children = file.listFiles();
     return children == null

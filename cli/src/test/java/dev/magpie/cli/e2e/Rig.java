@@ -148,6 +148,7 @@ final class Rig implements AutoCloseable {
    */
   void awaitWhole() throws Exception {
     int owners = awake(Role.SHARD).size();
+    long all = layout.groups() + 1L;
     eventually(
         () -> {
           for (LocalNode asked : awake(Role.API)) {
@@ -164,7 +165,7 @@ final class Rig implements AutoCloseable {
                       + (owner.id().equals(status.publisher()) ? 1 : 0);
               assertThat(logs)
                   .as("%s", status)
-                  .isGreaterThanOrEqualTo((layout.groups() + 1) / owners);
+                  .isBetween(all / owners, (all + owners - 1) / owners);
             }
           }
         });

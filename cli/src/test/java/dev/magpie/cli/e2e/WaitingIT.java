@@ -8,6 +8,7 @@ import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.WindowResult;
+import java.io.IOException;
 import java.net.URI;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,15 +17,15 @@ import org.junit.jupiter.api.Test;
 /** When too much is away to know the truth, the cluster says so and does not guess. */
 @EndToEnd
 class WaitingIT {
+  private static final long PARTIAL_AFTER_MS = 4_000;
+
   /** With two of three voters paused nobody can claim a log, so a dead owner's shards stay away. */
   @Test
   void unreachableShardsAreListedAndTheRestOfTheResultIsTrue() throws Exception {
     try (Rig rig = new Rig(6, 16)) {
       rig.assignRoles(
           "voter storage ingest api", "voter", "voter", "storage shard", "storage shard", "shard");
-      for (LocalNode node : rig.cluster.nodes()) {
-        Rig.edit(node, toml -> toml.replaceFirst("partial_after = .*", "partial_after = \"4s\""));
-      }
+      allowPartialResults(rig);
       rig.cluster.start();
       rig.awaitWhole();
       try (Senders senders = new Senders(rig)) {
@@ -41,19 +42,43 @@ class WaitingIT {
         WindowResult partial = rig.sameOnEveryNode(window);
         assertThat(partial.status()).isEqualTo(WindowResult.PARTIAL);
         assertThat(partial.events()).isPositive();
-        assertThat(partial.missingShards()).containsAll(shardsOf(lost, status));
+        List<Integer> away = shardsOf(lost, status);
+        assertThat(away).isNotEmpty();
+        assertThat(partial.missingShards()).containsAll(away);
+        // On a busy machine a live owner may miss a deadline too, but not every one.
+        eventually(() -> assertThat(latest(rig).missingShards()).isEqualTo(away));
 
         rig.node(2).resume();
         rig.node(3).resume();
-        eventually(
-            () -> {
-              WindowResult latest = rig.readers().readOnce(NodeApi::latest).orElseThrow();
-              assertThat(latest.complete() && latest.events() > 0).isTrue();
-            });
+        awaitCompleteResult(rig);
         assertThat(
                 Cli.ok("verify", "--url", rig.node(1).url(), "--from", window, "--to", window)
                     .out())
             .contains("ok: partial");
+        senders.finishAndAudit();
+      }
+    }
+  }
+
+  /**
+   * Chance decides which logs have two copies on the dead nodes. So results may be complete,
+   * partial or late, but each must be true, and no receipt may be broken.
+   */
+  @Test
+  void losingTwoOfFiveNodesCostsNoEventAndNoTruth() throws Exception {
+    try (Rig rig = new Rig(5, 16)) {
+      allowPartialResults(rig);
+      rig.cluster.start();
+      rig.awaitWhole();
+      try (Senders senders = new Senders(rig)) {
+        senders.awaitProgress();
+        rig.node(4).kill();
+        rig.node(5).kill();
+        Thread.sleep(2 * PARTIAL_AFTER_MS);
+        rig.cluster.start();
+        rig.awaitWhole();
+        senders.awaitProgress();
+        awaitCompleteResult(rig);
         senders.finishAndAudit();
       }
     }
@@ -76,6 +101,21 @@ class WaitingIT {
       rig.save(rig.node(2), new BatchId("api", "s", 1), IngestIT.events(500, "eu"));
       rig.audit();
     }
+  }
+
+  private static void allowPartialResults(Rig rig) throws IOException {
+    String line = "partial_after = \"" + PARTIAL_AFTER_MS + "ms\"";
+    for (LocalNode node : rig.cluster.nodes()) {
+      Rig.edit(node, toml -> toml.replaceFirst("partial_after = .*", line));
+    }
+  }
+
+  private static WindowResult latest(Rig rig) throws IOException {
+    return rig.readers().readOnce(NodeApi::latest).orElseThrow();
+  }
+
+  private static void awaitCompleteResult(Rig rig) throws Exception {
+    eventually(() -> assertThat(latest(rig)).matches(last -> last.complete() && last.events() > 0));
   }
 
   private static List<Integer> shardsOf(LocalNode owner, ClusterStatus status) {

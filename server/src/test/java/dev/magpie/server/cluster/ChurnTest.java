@@ -53,6 +53,7 @@ class ChurnTest {
       writer.get();
       documents.readLatest("any").get();
       assertThat(documents.list("w").get()).as("seed " + seed).containsAll(saved);
+      assertNoneIsDamaged(nodes);
     }
   }
 
@@ -65,8 +66,7 @@ class ChurnTest {
     awaitProgress(nodes, "it is back");
 
     List<TestNode> stopped = new ArrayList<>(nodes.subList(0, 1 + random.nextInt(nodes.size())));
-    // An old disk is whole. No way of stopping may make a voter take its own for damaged.
-    assertThat(nodes).noneMatch(n -> Files.exists(n.config.dataDir().resolve("voter.damaged-1")));
+    assertNoneIsDamaged(nodes);
     Collections.shuffle(stopped, random);
     for (TestNode node : stopped) {
       node.close();
@@ -81,6 +81,11 @@ class ChurnTest {
       nodes.set(nodes.indexOf(node), rig.start(node.config));
       Thread.sleep(random.nextInt(700));
     }
+  }
+
+  /** An old disk is whole. No way of stopping may make a voter take its own for damaged. */
+  private static void assertNoneIsDamaged(List<TestNode> nodes) {
+    assertThat(nodes).noneMatch(n -> Files.exists(n.config.dataDir().resolve("voter.damaged-1")));
   }
 
   private void awaitProgress(List<TestNode> nodes, String when) throws Exception {

@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,8 +36,9 @@ class LogFaultsTest extends StorageFixture {
     cluster.segmentBytes(500_000);
     cluster.start("a", "b", "c");
     List<Client> clients = List.of(cluster.client(), cluster.client());
-    List<Thread> threads = clients.stream().map(c -> new Thread(() -> write(c))).toList();
-    threads.forEach(Thread::start);
+    List<FutureTask<Void>> rivals =
+        clients.stream().map(client -> new FutureTask<Void>(() -> write(client), null)).toList();
+    rivals.forEach(rival -> new Thread(rival).start());
     try {
       for (int step = Integer.getInteger("steps", 20); step > 0; step--) {
         injure(clients.get(random.nextInt(2)), NODES.get(random.nextInt(3)), random);
@@ -44,8 +46,9 @@ class LogFaultsTest extends StorageFixture {
       }
     } finally {
       running = false;
-      for (Thread thread : threads) {
-        thread.join();
+      // A writer that died unseen would leave the faults nothing to harm.
+      for (FutureTask<Void> rival : rivals) {
+        rival.get();
       }
     }
 
@@ -54,6 +57,7 @@ class LogFaultsTest extends StorageFixture {
         .isGreaterThanOrEqualTo(written.end());
     System.out.printf("%d entries, %d takeovers%n", written.end(), takeovers.get());
     assertThat(written.end()).isPositive();
+    assertThat(takeovers.get()).isGreaterThan(rivals.size());
     written.check(last.store, 0);
     awaitRepair();
     for (String node : NODES) {

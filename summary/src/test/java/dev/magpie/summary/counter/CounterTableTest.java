@@ -204,6 +204,12 @@ class CounterTableTest {
     // All that the JVM handed out, outgrown arrays included, is far too little for an object an
     // event.
     assertThat(allocated).isLessThan(table.total() / 2);
+
+    // Once grown it allocates next to nothing, not even now and then.
+    long grown = allocatedBytes();
+    flood(table, 25, 1_000_000, 1_000_000);
+    flood(table, 128, 1_000_000, 1_000_000);
+    assertThat(allocatedBytes() - grown).isLessThan(50_000);
   }
 
   @Test

@@ -53,7 +53,7 @@ class BinaryFormTest {
       }
     }
     // Other valid summaries, so the checks on what is accepted did run.
-    assertThat(forgeriesAccepted).isGreaterThan(1_000);
+    assertThat(forgeriesAccepted).isGreaterThan(4_800);
   }
 
   @Test

@@ -19,12 +19,16 @@ class ReferenceWindowTest {
       assertThat(Arrays.stream(shard).mapToInt(r -> r.summarize().toBytes().length).sum())
           .isLessThan(38_000);
     }
+    int tuples = 0;
     for (int region = 0; region < ReferenceWindow.REGIONS; region++) {
       int index = region;
       List<LatencySummary> leaves = Arrays.stream(shards).map(s -> s[index].summarize()).toList();
       LatencySummary root = ReferenceWindow.chainOfChains(leaves);
       new Exact(window.latenciesOf(region)).check(root);
-      assertThat(root.tuples()).isLessThan(4_000);
+      assertThat(root.tuples()).isLessThan(3_300);
+      tuples += root.tuples();
     }
+    // The documents give this mean as 2,530.
+    assertThat(tuples / ReferenceWindow.REGIONS).isLessThan(2_600);
   }
 }
