@@ -146,7 +146,7 @@ final class Health implements AutoCloseable {
   /** Why a ledger with these members could not be written now, or null if it could. */
   @Nullable String obstacle(List<String> members, int copies) {
     if (members.size() < copies) {
-      return "waiting for storage nodes on %d different machines; %d have joined"
+      return "waiting for storage nodes on %d different machines; so far they are on %d"
           .formatted(copies, members.size());
     }
     List<String> down = members.stream().filter(node -> !of(node).isUp()).toList();

@@ -9,9 +9,11 @@ import dev.magpie.server.cluster.Role;
 import dev.magpie.server.placement.LogState;
 import dev.magpie.server.runtime.Peers;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +44,7 @@ final class Survey {
   private final Map<String, Report> reports = new ConcurrentHashMap<>();
   // The logs that share a trouble are named together.
   private final Map<String, List<String>> troubledLogs = new TreeMap<>();
+  private final Set<String> troublesAsReported = new HashSet<>();
 
   private Survey(Context context) {
     this.context = context;
@@ -89,7 +92,10 @@ final class Survey {
         (trouble, logs) -> waitingFor.add(String.join(", ", logs) + ": " + trouble));
     new TreeMap<>(reports)
         .forEach(
-            (id, report) -> report.waitingFor().forEach(what -> waitingFor.add(id + ": " + what)));
+            (id, report) ->
+                report.waitingFor().stream()
+                    .filter(what -> !troublesAsReported.contains(what))
+                    .forEach(what -> waitingFor.add(id + ": " + what)));
     Member publisher = view.ownerOf(Context.RESULTS_LOG);
     return new ClusterStatus(
         context.self(),
@@ -118,7 +124,10 @@ final class Survey {
       trouble = state.trouble();
     }
     if (trouble != null) {
-      troubledLogs.computeIfAbsent(trouble, unused -> new ArrayList<>()).add(log);
+      troublesAsReported.add(trouble);
+      // Storage names the log in its reason, which would keep equal reasons apart.
+      String reason = trouble.replace("log " + log + ": ", "");
+      troubledLogs.computeIfAbsent(reason, unused -> new ArrayList<>()).add(log);
     }
     return state;
   }

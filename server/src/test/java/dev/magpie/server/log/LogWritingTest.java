@@ -215,7 +215,7 @@ class LogWritingTest extends StorageFixture {
     cluster.add("a1", "a2", "b");
     Client early = cluster.client();
     assertThatThrownBy(early.store.takeOver(LOG, 1)::join)
-        .hasMessageContaining("on 3 different machines; 2 have joined");
+        .hasMessageContaining("on 3 different machines; so far they are on 2");
     assertThat(early.store.waitingFor()).hasSize(1);
 
     cluster.add("c");
