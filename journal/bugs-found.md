@@ -149,3 +149,13 @@ shifts the dice. None lost or doubled an event, or broke a bound.
 - **Fix:** an owner confirms that it still is one before it says no. A try that is still on its way
   when the region is retired can yet be saved after another try's 400; [api.md](../docs/api.md) says so.
 - **Test:** `anOwnerThatWasReplacedDoesNotDenyThatABatchIsSaved`, all 20 seeds.
+
+## Two runs under one id took turns for ever
+
+- **Symptom:** two processes with one id, which reached the voters but not each other, both stayed up.
+  The first test of this failed, and was made milder: it let the older run reach the newer. That was a
+  wrong guess that the test was at fault.
+- **Cause:** each took the other's silence for death, and wrote its own presence over the other's.
+- **Fix:** only a starting run does that. A running one waits, and stops if the other's entry outlives
+  three sessions. Comparing start times instead would have needed clocks that agree.
+- **Test:** `MetadataTest.ofTwoRunsThatCannotReachEachOtherTheOlderGivesUp`.

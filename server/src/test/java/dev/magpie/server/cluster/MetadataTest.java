@@ -2,6 +2,7 @@ package dev.magpie.server.cluster;
 
 import static dev.magpie.server.cluster.Rig.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -175,15 +176,46 @@ class MetadataTest {
 
   @Test
   void aRunThatCannotBeReachedIsReplacedAndLearnsOfIt() throws Exception {
-    TestNode unreachable = rig.startOther("n");
-    NodeConfig wrongAddress = rig.config(Rig.endpoint("n"));
-    Metadata old = rig.closeLater(Metadata.join(wrongAddress, unreachable.peers, () -> 0));
+    Metadata old = unreachableRun("n");
     Metadata fresh = rig.startOther("n").join();
 
     await("the first run gives up", old.evicted()::isDone);
     old.close();
     assertThat(fresh.evicted()).isNotDone();
     assertThat(rig.startOther("m").join().directory().view().present()).contains("n");
+  }
+
+  @Test
+  void ofTwoRunsThatCannotReachEachOtherTheOlderGivesUp() throws Exception {
+    Metadata old = unreachableRun("n");
+    Metadata fresh = unreachableRun("n");
+
+    await("the first run gives up", old.evicted()::isDone);
+    assertThat(fresh.evicted()).isNotDone();
+  }
+
+  @Test
+  void aRunOutlivesATwinThatCameAndWent() throws Exception {
+    Metadata old = unreachableRun("n");
+    Member first = requireNonNull(old.directory().view().members().get("n"));
+    Metadata twin = unreachableRun("n");
+    await("it is replaced", () -> !first.equals(old.directory().view().members().get("n")));
+    Thread.sleep(1000);
+    twin.close();
+
+    await(
+        "the first run has its place back",
+        () -> {
+          ClusterView view = old.directory().view();
+          return view.present().contains("n") && first.equals(view.members().get("n"));
+        });
+    assertThat(old.evicted()).isNotDone();
+  }
+
+  /** It gives an address at which nobody listens. */
+  private Metadata unreachableRun(String id) throws Exception {
+    NodeConfig wrongAddress = rig.config(Rig.endpoint(id));
+    return rig.closeLater(Metadata.join(wrongAddress, rig.startOther(id).peers, () -> 0));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.magpie.server.cluster.store;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
@@ -14,9 +16,16 @@ import java.util.concurrent.ExecutionException;
  *
  * <p>A restarted node finds the entry of its last run, whose session has seconds to live. A twin
  * finds the same. They are told apart by asking the entry's writer whether it still runs.
+ *
+ * <p>Only a starting run takes the entry from a silent writer. If a running one did too, twins that
+ * cannot reach each other would take it in turns for ever. It waits instead: the entry of a dead
+ * twin ends with its session, so one that stays has a living writer.
  */
 final class Presence {
   private static final long ASK_MS = 1000;
+  private static final long LOOK_MS = 250;
+  // An election among the voters gives a dead session one more term.
+  private static final long ALIVE_NANOS = MILLISECONDS.toNanos(3L * Store.SESSION_MS);
 
   /** One run of a node, and the session with which it wrote this. */
   record Run(String token, String peerAddress, long session) {}
@@ -34,6 +43,7 @@ final class Presence {
   private final Peers peers;
   private final Endpoint self;
   private final String token = UUID.randomUUID().toString();
+  private boolean hasHeld;
 
   Presence(Store store, Peers peers, Endpoint self) {
     this.store = store;
@@ -47,17 +57,31 @@ final class Presence {
   /** Makes the entry ours. False if it had to be written, and so may have been another's. */
   boolean hold() throws JoinRefused, ExecutionException, InterruptedException {
     String path = StoredDirectory.PRESENT + "/" + self.id();
+    Run rival = null;
+    long rivalSeenNanos = 0;
     for (boolean untouched = true; ; untouched = false) {
+      long askedNanos = System.nanoTime();
       Document entry = store.read(path).get();
       Run ours = new Run(token, self.peerAddress(), store.sessionId());
       if (entry.version() != Documents.ABSENT) {
         Run holder = Json.read(entry.bytes(), Run.class);
         if (holder.equals(ours)) {
+          hasHeld = true;
           return untouched;
         }
-        if (!holder.token().equals(token) && stillRuns(holder)) {
-          throw new JoinRefused(
-              "another node with the id " + self.id() + " is running at " + holder.peerAddress());
+        if (!holder.token().equals(token)) {
+          if (!holder.equals(rival)) {
+            rival = holder;
+            rivalSeenNanos = System.nanoTime();
+          }
+          if (askedNanos - rivalSeenNanos > ALIVE_NANOS || stillRuns(holder)) {
+            throw new JoinRefused(
+                "another node with the id " + self.id() + " is running at " + holder.peerAddress());
+          }
+          if (hasHeld) {
+            Thread.sleep(LOOK_MS);
+            continue;
+          }
         }
       }
       store.occupy(path, Json.toBytes(ours), entry.version()).get();

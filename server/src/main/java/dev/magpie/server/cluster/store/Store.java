@@ -45,7 +45,7 @@ final class Store implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Store.class);
 
   // Only presence hangs on the session, so it can be long enough to outlast any election.
-  private static final int SESSION_MS = 6000;
+  static final int SESSION_MS = 6000;
   private static final long OPERATION_MS = 5000;
   private static final long HEARTBEAT_MS = 100;
   private static final long LATE_MS = 200;
