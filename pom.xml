@@ -267,7 +267,7 @@
         <jdk>[25,)</jdk>
       </activation>
       <properties>
-        <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+        <argLine>--enable-native-access=ALL-UNNAMED -Dsun.misc.unsafe.memory.access=allow</argLine>
         <!-- The first that runs on Java 25. It must format as the older one does. -->
         <google-java-format.version>1.30.0</google-java-format.version>
       </properties>

@@ -36,6 +36,7 @@ final class Processes {
     // These counters live in a file under /tmp, which a killed JVM leaves behind.
     command.add("-XX:-UsePerfData");
     command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("-Dsun.misc.unsafe.memory.access=allow");
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);
     builder
