@@ -46,7 +46,12 @@ class WaitingIT {
         assertThat(away).isNotEmpty();
         assertThat(partial.missingShards()).containsAll(away);
         // On a busy machine a live owner may miss a deadline too, but not every one.
-        eventually(() -> assertThat(latest(rig).missingShards()).isEqualTo(away));
+        eventually(
+            () -> {
+              long next = rig.now();
+              rig.awaitPublished(next);
+              assertThat(rig.sameOnEveryNode(next).missingShards()).isEqualTo(away);
+            });
 
         rig.node(2).resume();
         rig.node(3).resume();
