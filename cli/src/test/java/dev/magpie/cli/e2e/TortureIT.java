@@ -45,10 +45,10 @@ final class TortureIT {
                 out)
             .redirectErrorStream(true)
             .start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
     assertThat(process.waitFor()).as(output).isZero();
     assertThat(out.resolve("report.svg")).content().contains("PASS");
-    JsonNode summary = Json.MAPPER.readTree(output.substring(output.strip().lastIndexOf('\n')));
+    JsonNode summary = Json.MAPPER.readTree(output.substring(output.lastIndexOf('\n')));
     assertThat(summary.get("saved").asLong()).isGreaterThan(100_000);
     return summary;
   }
