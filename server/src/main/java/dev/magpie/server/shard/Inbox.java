@@ -45,7 +45,9 @@ final class Inbox {
     return letter.answer();
   }
 
-  /** The letters go on counting against the bound until they are {@link #answered}. */
+  /**
+   * The letters go on counting against the bound until they are {@link #answered} and summarised.
+   */
   synchronized List<Letter> takeAll() {
     List<Letter> taken = letters;
     letters = new ArrayList<>();
