@@ -29,9 +29,14 @@ public final class Placement {
     this.candidates = candidates(view);
     if (!candidates.isEmpty()) {
       balance(logs);
-      for (int i = 0; i < logs.size(); i++) {
-        standbys.put(logs.get(i), chooseStandbys(logs.get(i), i));
+      Map<Member, List<String>> held = new HashMap<>();
+      for (String log : logs) {
+        Member owner = view.ownerOf(log);
+        if (owner != null) {
+          held.computeIfAbsent(owner, unused -> new ArrayList<>()).add(log);
+        }
       }
+      held.forEach((owner, itsLogs) -> chooseStandbys(owner, itsLogs, held));
     }
   }
 
@@ -82,14 +87,24 @@ public final class Placement {
     held.forEach((node, itsLogs) -> itsLogs.forEach(log -> targets.put(log, node)));
   }
 
-  /** Each log starts at another place in the ring, so that a dead node's logs are shared out. */
-  private List<Member> chooseStandbys(String log, int position) {
-    Member owner = view.ownerOf(log);
-    List<Member> ring = new ArrayList<>(candidates);
-    ring.remove(owner);
-    Collections.rotate(ring, -position);
-    ring.sort(
-        Comparator.comparing(node -> owner != null && node.machine().equals(owner.machine())));
-    return List.copyOf(ring.subList(0, Math.min(STANDBYS, ring.size())));
+  /**
+   * Each of an owner's logs has another first standby, the least loaded first, so that the replays
+   * after its death are shared out. A claim that follows this order leaves the rest as they were.
+   */
+  private void chooseStandbys(Member owner, List<String> itsLogs, Map<Member, List<String>> held) {
+    List<Member> others = new ArrayList<>(candidates);
+    // Equally loaded nodes are taken from the owner on, or all owners would choose the same.
+    Collections.rotate(others, -(int) others.stream().filter(node -> node.id().compareTo(owner.id()) < 0).count());
+    others.remove(owner);
+    others.sort(Comparator.comparing(node -> held.getOrDefault(node, List.of()).size()));
+    for (String log : itsLogs) {
+      standbys.put(
+          log,
+          others.stream()
+              .sorted(Comparator.comparing(node -> node.machine().equals(owner.machine())))
+              .limit(STANDBYS)
+              .toList());
+      Collections.rotate(others, -1);
+    }
   }
 }

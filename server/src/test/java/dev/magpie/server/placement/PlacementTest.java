@@ -55,6 +55,18 @@ class PlacementTest {
   }
 
   @Test
+  void standbysAreSpreadWhicheverLogsANodeHas() {
+    join("a", "b", "c", "d", "e");
+    for (int i = 0; i < LOGS.size(); i++) {
+      owners.put(LOGS.get(i), new Ownership(i % 4 == 1 ? "a" : "bcde".substring(i / 5, i / 5 + 1), 1));
+    }
+
+    assertThat(LOGS.stream().filter(log -> ownerOf(log).equals("a")))
+        .extracting(log -> placement().standbysOf(log).get(0).id())
+        .containsExactlyInAnyOrder("b", "c", "d", "e");
+  }
+
+  @Test
   void theFirstStandbyIsOnAnotherMachine() {
     join("a1", "a2", "a3", "a4", "b1");
     settle();
