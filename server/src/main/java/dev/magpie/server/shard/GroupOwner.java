@@ -116,8 +116,8 @@ final class GroupOwner {
         () -> {
           long graceEndMs = loop.nowMs() + context.settings().graceMs();
           tenure.after(
-              GroupState.recover(context, log, tenure),
-              state -> new Serving(group, state, graceEndMs).begin());
+              GroupState.recover(context, group, log, tenure),
+              state -> new Serving(state, graceEndMs).begin());
         });
   }
 
@@ -143,17 +143,15 @@ final class GroupOwner {
 
   private final class Serving {
     private final GroupState state;
-    private final Recorders recorders;
     private final SealedParts parts;
     // Senders may have been unable to reach the group, so its overdue windows get a new grace.
     private final long graceEndMs;
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
     private long durableCheckpoint;
 
-    Serving(int group, GroupState state, long graceEndMs) {
+    Serving(GroupState state, long graceEndMs) {
       this.state = state;
-      this.recorders = new Recorders(context, group, log, tenure, state.oldestOpen());
-      this.parts = new SealedParts(context, tenure, log, recorders, state.oldestOpen());
+      this.parts = new SealedParts(context, tenure, log, state);
       this.graceEndMs = graceEndMs;
     }
 
@@ -231,14 +229,9 @@ final class GroupOwner {
       // Retries wait too: the entry that holds their first try may not be durable yet.
       tenure.afterAppends(
           () -> {
-            unanswered.removeFirst();
-            // Batches that wait to be summarised take memory, so they count until then.
-            recorders.inTurn(() -> inbox.answered(letters));
+            inbox.answered(unanswered.removeFirst());
             answers.forEach(Runnable::run);
           });
-      if (state.isCheckpointDue(tenure.nextIndex())) {
-        appendCheckpoint(state.checkpointAt(tenure.nextIndex()));
-      }
     }
 
     private OpenWindows admit(Batch batch, OpenWindows open, boolean hasRoom) {
@@ -253,22 +246,21 @@ final class GroupOwner {
       Entry entry = state.entryOf(batches, open);
       tenure.append(
           entry.toBytes(),
-          () ->
-              recorders.inTurn(
-                  () -> batches.forEach(batch -> recorders.add(batch, entry, open.oldest()))));
+          () -> batches.forEach(batch -> state.summarise(batch, entry, open.oldest())));
     }
 
     private void sealBelow(long window) {
-      appendCheckpoint(state.sealBelow(window, tenure.nextIndex()));
+      long checkpoint = tenure.nextIndex();
+      state
+          .sealBelow(window, checkpoint)
+          .forEach(entry -> tenure.append(entry.toBytes(), () -> {}));
       long sealedBelow = state.oldestOpen();
       long end = tenure.nextIndex();
-      tenure.afterAppends(() -> recorders.inTurn(() -> parts.sealBelow(sealedBelow, end)));
-    }
-
-    private void appendCheckpoint(List<Entry> entries) {
-      long index = tenure.nextIndex();
-      entries.forEach(entry -> tenure.append(entry.toBytes(), () -> {}));
-      tenure.afterAppends(() -> durableCheckpoint = index);
+      tenure.afterAppends(
+          () -> {
+            durableCheckpoint = checkpoint;
+            parts.sealBelow(sealedBelow, end);
+          });
     }
 
     private void trimLater() {

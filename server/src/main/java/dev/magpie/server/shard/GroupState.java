@@ -4,45 +4,45 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.Context;
 import dev.magpie.server.placement.Tenure;
+import dev.magpie.summary.FoldSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * What a group's log implies: the saved batches and the open windows. It makes the log's next
- * entries, and whoever replays them gets the same state. Not thread-safe.
+ * What a group's log implies: the saved batches, the open windows and their summaries. It makes the
+ * log's next entries, and whoever replays them gets the same state. Not thread-safe.
  *
  * <p>The sessions and the oldest open window run ahead with the entries that are being appended, so
  * that appends can overlap. That is safe because nothing is answered before those entries are
- * durable, and the state is thrown away if one fails.
+ * durable, and the state is thrown away if one fails. Summaries hold durable events only.
  */
 final class GroupState {
-  // A checkpoint is due after this many entries, if they are this many times its size.
-  private static final int ENTRIES_PER_CHECKPOINT = 50;
-  private static final int BYTES_PER_CHECKPOINT_BYTE = 50;
-
   private final Context context;
-
+  private final FoldSettings foldSettings;
+  private final int group;
   private final Sessions sessions;
-
+  private final NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
   private long oldestOpen;
   private long reached;
   private long checkpoint;
-  private boolean checkpointLoaded;
-  private long bytesUntilCheckpoint;
 
-  private GroupState(Context context) {
+  private GroupState(Context context, int group) {
     this.context = context;
-
+    this.foldSettings = context.foldSettings();
+    this.group = group;
     this.sessions = new Sessions(context.settings());
     this.oldestOpen = context.firstWindow();
     this.reached = oldestOpen;
   }
 
   /** Rebuilds the state at the end of a log that has just been taken over. */
-  static CompletableFuture<GroupState> recover(Context context, GroupLog log, Tenure tenure) {
-    GroupState state = new GroupState(context);
+  static CompletableFuture<GroupState> recover(
+      Context context, int group, GroupLog log, Tenure tenure) {
+    GroupState state = new GroupState(context, group);
     long end = tenure.nextIndex();
     if (end == 0) {
       return CompletableFuture.completedFuture(state);
@@ -53,23 +53,42 @@ final class GroupState {
               state.oldestOpen = last.open().oldest();
               state.reached = last.reached();
               state.checkpoint = last.checkpoint();
-              return log.scan(state.checkpoint, end).forEach(entry -> state.replay(entry, tenure));
+              return log.startOf(state.oldestOpen, end);
+            })
+        .thenCompose(
+            firstOpen -> {
+              long from = Math.min(firstOpen, state.checkpoint);
+              return log.scan(from, end).forEach(state.new Replayer(from, tenure)::apply);
             })
         .thenApply(done -> state);
   }
 
-  /** Any parts that follow the latest whole checkpoint are of one that was never finished. */
-  private void replay(Entry entry, Tenure tenure) {
-    if (tenure.hasEnded()) {
-      throw new CancellationException();
+  /** Sessions come from the checkpoint and what follows it; open windows may begin earlier. */
+  private final class Replayer {
+    private final Tenure tenure;
+    private long index;
+    private boolean checkpointLoaded;
+
+    Replayer(long from, Tenure tenure) {
+      this.index = from;
+      this.tenure = tenure;
     }
-    tenure.noteProgress();
-    if (!checkpointLoaded) {
-      sessions.load(entry.items().get(0));
-      checkpointLoaded = entry.kind() == Entry.Kind.CHECKPOINT_END;
-    }
-    for (Batch batch : entry.batches()) {
-      sessions.add(batch, entry.open());
+
+    void apply(Entry entry) {
+      if (tenure.hasEnded()) {
+        throw new CancellationException();
+      }
+      tenure.noteProgress();
+      if (index++ >= checkpoint && !checkpointLoaded && entry.kind() != Entry.Kind.BATCHES) {
+        sessions.load(entry.items().get(0));
+        checkpointLoaded = entry.kind() == Entry.Kind.CHECKPOINT_END;
+      }
+      for (Batch batch : entry.batches()) {
+        if (checkpointLoaded) {
+          sessions.add(batch, entry.open());
+        }
+        summarise(batch, entry, oldestOpen);
+      }
     }
   }
 
@@ -90,7 +109,6 @@ final class GroupState {
   Entry entryOf(List<Batch> batches, OpenWindows open) {
     for (Batch batch : batches) {
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
-      bytesUntilCheckpoint -= batch.bytes().length;
     }
     return new Entry(
         Entry.Kind.BATCHES, open, reached, checkpoint, batches.stream().map(Batch::bytes).toList());
@@ -105,19 +123,8 @@ final class GroupState {
       reached = Math.max(reached, window);
       sessions.age();
     }
-    return checkpointAt(index);
-  }
-
-  /** A new owner can save nothing until it has replayed all that follows the last checkpoint. */
-  boolean isCheckpointDue(long index) {
-    return index - checkpoint >= ENTRIES_PER_CHECKPOINT && bytesUntilCheckpoint <= 0;
-  }
-
-  List<Entry> checkpointAt(long index) {
     OpenWindows open = openWindows();
     List<byte[]> parts = sessions.checkpoint();
-    bytesUntilCheckpoint =
-        BYTES_PER_CHECKPOINT_BYTE * parts.stream().mapToLong(part -> part.length).sum();
     List<Entry> entries = new ArrayList<>();
     for (byte[] part : parts) {
       boolean last = entries.size() == parts.size() - 1;
@@ -128,5 +135,28 @@ final class GroupState {
       entries.add(new Entry(kind, open, reached, checkpoint, List.of(part)));
     }
     return entries;
+  }
+
+  /** Adds a batch of a durable entry to its windows, from the given one on. */
+  void summarise(Batch batch, Entry entry, long fromWindow) {
+    for (long window = Math.max(fromWindow, entry.open().oldest());
+        window <= entry.reached();
+        window++) {
+      recorders.computeIfAbsent(window, this::newRecorder).add(batch, entry.open());
+    }
+  }
+
+  /** Gives up the recorder of a window whose seal is durable. */
+  WindowRecorder release(long window) {
+    WindowRecorder recorder = recorders.remove(window);
+    return recorder == null ? newRecorder(window) : recorder;
+  }
+
+  void dropRecordersBelow(long window) {
+    recorders.headMap(window).clear();
+  }
+
+  WindowRecorder newRecorder(long window) {
+    return new WindowRecorder(context.layout(), foldSettings, group, window);
   }
 }

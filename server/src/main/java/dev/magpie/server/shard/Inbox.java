@@ -45,9 +45,7 @@ final class Inbox {
     return letter.answer();
   }
 
-  /**
-   * The letters go on counting against the bound until they are {@link #answered} and summarised.
-   */
+  /** The letters go on counting against the bound until they are {@link #answered}. */
   synchronized List<Letter> takeAll() {
     List<Letter> taken = letters;
     letters = new ArrayList<>();

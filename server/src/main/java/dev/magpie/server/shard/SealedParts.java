@@ -31,7 +31,7 @@ final class SealedParts {
   private final Context context;
   private final Tenure tenure;
   private final GroupLog log;
-  private final Recorders recorders;
+  private final GroupState state;
   // Also holds the futures of those who ask for a window before its seal.
   private final NavigableMap<Long, CompletableFuture<WindowPart>> parts = new TreeMap<>();
   // Gives the last run of windows that a rebuild found to be empty.
@@ -39,12 +39,12 @@ final class SealedParts {
   private long sealedBelow;
   private long sealEnd;
 
-  SealedParts(Context context, Tenure tenure, GroupLog log, Recorders recorders, long sealedBelow) {
+  SealedParts(Context context, Tenure tenure, GroupLog log, GroupState state) {
     this.context = context;
     this.tenure = tenure;
     this.log = log;
-    this.recorders = recorders;
-    this.sealedBelow = sealedBelow;
+    this.state = state;
+    this.sealedBelow = state.oldestOpen();
     this.sealEnd = tenure.nextIndex();
     tenure.atEnd(
         () -> {
@@ -67,11 +67,11 @@ final class SealedParts {
   void sealBelow(long window, long end) {
     for (long next = sealedBelow; next < Math.min(window, sealedBelow + KEPT); next++) {
       if (parts.containsKey(next) || parts.size() < KEPT) {
-        finish(next, seal(recorders.release(next)));
+        finish(next, seal(state.release(next)));
       }
     }
     long skippedFrom = Math.min(window, sealedBelow + KEPT);
-    recorders.dropBelow(window);
+    state.dropRecordersBelow(window);
     sealedBelow = window;
     sealEnd = end;
     parts.subMap(skippedFrom, window).keySet().forEach(this::rebuild);
@@ -98,7 +98,7 @@ final class SealedParts {
 
   /** One at a time, so that a backlog takes no more memory than one open window. */
   private void rebuild(long window) {
-    WindowRecorder recorder = recorders.newRecorder(window);
+    WindowRecorder recorder = state.newRecorder(window);
     long end = sealEnd;
     CompletableFuture<Gap> replayed =
         lastRebuild.thenCompose(
