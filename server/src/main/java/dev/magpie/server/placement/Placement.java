@@ -94,7 +94,8 @@ public final class Placement {
   private void chooseStandbys(Member owner, List<String> itsLogs, Map<Member, List<String>> held) {
     List<Member> others = new ArrayList<>(candidates);
     // Equally loaded nodes are taken from the owner on, or all owners would choose the same.
-    Collections.rotate(others, -(int) others.stream().filter(node -> node.id().compareTo(owner.id()) < 0).count());
+    Collections.rotate(
+        others, -(int) others.stream().filter(node -> node.id().compareTo(owner.id()) < 0).count());
     others.remove(owner);
     others.sort(Comparator.comparing(node -> held.getOrDefault(node, List.of()).size()));
     for (String log : itsLogs) {

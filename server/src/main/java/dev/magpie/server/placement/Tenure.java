@@ -38,8 +38,8 @@ public final class Tenure {
   private final List<Runnable> endActions = new ArrayList<>();
   private volatile @Nullable LogWriter writer;
   private long nextIndex;
- private long checkedMs;
- private long longestGapMs;
+  private long checkedMs;
+  private long longestGapMs;
   private volatile boolean serving;
   private volatile long progressMs;
   private volatile int copies;
@@ -74,7 +74,7 @@ public final class Tenure {
   /** Says that recovery is over. From now on, progress means that appends are prompt. */
   public void beginServing() {
     serving = true;
- checkedMs = loop.nowMs();
+    checkedMs = loop.nowMs();
     if (loop.nowMs() - beganMs > PROMPT_MS) {
       LOG.info("Recovering {} took {} ms", log, loop.nowMs() - beganMs);
     }
@@ -82,11 +82,15 @@ public final class Tenure {
         CHECK_MS,
         () -> {
           copies = writer().copies();
- longestGapMs = Math.max(longestGapMs, loop.nowMs() - checkedMs);
- checkedMs = loop.nowMs();
+          longestGapMs = Math.max(longestGapMs, loop.nowMs() - checkedMs);
+          checkedMs = loop.nowMs();
           if (appends.isEmpty() || loop.nowMs() - appends.getFirst().sentMs() <= PROMPT_MS) {
             if (stalledMs() > 2 * PROMPT_MS) {
-              LOG.info("Writing {} was slow for {} ms; at most {} ms of that was this node's own delay", log, stalledMs(), longestGapMs);
+              LOG.info(
+                  "Writing {} was slow for {} ms; at most {} ms of that was this node's own delay",
+                  log,
+                  stalledMs(),
+                  longestGapMs);
             }
             longestGapMs = 0;
             noteProgress();

@@ -58,7 +58,8 @@ class PlacementTest {
   void standbysAreSpreadWhicheverLogsANodeHas() {
     join("a", "b", "c", "d", "e");
     for (int i = 0; i < LOGS.size(); i++) {
-      owners.put(LOGS.get(i), new Ownership(i % 4 == 1 ? "a" : "bcde".substring(i / 5, i / 5 + 1), 1));
+      owners.put(
+          LOGS.get(i), new Ownership(i % 4 == 1 ? "a" : "bcde".substring(i / 5, i / 5 + 1), 1));
     }
 
     assertThat(LOGS.stream().filter(log -> ownerOf(log).equals("a")))
