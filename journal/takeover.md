@@ -14,7 +14,8 @@ that matters would run rarely.
 **Standbys are computed, not stored.** Only owners are in the metadata store. The standbys of a log
 are the other nodes in a ring that starts at the log's number, so a dead node's logs are shared out.
 Standbys ping the owner, so two nodes need not agree on who stands by. Ranking by load was dropped on
-paper: each claim would change the ranks for the remaining logs in the middle of a takeover.
+paper: each claim would change the ranks for the remaining logs in the middle of a takeover. (That
+was a mistake; see the last section.)
 
 **Silence is counted in ticks.** A node that wakes from a pause has heard nothing for seconds. By
 the clock it would blame everyone; by its own ticks, no time has passed.
@@ -56,3 +57,34 @@ The median of the voters' clocks survives one wrong clock, but two that jump tog
 the future, which cannot be undone. So the agreed time runs on elapsed time; a majority near it may
 correct it, a voter that has kept it passes it to a node that starts, and only
 unanimous clocks may make it leap.
+
+## How long a takeover takes
+
+A machine that fails at a window's close leaves ten seconds of log, 54 MB for each group before
+compression, to be replayed before the result can be made. These are single runs at the reference
+load on five 4-core VMs of uneven speed, each with its own seed, so only large differences count.
+
+| Design | Faults at the close | Freshness of those windows |
+|---|---|---|
+| Replay from whichever copy, then save | 6: power cuts, pauses, partitions | 2.2 to 3.7 s |
+| The first standby holds a copy | 5 of the same | 2.5 to 3.9 s |
+| As that, but save at once and replay alongside | 8 pauses in two runs | 2.0 to 8.8 s, six of them above 4 s |
+
+**The wrong guess was the network.** Giving the first standby a copy made no difference that these
+runs could show. Timers then showed why: the replay is 0.2 to 0.6 s of CPU, and the rest is waiting
+for a core, while 1,200 clients reconnect and the JIT compiles paths that have never run. The copy
+stays, since it costs nothing and spares the network 54 MB a group at the worst moment.
+
+**Saving first was worse.** With a checkpoint of the sessions every half second, a new owner could
+save after a short replay and rebuild the summaries in the background (commit `87f3f75`, undone by
+`86d7f90`). In one pair of runs, the p99 of receipts fell from 0.4–0.7 s to 0.35–0.37 s. But the
+replay then competed with the senders' backlog: on the slowest VM, 0.6 s of CPU took 4.7 s. Freshness
+matters more than receipts, so the replay goes first.
+
+**Standbys by the log's number did not stay spread.** That only works while logs are dealt out in
+turn. After a few moves one node held groups 1, 5, 9 and 13, and one standby got all four replays.
+Standbys are now ranked by load within each owner's logs. The fear of ranks shifting in mid-takeover
+was mostly unfounded: a claim that follows the order leaves the order of the rest as it was.
+
+What should come next is a standby that follows the log, so that there is nothing to replay. It
+would summarise every event twice.
