@@ -76,8 +76,8 @@ for a core, while 1,200 clients reconnect and the JIT compiles paths that have n
 stays, since it costs nothing and spares the network 54 MB a group at the worst moment.
 
 **Saving first was worse.** With a checkpoint of the sessions every half second, a new owner could
-save after a short replay and rebuild the summaries in the background (commit `87f3f75`, undone by
-`86d7f90`). In one pair of runs, the p99 of receipts fell from 0.4–0.7 s to 0.35–0.37 s. But the
+save after a short replay and rebuild the summaries in the background (commit `b9a9bd5`, undone by
+`6b8fb0d`). In one pair of runs, the p99 of receipts fell from 0.4–0.7 s to 0.35–0.37 s. But the
 replay then competed with the senders' backlog: on the slowest VM, 0.6 s of CPU took 4.7 s. Freshness
 matters more than receipts, so the replay goes first.
 
