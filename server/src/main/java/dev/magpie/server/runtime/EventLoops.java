@@ -32,7 +32,7 @@ public final class EventLoops implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()),
           new DefaultThreadFactory("magpie-io", true),
-          EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+          EPOLL ? EpollIoHandler.newFactory(0, Pacing::new) : NioIoHandler.newFactory());
 
   public EventLoopGroup group() {
     return group;

@@ -23,7 +23,8 @@ import java.util.function.LongSupplier;
  */
 final class GroupOwner {
   /** Batches that arrive within this time share an entry, and so an fsync. */
-  private static final long LINGER_MS = 10;
+  private static final long LINGER_MS = Integer.getInteger("linger", 10);
+  private static final boolean ALIGN = Boolean.getBoolean("align");
 
   private static final long TICK_MS = 100;
 
@@ -122,7 +123,7 @@ final class GroupOwner {
   }
 
   private void scheduleSave() {
-    long waitMs = Math.max(0, lastAppendMs + LINGER_MS - loop.nowMs());
+    long waitMs = Math.max(0, lastAppendMs - (ALIGN ? Math.floorMod(lastAppendMs, LINGER_MS) : 0) + LINGER_MS - loop.nowMs());
     tenure.schedule(
         waitMs,
         () -> {

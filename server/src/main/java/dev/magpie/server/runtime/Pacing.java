@@ -1,0 +1,26 @@
+package dev.magpie.server.runtime;
+
+import io.netty.channel.SelectStrategy;
+import io.netty.util.IntSupplier;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Lets a busy event loop work in rounds. Waking a thread costs more than handling a small batch, so
+ * a loop that has run out of work sleeps until its round is over, and then takes all that has come.
+ * An idle loop still answers at once, and one that is short of time never sleeps.
+ */
+final class Pacing implements SelectStrategy {
+  private static final long ROUND_NANOS = Integer.getInteger("round", 0) * 1_000_000L;
+
+  private long roundEndNanos = System.nanoTime();
+
+  @Override
+  public int calculateStrategy(IntSupplier poll, boolean hasTasks) throws Exception {
+    if (hasTasks) {
+      return poll.get();
+    }
+    LockSupport.parkNanos(roundEndNanos - System.nanoTime());
+    roundEndNanos = System.nanoTime() + ROUND_NANOS;
+    return SELECT;
+  }
+}
