@@ -190,7 +190,7 @@ final class BookieRun implements AutoCloseable {
     conf.setReadWorkerThreadsThrottlingEnabled(false);
 
     conf.setJournalDirName(folder.resolve("journal").toString());
-    conf.setJournalSyncData(true).setJournalMaxGroupWaitMSec(Integer.getInteger("jwait", 1));
+    conf.setJournalSyncData(true).setJournalMaxGroupWaitMSec(1);
     // Dropping its pages from the cache needs access to the insides of the JDK.
     conf.setJournalRemovePagesFromCache(false);
     conf.setMaxJournalSizeMB(fileMegabytes).setMaxBackupJournals(0);

@@ -7,17 +7,18 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Lets a busy event loop work in rounds. Waking a thread costs more than handling a small batch, so
  * a loop that has run out of work sleeps until its round is over, and then takes all that has come.
- * An idle loop still answers at once, and one that is short of time never sleeps.
+ * An idle loop still answers at once, and one with a backlog never sleeps.
  */
 final class Pacing implements SelectStrategy {
-  private static final long ROUND_NANOS = Integer.getInteger("round", 0) * 1_000_000L;
+  private static final long ROUND_NANOS = 2_000_000;
 
   private long roundEndNanos = System.nanoTime();
 
   @Override
   public int calculateStrategy(IntSupplier poll, boolean hasTasks) throws Exception {
-    if (hasTasks) {
-      return poll.get();
+    int ready = poll.get();
+    if (hasTasks || ready > 0) {
+      return ready;
     }
     LockSupport.parkNanos(roundEndNanos - System.nanoTime());
     roundEndNanos = System.nanoTime() + ROUND_NANOS;
