@@ -3,6 +3,7 @@ package dev.magpie.server.shard;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.LogStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -12,6 +13,9 @@ import java.util.function.Consumer;
  * Finds and reads the entries of one group's log. Every {@code end} must be known to be durable.
  */
 final class GroupLog {
+  /** A read is bounded in packed bytes, which may unpack to a hundred times as many. */
+  private static final int MAX_STEP_BYTES = 6 << 20;
+
   private final LogStore logs;
   private final String name;
   private final Executor compute;
@@ -22,9 +26,10 @@ final class GroupLog {
     this.compute = context.compute();
   }
 
+  /** The entry at this index, without its items. */
   CompletableFuture<Entry> entryAt(long index) {
     return logs.read(name, index, index + 1)
-        .thenApplyAsync(read -> Entry.parse(read.get(0)), compute);
+        .thenApplyAsync(read -> Entry.parseHead(read.get(0)), compute);
   }
 
   /**
@@ -105,22 +110,22 @@ final class GroupLog {
       if (next >= end) {
         return CompletableFuture.completedFuture(List.of());
       }
-      return logs.read(name, next, end)
-          .thenApplyAsync(
-              read -> {
-                List<Entry> entries =
-                    read.stream()
-                        .map(Entry::parse)
-                        .takeWhile(entry -> entry.open().oldest() <= lastWindow)
-                        .toList();
-                next += entries.size();
-                if (entries.size() < read.size()) {
-                  end = next;
-                  oldestBeyond = Entry.parse(read.get(entries.size())).open().oldest();
-                }
-                return entries;
-              },
-              compute);
+      return logs.read(name, next, end).thenApplyAsync(this::take, compute);
+    }
+
+    private List<Entry> take(List<byte[]> read) {
+      List<Entry> entries = new ArrayList<>();
+      for (int bytes = 0; entries.size() < read.size() && bytes < MAX_STEP_BYTES; next++) {
+        Entry entry = Entry.parse(read.get(entries.size()));
+        if (entry.open().oldest() > lastWindow) {
+          end = next;
+          oldestBeyond = entry.open().oldest();
+          break;
+        }
+        entries.add(entry);
+        bytes += entry.itemBytes();
+      }
+      return entries;
     }
 
     /** Visits the rest in order, off any loop, reading the next step meanwhile. */

@@ -1,5 +1,6 @@
 package dev.magpie.server.sim;
 
+import com.github.luben.zstd.Zstd;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSource;
@@ -108,12 +109,12 @@ final class Model {
 
   void durable(String log, byte[] entry) {
     ByteSource in = new ByteSource(entry);
-    in.unsigned(); // The format's version.
+    long version = in.unsigned();
     if (log.equals(Context.RESULTS_LOG)) {
       in.signed(); // The window, which the result names too.
       publish(in.sized());
     } else {
-      append(groupLogs.indexOf(log), in);
+      append(groupLogs.indexOf(log), version, in);
     }
   }
 
@@ -132,7 +133,7 @@ final class Model {
     }
   }
 
-  private void append(int number, ByteSource in) {
+  private void append(int number, long version, ByteSource in) {
     Group group = groups.get(number);
     long kind = in.unsigned();
     long oldest = in.signed();
@@ -154,10 +155,16 @@ final class Model {
     group.sealedBelow = oldest;
     group.inCheckpoint = kind == 1;
     long lastWindow = UNSAVED;
-    while (kind == 0 && in.hasMore()) {
-      lastWindow = Math.max(lastWindow, save(number, Batch.parse(in.sized()), oldest, newest));
+    ByteSource items = version == 2 ? unpack(in) : in;
+    while (kind == 0 && items.hasMore()) {
+      lastWindow = Math.max(lastWindow, save(number, Batch.parse(items.sized()), oldest, newest));
     }
     group.lastWindows.add(lastWindow);
+  }
+
+  private static ByteSource unpack(ByteSource in) {
+    int size = (int) in.unsigned();
+    return new ByteSource(Zstd.decompress(in.sized(), size));
   }
 
   /** Returns the last window that gets an event. */

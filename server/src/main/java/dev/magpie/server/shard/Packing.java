@@ -1,0 +1,65 @@
+package dev.magpie.server.shard;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import dev.magpie.server.log.LogStore;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import java.nio.ByteBuffer;
+
+/**
+ * Compresses with Zstandard. The library is given memory outside the heap: while it works on an
+ * array, Java 17 cannot collect garbage, and another thread may be told that memory has run out.
+ */
+final class Packing {
+  private static final int LEVEL = 1;
+
+  private Packing() {}
+
+  static byte[] pack(byte[] plain) {
+    int room = (int) Zstd.compressBound(plain.length);
+    ByteBuf memory = PooledByteBufAllocator.DEFAULT.directBuffer(plain.length + room);
+    try {
+      ByteBuffer both = memory.writeBytes(plain).nioBuffer(0, plain.length + room);
+      long size =
+          Zstd.compressDirectByteBuffer(both, plain.length, room, both, 0, plain.length, LEVEL);
+      if (Zstd.isError(size)) {
+        throw new IllegalStateException("cannot pack a log entry: " + Zstd.getErrorName(size));
+      }
+      return copyOf(both, plain.length, (int) size);
+    } finally {
+      memory.release();
+    }
+  }
+
+  /** Fails unless exactly {@code plainSize} bytes come out. */
+  static byte[] unpack(byte[] packed, long plainSize) {
+    if (plainSize < 0 || plainSize > LogStore.MAX_ENTRY_BYTES) {
+      throw damaged();
+    }
+    int size = packed.length;
+    int room = (int) plainSize;
+    ByteBuf memory = PooledByteBufAllocator.DEFAULT.directBuffer(size + room);
+    try {
+      ByteBuffer both = memory.writeBytes(packed).nioBuffer(0, size + room);
+      if (Zstd.decompressDirectByteBuffer(both, size, room, both, 0, size) != room) {
+        throw damaged();
+      }
+      return copyOf(both, size, room);
+    } catch (ZstdException e) {
+      throw damaged();
+    } finally {
+      memory.release();
+    }
+  }
+
+  private static byte[] copyOf(ByteBuffer buffer, int offset, int length) {
+    byte[] copy = new byte[length];
+    buffer.get(offset, copy);
+    return copy;
+  }
+
+  private static IllegalStateException damaged() {
+    return new IllegalStateException("a log entry is damaged");
+  }
+}

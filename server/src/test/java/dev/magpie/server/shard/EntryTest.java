@@ -1,0 +1,61 @@
+package dev.magpie.server.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.protocol.OpenWindows;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class EntryTest {
+  private static final byte[] NAMES = "merchant-17 merchant-4 ".repeat(1000).getBytes(UTF_8);
+
+  @Test
+  void repeatedNamesShrinkAndComeBack() {
+    Entry entry = entryOf(NAMES, new byte[0], NAMES);
+    assertThat(entry.toBytes().length).isLessThan(NAMES.length / 10);
+    assertSame(Entry.parse(entry.toBytes()), entry);
+  }
+
+  @Test
+  void noiseDoesNotGrow() {
+    byte[] noise = new byte[3 << 20];
+    new Random(1).nextBytes(noise);
+    Entry entry = entryOf(noise);
+    assertThat(entry.toBytes()).hasSize(noise.length + 10);
+    assertSame(Entry.parse(entry.toBytes()), entry);
+  }
+
+  @Test
+  void theFirstVersionIsStillRead() {
+    byte[] stored = {1, 0, 14, 16, 16, 6, 2, 42, 43};
+    assertSame(Entry.parse(stored), entryOf(new byte[] {42, 43}));
+  }
+
+  @Test
+  void theHeadIsReadWithoutTheItems() {
+    assertSame(Entry.parseHead(Arrays.copyOf(entryOf(NAMES).toBytes(), 6)), entryOf());
+  }
+
+  @Test
+  void aWrongSizeOrATornBodyIsDamage() {
+    byte[] packed = Packing.pack(NAMES);
+    for (long size : new long[] {-1, 0, NAMES.length - 1, NAMES.length + 1, 1 << 30, 1L << 40}) {
+      assertThatThrownBy(() -> Packing.unpack(packed, size)).hasMessageContaining("damaged");
+    }
+    byte[] torn = Arrays.copyOf(packed, packed.length - 1);
+    assertThatThrownBy(() -> Packing.unpack(torn, NAMES.length)).hasMessageContaining("damaged");
+  }
+
+  private static Entry entryOf(byte[]... items) {
+    return new Entry(Entry.Kind.BATCHES, new OpenWindows(7, 8), 8, 3, List.of(items));
+  }
+
+  private static void assertSame(Entry actual, Entry expected) {
+    assertThat(actual).usingRecursiveComparison().ignoringFields("items").isEqualTo(expected);
+    assertThat(actual.items()).containsExactlyElementsOf(expected.items());
+  }
+}
