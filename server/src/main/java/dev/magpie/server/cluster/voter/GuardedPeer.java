@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
@@ -37,17 +38,21 @@ final class GuardedPeer extends QuorumPeer {
   private static final int SLOW_DISK_MS = 10_000;
   private static final int SETTLE_MS = 5000;
   private static final long STAND_ASIDE_MS = 1000;
+  // The others must first notice that their leader has gone.
+  private static final long LEAVE_TO_OTHERS_MS = 2000;
 
   private final Witnesses witnesses;
+  private final Links links;
   private final Guard guard;
   private final Consumer<IOException> diskFailed;
   private volatile @Nullable Term term;
   private volatile long promisedEpoch;
   private boolean standAside;
 
-  GuardedPeer(NodeConfig config, Witnesses witnesses, Consumer<IOException> diskFailed)
+  GuardedPeer(NodeConfig config, Witnesses witnesses, Links links, Consumer<IOException> diskFailed)
       throws IOException {
     this.witnesses = witnesses;
+    this.links = links;
     this.guard = new Guard(witnesses, SETTLE_MS);
     this.diskFailed = diskFailed;
     boolean everywhere = bound(config, 0).getAddress().isAnyLocalAddress();
@@ -100,6 +105,15 @@ final class GuardedPeer extends QuorumPeer {
 
   boolean serving() {
     return getZabState() == ZabState.BROADCAST && getPeerState() != ServerState.LOOKING;
+  }
+
+  /** Ends this voter's term, if it leads. */
+  void resign() {
+    ZooKeeperServer server = getActiveServer();
+    if (server instanceof LeaderZooKeeperServer && server.isRunning() && serving()) {
+      LOG.info("This voter stops leading the metadata, because its links are poor");
+      server.shutdown();
+    }
   }
 
   Standing standing(@Nullable String clusterId) {
@@ -166,10 +180,11 @@ final class GuardedPeer extends QuorumPeer {
   /** Without a pause, the same two could elect the same leader before the one ahead is heard. */
   @Override
   protected Election makeLEStrategy() {
-    if (standAside) {
+    long pauseMs = links.isOutclassed() ? LEAVE_TO_OTHERS_MS : standAside ? STAND_ASIDE_MS : 0;
+    if (pauseMs > 0) {
       standAside = false;
       try {
-        Thread.sleep(STAND_ASIDE_MS);
+        Thread.sleep(pauseMs);
       } catch (InterruptedException stop) {
         Thread.currentThread().interrupt();
       }

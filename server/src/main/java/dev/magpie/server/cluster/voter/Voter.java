@@ -62,6 +62,7 @@ public final class Voter implements AutoCloseable {
   private final Path dir;
   private final @Nullable String clusterId;
   private final Witnesses witnesses;
+  private final Links links;
   private final Thread keeper = new Thread(this::keep, "voter");
   private volatile @Nullable GuardedPeer peer;
   private volatile boolean vouchedFor;
@@ -75,6 +76,7 @@ public final class Voter implements AutoCloseable {
     dir = config.dataDir().resolve("voter");
     clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
     witnesses = new Witnesses(config, peers, clusterId);
+    links = new Links(config, peers, this::isProven, this::resign);
   }
 
   /** Returns at once. */
@@ -83,6 +85,7 @@ public final class Voter implements AutoCloseable {
     peers.serve(Standing.Ask.class, ask -> CompletableFuture.completedFuture(voter.answer(ask)));
     voter.keeper.setDaemon(true);
     voter.keeper.start();
+    voter.links.start();
     return voter;
   }
 
@@ -122,11 +125,24 @@ public final class Voter implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    links.close();
     keeper.interrupt();
     try {
       keeper.join(2 * STOP_MS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean isProven() {
+    GuardedPeer now = peer;
+    return now != null && now.guard().proven();
+  }
+
+  private void resign() {
+    GuardedPeer now = peer;
+    if (now != null) {
+      now.resign();
     }
   }
 
@@ -167,7 +183,7 @@ public final class Voter implements AutoCloseable {
     BlockingQueue<IOException> failures = new LinkedBlockingQueue<>();
     FAILURES.set(failures);
     Database.checkRoom(dir);
-    GuardedPeer fresh = new GuardedPeer(config, witnesses, failures::add);
+    GuardedPeer fresh = new GuardedPeer(config, witnesses, links, failures::add);
     Database database = new Database(dir, failures::add);
     load(fresh, database);
     try {

@@ -1,0 +1,111 @@
+package dev.magpie.server.cluster.voter;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.runtime.Peers;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Tells whether the other voters would do better without this one as their leader.
+ *
+ * <p>ZooKeeper elects the voter with the longest history, which is the last leader, however bad its
+ * link. Every takeover then crawls through that link, just when that node's logs must move.
+ */
+final class Links implements AutoCloseable {
+  record Probe() implements Peers.Request<Echo> {
+    @Override
+    public Class<Echo> replyType() {
+      return Echo.class;
+    }
+  }
+
+  /** {@code fit}: the voter is proven, and hears promptly from the rest of a quorum. */
+  record Echo(boolean fit) {}
+
+  // Lateness is counted in ticks, so that a pause of this node counts once however long it is.
+  private static final long TICK_MS = 100;
+  private static final int LAST_TWENTY_TICKS = (1 << 20) - 1;
+  private static final int LATE_TICKS_OF_A_POOR_LINK = 7;
+  private static final int TICKS_THAT_AN_ECHO_COUNTS = 30;
+
+  private final class Link {
+    final String address;
+    CompletableFuture<Echo> probe = CompletableFuture.completedFuture(new Echo(false));
+    int lateTicks;
+    int ticksSinceEcho;
+    boolean fit;
+
+    Link(Endpoint voter) {
+      address = voter.peerAddress();
+    }
+
+    void tick() {
+      boolean done = probe.isDone();
+      boolean answered = done && !probe.isCompletedExceptionally();
+      lateTicks = (lateTicks << 1 | (answered ? 0 : 1)) & LAST_TWENTY_TICKS;
+      ticksSinceEcho = answered ? 0 : ticksSinceEcho + 1;
+      fit = answered ? probe.join().fit() : fit && ticksSinceEcho < TICKS_THAT_AN_ECHO_COUNTS;
+      if (done) {
+        probe = peers.ask(address, new Probe(), Witnesses.ASK_MS);
+      }
+    }
+  }
+
+  private final Peers peers;
+  private final List<Link> links;
+  private final int quorum;
+  private final Runnable whileOutclassed;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("voter-links", true));
+  private volatile boolean wellConnected;
+  private volatile boolean outclassed;
+
+  Links(NodeConfig config, Peers peers, BooleanSupplier proven, Runnable whileOutclassed) {
+    this.peers = peers;
+    this.whileOutclassed = whileOutclassed;
+    links =
+        config.voters().stream()
+            .filter(voter -> !voter.equals(config.self()))
+            .map(Link::new)
+            .toList();
+    quorum = config.voters().size() / 2 + 1;
+    peers.serve(
+        Probe.class,
+        probe ->
+            CompletableFuture.completedFuture(new Echo(wellConnected && proven.getAsBoolean())));
+  }
+
+  void start() {
+    thread.scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
+  }
+
+  /** This voter's links are poor, and a quorum of others can do without it. */
+  boolean isOutclassed() {
+    return outclassed;
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+
+  private void tick() {
+    links.forEach(Link::tick);
+    long good =
+        links.stream()
+            .filter(link -> Integer.bitCount(link.lateTicks) < LATE_TICKS_OF_A_POOR_LINK)
+            .count();
+    wellConnected = good + 1 >= quorum;
+    outclassed = !wellConnected && links.stream().filter(link -> link.fit).count() >= quorum;
+    if (outclassed) {
+      whileOutclassed.run();
+    }
+  }
+}
