@@ -68,6 +68,14 @@ public final class Gathering {
     return missing.keySet();
   }
 
+  /**
+   * Whether some group was asked for both directly and by a detour, and neither node replied in
+   * time. A detour replies even if the owner is dead, so the fault is likely to lie here.
+   */
+  public boolean isUnheard() {
+    return missing.values().stream().anyMatch(search -> search.unanswered > 2);
+  }
+
   /** A copy, which later arrivals do not change. */
   public List<WindowPart> parts() {
     return List.copyOf(parts);

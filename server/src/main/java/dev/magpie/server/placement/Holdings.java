@@ -50,6 +50,7 @@ final class Holdings {
   private long penaltyMs;
   private long penaltyEndMs;
   private long slowMs = Long.MIN_VALUE;
+  private boolean poorLink;
 
   Holdings(String self, Loop loop, BiFunction<String, Long, Tenure> starter) {
     this.self = self;
@@ -117,6 +118,11 @@ final class Holdings {
     }
   }
 
+  /** While it is so, this node takes no log from a live owner, and lets its own be taken. */
+  void setPoorLink(boolean poor) {
+    poorLink = poor;
+  }
+
   /** Losing this log is now no sign of trouble. */
   void markOffered(String log) {
     Holding holding = holdings.get(log);
@@ -127,7 +133,8 @@ final class Holdings {
 
   /** Whether a log would be better off here than with an owner that is alive but struggling. */
   boolean isFit() {
-    return loop.nowMs() >= penaltyEndMs
+    return !poorLink
+        && loop.nowMs() >= penaltyEndMs
         && slowMs < loop.nowMs() - SLOWNESS_COUNTS_MS
         && holdings.values().stream().noneMatch(this::failedLately);
   }
@@ -147,9 +154,10 @@ final class Holdings {
           if (!tenure.isServing()) {
             trouble = holding.lastFailure == null ? "recovering" : holding.lastFailure;
           } else if (stuck) {
-            trouble = "its entries are slow to become durable";
+            trouble = tenure.whyStalled();
           }
-          states.add(new LogState(log, tenure.epoch(), stuck, tenure.copies(), trouble));
+          states.add(
+              new LogState(log, tenure.epoch(), stuck || poorLink, tenure.copies(), trouble));
         });
     return states;
   }

@@ -132,6 +132,7 @@ public final class Keeper {
     if (stopped) {
       return;
     }
+    holdings.setPoorLink(standby.hasPoorLink());
     followView();
     if (!leaving) {
       standby.tick(placement, logs, holdings.isFit()).forEach(log -> claim(log, "its owner fails"));

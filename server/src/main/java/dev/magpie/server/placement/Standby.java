@@ -84,6 +84,7 @@ final class Standby {
   // The longest recent round trip to each node; for this node itself, the latest tick.
   private final Map<String, Double> delaysMs = new HashMap<>();
   private long lastTickMs;
+  private final OwnLink ownLink = new OwnLink();
 
   Standby(Context context, Loop loop) {
     this.context = context;
@@ -129,9 +130,20 @@ final class Standby {
         abandoned.add(log);
       }
     }
+    // It takes two others to tell a poor link here from one over there.
+    for (Member node : Placement.candidates(placement.view())) {
+      if (watched.size() < 2 && !node.id().equals(context.self())) {
+        watched.put(node.id(), node);
+      }
+    }
+    ownLink.tick(loop.nowMs(), watched.size() >= 2 && patienceWith(context.self()) == PATIENCE_MS);
     owners.keySet().retainAll(watched.keySet());
     watched.values().forEach(owner -> ping(owner, placement));
     return abandoned;
+  }
+
+  boolean hasPoorLink() {
+    return ownLink.isPoor(loop.nowMs());
   }
 
   private boolean shouldClaim(Ward ward, Member owner, int rank, boolean fit, Placement placement) {
@@ -182,6 +194,7 @@ final class Standby {
         peers.ask(owner.peerAddress(), new Ping(), PING_TIMEOUT_MS),
         pulse -> {
           noteDelay(owner.id(), loop.nowMs() - sentMs);
+          ownLink.replied(loop.nowMs(), loop.nowMs() - sentMs);
           watch.heardDirectlyMs = watchedMs;
           hear(pulse, watch);
         },

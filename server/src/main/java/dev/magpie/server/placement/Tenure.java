@@ -43,6 +43,7 @@ public final class Tenure {
   private volatile boolean serving;
   private volatile long progressMs;
   private volatile int copies;
+  private volatile @Nullable String hindrance;
   private volatile @Nullable String endReason;
 
   public Tenure(String log, long epoch, Loop loop) {
@@ -84,7 +85,9 @@ public final class Tenure {
           copies = writer().copies();
           longestGapMs = Math.max(longestGapMs, loop.nowMs() - checkedMs);
           checkedMs = loop.nowMs();
-          if (appends.isEmpty() || loop.nowMs() - appends.getFirst().sentMs() <= PROMPT_MS) {
+          boolean prompt =
+              appends.isEmpty() || loop.nowMs() - appends.getFirst().sentMs() <= PROMPT_MS;
+          if (prompt && hindrance == null) {
             if (stalledMs() > 2 * PROMPT_MS) {
               LOG.info(
                   "Writing {} was slow for {} ms; at most {} ms of that was this node's own delay",
@@ -96,6 +99,11 @@ public final class Tenure {
             noteProgress();
           }
         });
+  }
+
+  /** While there is one, prompt appends are no progress, so that a standby may try its luck. */
+  public void setHindrance(@Nullable String what) {
+    hindrance = what;
   }
 
   public void noteProgress() {
@@ -221,6 +229,10 @@ public final class Tenure {
   /** How long ago this tenure was last seen to get on with its work. */
   long stalledMs() {
     return loop.nowMs() - progressMs;
+  }
+
+  String whyStalled() {
+    return Objects.requireNonNullElse(hindrance, "its entries are slow to become durable");
   }
 
   int copies() {

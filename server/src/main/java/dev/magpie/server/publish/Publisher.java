@@ -99,6 +99,9 @@ public final class Publisher {
       publish(gatherings.removeFirst());
     }
     gatherings.forEach(Gathering::pursue);
+    // A result is small beside its parts, so a link may carry the one and not the others.
+    boolean unheard = gatherings.stream().anyMatch(Gathering::isUnheard);
+    tenure.setHindrance(unheard ? "the owners' parts do not arrive" : null);
   }
 
   /**
