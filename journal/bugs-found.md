@@ -159,3 +159,33 @@ shifts the dice. None lost or doubled an event, or broke a bound.
 - **Fix:** only a starting run does that. A running one waits, and stops if the other's entry outlives
   three sessions. Comparing start times instead would have needed clocks that agree.
 - **Test:** `MetadataTest.ofTwoRunsThatCannotReachEachOtherTheOlderGivesUp`.
+
+## A metadata leader on a poor link kept the lead
+
+- **Symptom:** `magpie torture`, seeds 3 and 4. While one node lost 30% of its packets, or had 1 Mbit/s, a window was
+  partial after 10 s, or complete after 12 s. Fencing a log took up to 10 s, and ended when the link was mended.
+- **Cause:** that node led ZooKeeper, so every claim and takeover went through its link. When the followers gave up
+  on it they elected it again, twice in 11 s, because it had the longest history.
+- **Fix:** voters probe each other (`Links`). One whose links are poor, while a quorum of proven others have good ones,
+  resigns and stays out of the election. Safety is untouched: it only ends a term and waits.
+- **Test:** `PoorLinkTest`; `magpie torture --faults slow-link,lossy-link`.
+
+## A publisher on a slow link published results without healthy shards
+
+- **Symptom:** `magpie torture`, seed 7. With the publisher's link at 1 Mbit/s, four windows were partial, two of them
+  without any shard, though two of three nodes were well.
+- **Cause:** a log's owner counted as working if its appends were prompt. A result is small, and got through. The
+  parts that it is made from did not.
+- **Fix:** a publisher that gets no timely reply for a group, neither directly nor by a detour, reports itself stuck,
+  and a standby takes over.
+- **Test:** `magpie torture --seed 7 --faults slow-link,lossy-link,slow-link,flap,one-link,slow-node --duration 3m`.
+  Its worst window went from 15.7 s to 3.1 s.
+
+## An owner on a slow link kept groups whose parts it could not deliver
+
+- **Symptom:** `magpie torture`, seeds 21 and 22. Windows were partial at the deadline, and hardly a log moved.
+- **Cause:** the same blind spot. Its clients had left, so its few appends were prompt, and a ping got through often
+  enough for it to seem alive. Standbys grow more patient with an owner whose pings are late, which suits a busy CPU.
+- **Fix:** a node whose own loop is on time, but which hears from no other node promptly, reports all its logs stuck
+  (`OwnLink`). Only a standby that is well takes them, so a slow network everywhere moves nothing.
+- **Test:** `OwnLinkTest`; `magpie torture --seed 21 --faults slow-link,lossy-link --duration 150s`.
