@@ -188,4 +188,5 @@ shifts the dice. None lost or doubled an event, or broke a bound.
   enough for it to seem alive. Standbys grow more patient with an owner whose pings are late, which suits a busy CPU.
 - **Fix:** a node whose own loop is on time, but which hears from no other node promptly, reports all its logs stuck
   (`OwnLink`). Only a standby that is well takes them, so a slow network everywhere moves nothing.
+  At first the verdict stood for 4 s, and the simulation (seeds 933, 1294) saw logs move after the link was mended.
 - **Test:** `OwnLinkTest`; `magpie torture --seed 21 --faults slow-link,lossy-link --duration 150s`.

@@ -11,10 +11,13 @@ final class OwnLink {
   private static final int LAST_TWENTY_TICKS = (1 << 20) - 1;
   private static final int BAD_TICKS_OF_A_POOR_LINK = 5;
   private static final long VERDICT_STANDS_MS = 4000;
+  // Or logs would still move seconds after the link was mended.
+  private static final int PROMPT_TICKS_OF_A_MENDED_LINK = 8;
 
   private long promptReplyMs = Long.MIN_VALUE;
   private long lateReplyMs = Long.MIN_VALUE;
   private int badTicks;
+  private int promptTicksInARow;
   private long poorUntilMs = Long.MIN_VALUE;
 
   void replied(long nowMs, long roundTripMs) {
@@ -33,10 +36,13 @@ final class OwnLink {
    *     that is pinged
    */
   void tick(long nowMs, boolean telling) {
-    boolean bad =
-        telling && promptReplyMs < nowMs - PROMPT_MS && lateReplyMs > nowMs - LATE_REPLY_COUNTS_MS;
+    boolean prompt = promptReplyMs >= nowMs - PROMPT_MS;
+    boolean bad = telling && !prompt && lateReplyMs > nowMs - LATE_REPLY_COUNTS_MS;
     badTicks = (badTicks << 1 | (bad ? 1 : 0)) & LAST_TWENTY_TICKS;
-    if (Integer.bitCount(badTicks) >= BAD_TICKS_OF_A_POOR_LINK) {
+    promptTicksInARow = prompt ? Math.min(promptTicksInARow + 1, PROMPT_TICKS_OF_A_MENDED_LINK) : 0;
+    if (promptTicksInARow == PROMPT_TICKS_OF_A_MENDED_LINK) {
+      poorUntilMs = nowMs;
+    } else if (bad && Integer.bitCount(badTicks) >= BAD_TICKS_OF_A_POOR_LINK) {
       poorUntilMs = nowMs + VERDICT_STANDS_MS;
     }
   }

@@ -12,7 +12,7 @@ final class OwnLinkTest {
   void isPoorWhileEveryReplyIsLateAndSoonAfter() {
     pass(1_000, true, 700, 900);
     assertThat(link.isPoor(nowMs)).isTrue();
-    pass(7_000, true, 1, 1);
+    pass(1_000, true, 1, 1);
     assertThat(link.isPoor(nowMs)).isFalse();
   }
 
