@@ -190,3 +190,12 @@ shifts the dice. None lost or doubled an event, or broke a bound.
   (`OwnLink`). Only a standby that is well takes them, so a slow network everywhere moves nothing.
   At first the verdict stood for 4 s, and the simulation (seeds 933, 1294) saw logs move after the link was mended.
 - **Test:** `OwnLinkTest`; `magpie torture --seed 21 --faults slow-link,lossy-link --duration 150s`.
+
+## A publisher with a stale view asked itself for groups that it had lost
+
+- **Symptom:** `magpie torture`, seed 21. With 30% loss at the publisher, a window lacked five groups that had had
+  healthy new owners for five seconds.
+- **Cause:** it had lost the metadata store, so its view still named itself. It answered its own requests promptly
+  with nothing, which never counts as a reason for a detour.
+- **Fix:** every fourth request for a group of its own goes by way of another node.
+- **Test:** the same run. It depends on which node leads, and did not strike in every run before the fix either.

@@ -46,6 +46,11 @@ Killing or cutting off an owner makes no shard unreachable: a standby has it wit
 partial result, takeovers must be impossible while the publisher can still write. Cutting only the
 voters' own ports does that.
 
+## Can it fail?
+
+We built a node whose recovery takes "I may have lost it" for "I never had it", as stock BookKeeper does.
+`--faults old-disk-trap,crash-old-disk` caught it in its first run of 100 s, with lost batches and changed receipts.
+
 ## A mistake
 
 The first schedule began the next fault as soon as the last had ended. A window that ended under an old disk

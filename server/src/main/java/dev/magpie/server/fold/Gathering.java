@@ -31,6 +31,7 @@ public final class Gathering {
 
   private static final long TIMEOUT_MS = 10_000;
   private static final long RETRY_PAUSE_MS = 30;
+  private static final int OWN_ASKS_PER_DETOUR = 4;
 
   /** The search for one missing group. */
   private static final class Search {
@@ -94,13 +95,25 @@ public final class Gathering {
           } else if (loop.nowMs() < search.nextAskMs) {
             return;
           }
-          (search.unanswered++ % 2 == 0 ? direct : roundabout).add(group);
+          boolean detour = search.unanswered++ % 2 == 1 || doubtsOwnView(group, search, view);
+          (detour ? roundabout : direct).add(group);
           search.epoch = epoch;
           search.nextAskMs = loop.nowMs() + OVERDUE_MS;
           search.asks++;
         });
     Folder.errandsFor(direct, view).forEach(this::send);
     Folder.errandsFor(roundabout, view).forEach(errand -> send(detour(errand, view)));
+  }
+
+  /**
+   * A node that is cut off from the metadata may think that it still owns a group, and would ask
+   * itself for ever. Another node knows better.
+   */
+  private boolean doubtsOwnView(int group, Search search, ClusterView view) {
+    Member owner = view.ownerOf(Context.groupLog(group));
+    return search.asks % OWN_ASKS_PER_DETOUR == OWN_ASKS_PER_DETOUR - 1
+        && owner != null
+        && owner.id().equals(context.self());
   }
 
   /** The fault may lie in the link to that node, or in the node that was to relay. */
