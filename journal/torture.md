@@ -48,11 +48,21 @@ voters' own ports does that.
 
 ## Can it fail?
 
-We built a node whose recovery takes "I may have lost it" for "I never had it", as stock BookKeeper does.
-`--faults old-disk-trap,crash-old-disk` caught it in its first run of 100 s, with lost batches and changed receipts.
+We built three nodes with a planted bug, by hand. Each was caught in its first run, of under two minutes.
+
+| Planted | `--faults` | Found |
+|---|---|---|
+| Recovery takes "I may have lost it" for "I never had it" | `old-disk-trap,crash-old-disk` | lost batches, changed receipts |
+| A receipt goes out before its entry is durable | `kill,pause,isolate,crash` | lost and doubled batches, changed receipts |
+| A result is shown before it is stored | `at-publish,isolate` | two results for one window |
 
 ## A mistake
 
 The first schedule began the next fault as soon as the last had ended. A window that ended under an old disk
 was then delayed by the crash that followed, and blamed on the disk. The limit stayed; the schedule now
 waits for the results by which a fault is judged.
+
+## Still open
+
+Under a slow or lossy link the close goes on, but receipts can take 5 to 8 s at the 99th percentile, and those events
+are redated. We suspect clients that stay with the bad node while any receipt trickles in. Nothing checks that yet.
