@@ -199,3 +199,10 @@ shifts the dice. None lost or doubled an event, or broke a bound.
   with nothing, which never counts as a reason for a detour.
 - **Fix:** every fourth request for a group of its own goes by way of another node.
 - **Test:** the same run. It depends on which node leads, and did not strike in every run before the fix either.
+
+## Open: a full disk can crash the node's process
+
+- **Symptom:** `magpie torture --seed 3`, once in about eight full disks. The journal failed for lack of space, and
+  the JVM died of SIGSEGV in native code. No event was lost and every result held, but the node stayed down.
+- **Likely cause, not confirmed:** a bookie whose journal fails shuts itself down and closes RocksDB, while requests
+  and repair still use it. The crash report went with the cluster's folder; fault runs now keep it.

@@ -159,7 +159,10 @@ public record Torture(
       ClockedNode.setClock(node, 0);
       node.launchWith(
           sandboxed ? Sandbox.enter(self.id()) : List.of(),
-          List.of(Debugger.agentOn(self.host()), ClockedNode.class.getName()));
+          List.of(
+              Debugger.agentOn(self.host()),
+              "-XX:ErrorFile=" + out.toAbsolutePath().resolve(self.id() + "-crash.log"),
+              ClockedNode.class.getName()));
     }
   }
 }
