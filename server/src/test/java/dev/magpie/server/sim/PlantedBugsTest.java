@@ -129,8 +129,8 @@ class PlantedBugsTest {
     Object failure =
         new PatchedClasses(List.of(bug.edits()), folder)
             .loadClass(Seeds.class.getName())
-            .getMethod("firstFailure", long.class)
-            .invoke(null, SEEDS);
+            .getMethod("firstBreach", long.class, List.class)
+            .invoke(null, SEEDS, bug.breaks().stream().map(Promise::name).toList());
     System.out.printf("%s: %.90s%n", bug, failure);
     assertThat(failure.toString())
         .containsAnyOf(bug.breaks().stream().map(Promise::name).toArray(String[]::new));

@@ -3,6 +3,7 @@ package dev.magpie.server.sim;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -57,14 +58,19 @@ public final class Seeds {
     return seeds;
   }
 
-  /** The first of these seeds to fail and why, or nothing. Called across class loaders. */
-  public static String firstFailure(long count) {
+  /**
+   * The first of these seeds to break one of the named promises and how, or nothing. A bug may trip
+   * another check first at some seeds. Called across class loaders.
+   */
+  public static String firstBreach(long count, List<String> promises) {
     silenceNodes();
     for (long seed = 0; seed < count; seed++) {
       try {
         Simulation.run(seed, line -> {});
       } catch (AssertionError | RuntimeException failure) {
-        return "seed " + seed + ": " + failure;
+        if (promises.stream().anyMatch(failure.toString()::contains)) {
+          return "seed " + seed + ": " + failure;
+        }
       }
     }
     return "";
