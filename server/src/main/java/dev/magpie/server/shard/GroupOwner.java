@@ -22,8 +22,11 @@ import java.util.function.LongSupplier;
  * methods that other classes call are thread-safe; the rest runs on the tenure's loop.
  */
 final class GroupOwner {
-  /** Batches that arrive within this time share an entry, and so an fsync. */
-  private static final long LINGER_MS = 10;
+  /**
+   * A busy group appends once in this time. All groups of a node keep the same beat, so that their
+   * entries share fsyncs and wake-ups.
+   */
+  private static final long LINGER_MS = 20;
 
   private static final long TICK_MS = 100;
 
@@ -122,7 +125,8 @@ final class GroupOwner {
   }
 
   private void scheduleSave() {
-    long waitMs = Math.max(0, lastAppendMs + LINGER_MS - loop.nowMs());
+    long nextBeatMs = (Math.floorDiv(lastAppendMs, LINGER_MS) + 1) * LINGER_MS;
+    long waitMs = Math.max(0, nextBeatMs - loop.nowMs());
     tenure.schedule(
         waitMs,
         () -> {
