@@ -8,9 +8,7 @@ import dev.magpie.lab.load.Target;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,13 +28,7 @@ import picocli.CommandLine.Spec;
 final class LoadCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Option(
-      names = "--url",
-      required = true,
-      split = ",",
-      paramLabel = "U",
-      description = "Any node; may be repeated. The others are found through it.")
-  private List<URI> urls;
+  @Mixin private TargetOption cluster;
 
   @Mixin private TrafficOptions traffic;
 
@@ -62,11 +54,10 @@ final class LoadCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     LoadPlan plan = traffic.plan(Part.parse(part));
     long durationMs = Durations.parseLimitMs(duration);
-    boolean seeded = spec.commandLine().getParseResult().hasMatchedOption("--seed");
-    if (csv == null && plan.part().count() > 1 && !seeded) {
-      throw new IllegalArgumentException("--part needs --seed, the same on every machine");
+    if (csv == null) {
+      traffic.demandSeedFor(plan.part());
     }
-    Target target = Target.discover(urls);
+    Target target = cluster.discover();
     Consumer<String> progress = spec.commandLine().getErr()::println;
     LoadReport report =
         csv == null

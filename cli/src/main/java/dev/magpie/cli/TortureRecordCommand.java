@@ -8,7 +8,6 @@ import dev.magpie.lab.torture.record.Notebook;
 import dev.magpie.lab.torture.record.Recorder;
 import dev.magpie.protocol.Durations;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,13 +29,7 @@ import picocli.CommandLine.Spec;
 final class TortureRecordCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Option(
-      names = "--url",
-      required = true,
-      split = ",",
-      paramLabel = "U",
-      description = "Any node; may be repeated. The others are found through it.")
-  private List<URI> urls;
+  @Mixin private TargetOption cluster;
 
   @Mixin private TrafficOptions traffic;
 
@@ -76,11 +69,8 @@ final class TortureRecordCommand implements Callable<Integer> {
     LoadPlan plan = traffic.plan(Part.parseWithZero(part));
     long durationMs = Durations.parseLimitMs(duration);
     long patienceMs = Durations.parseMs(patience);
-    if (plan.part().count() > 1
-        && !spec.commandLine().getParseResult().hasMatchedOption("--seed")) {
-      throw new IllegalArgumentException("--part needs --seed, the same on every machine");
-    }
-    Target target = Target.discover(urls);
+    traffic.demandSeedFor(plan.part());
+    Target target = cluster.discover();
     Path file =
         Files.createDirectories(out)
             .resolve("record-" + plan.part().number() + RecordWriter.SUFFIX);

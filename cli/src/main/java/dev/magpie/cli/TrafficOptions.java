@@ -4,10 +4,13 @@ import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Part;
 import dev.magpie.lab.traffic.Mix;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that shape generated load. Their defaults are the reference load. */
 final class TrafficOptions {
+  private final long newSeed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
   @Option(names = "--rate", paramLabel = "R", description = "Events a second (3M).")
   private String rate = "3M";
 
@@ -18,7 +21,7 @@ final class TrafficOptions {
   private int sources = Mix.REFERENCE.sources();
 
   @Option(names = "--seed", paramLabel = "S", description = "Fixes the traffic (a new one).")
-  private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+  private @Nullable Long seed;
 
   @Option(
       names = "--merchants",
@@ -43,6 +46,12 @@ final class TrafficOptions {
 
   LoadPlan plan(Part part) {
     Mix mix = new Mix(sources, Mix.REFERENCE.regions(), merchants, exponent, hotShare, newKeyShare);
-    return new LoadPlan(LoadPlan.parseRate(rate), mix, seed, part);
+    return new LoadPlan(LoadPlan.parseRate(rate), mix, seed == null ? newSeed : seed, part);
+  }
+
+  void demandSeedFor(Part part) {
+    if (part.count() > 1 && seed == null) {
+      throw new IllegalArgumentException("--part needs --seed, the same on every machine");
+    }
   }
 }

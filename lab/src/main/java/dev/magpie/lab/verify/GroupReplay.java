@@ -6,7 +6,6 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.WindowResult;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,7 +18,7 @@ final class GroupReplay implements Consumer<SavedBatch> {
   private final Layout layout;
   private final int group;
   private final long window;
-  private final BitSet missingShards = new BitSet();
+  private final Coverage coverage;
   private final Set<BatchId> seen = new HashSet<>();
   private final ExactTally tally = new ExactTally();
   private final List<String> violations = new ArrayList<>();
@@ -28,12 +27,12 @@ final class GroupReplay implements Consumer<SavedBatch> {
     this.layout = layout;
     this.group = group;
     this.window = result.window();
-    result.missingShards().stream().filter(shard -> shard >= 0).forEach(missingShards::set);
+    this.coverage = new Coverage(layout, result);
   }
 
   /** If not, the group need not be read, and it may well be unreachable. */
   boolean isIncluded() {
-    return missingShards.nextClearBit(layout.firstShardOf(group)) < layout.firstShardOf(group + 1);
+    return coverage.includesAnyOf(group);
   }
 
   @Override
@@ -50,7 +49,7 @@ final class GroupReplay implements Consumer<SavedBatch> {
         violation("holds an event of shard " + shard + ", in " + batch.id());
       }
       long ownWindow = layout.windowOf(event.timeMs());
-      if (saved.open().place(ownWindow) == window && !missingShards.get(shard)) {
+      if (saved.open().place(ownWindow) == window && coverage.includes(shard)) {
         tally.add(batch, event, ownWindow != window);
       }
     }

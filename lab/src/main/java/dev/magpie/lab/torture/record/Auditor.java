@@ -6,6 +6,7 @@ import dev.magpie.lab.http.NodeApi;
 import dev.magpie.lab.load.Part;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
+import dev.magpie.lab.verify.Coverage;
 import dev.magpie.lab.verify.ExactTally;
 import dev.magpie.lab.verify.ResultChecker;
 import dev.magpie.lab.verify.Verdict;
@@ -156,7 +157,7 @@ final class Auditor {
       hash = Readers.shown(new String(json, UTF_8)).hash();
       awaited =
           IntStream.range(0, layout.groups())
-              .filter(group -> new GroupAudit(layout, group, result).isIncluded())
+              .filter(new Coverage(layout, result)::includesAnyOf)
               .count();
       if (awaited == 0) {
         judge();

@@ -2,13 +2,13 @@ package dev.magpie.lab.torture.record;
 
 import dev.magpie.lab.torture.history.Cells;
 import dev.magpie.lab.torture.history.Fact;
+import dev.magpie.lab.verify.Coverage;
 import dev.magpie.lab.verify.ExactTally;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.WindowResult;
-import java.util.BitSet;
 import java.util.function.Consumer;
 
 /** Reduces one group's replay of a window to cells, and to the exact tally of a result's shards. */
@@ -16,20 +16,20 @@ public final class GroupAudit implements Consumer<SavedBatch> {
   private final Layout layout;
   private final int group;
   private final long window;
-  private final BitSet missingShards = new BitSet();
+  private final Coverage coverage;
   private final Cells cells = new Cells();
   private final ExactTally tally = new ExactTally();
 
   public GroupAudit(Layout layout, int group, WindowResult result) {
     this.layout = layout;
     this.group = group;
-    window = result.window();
-    result.missingShards().stream().filter(shard -> shard >= 0).forEach(missingShards::set);
+    this.window = result.window();
+    this.coverage = new Coverage(layout, result);
   }
 
   /** Whether the result speaks of any of this group's shards. */
   boolean isIncluded() {
-    return missingShards.nextClearBit(layout.firstShardOf(group)) < layout.firstShardOf(group + 1);
+    return coverage.includesAnyOf(group);
   }
 
   @Override
@@ -42,7 +42,7 @@ public final class GroupAudit implements Consumer<SavedBatch> {
       if (saved.open().place(ownWindow) == window) {
         events++;
         fingerprint += Cells.hashOf(batch, event);
-        if (missingShards.isEmpty() || !missingShards.get(shardOf(batch, event))) {
+        if (coverage.isWhole() || coverage.includes(shardOf(batch, event))) {
           tally.add(batch, event, ownWindow != window);
         }
       }
