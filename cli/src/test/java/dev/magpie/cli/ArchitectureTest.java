@@ -30,7 +30,7 @@ class ArchitectureTest {
         .definedBy("dev.magpie.summary..")
         .layer("protocol")
         .definedBy("dev.magpie.protocol..")
-        .optionalLayer("client")
+        .layer("client")
         .definedBy("dev.magpie.client..")
         .layer("server")
         .definedBy("dev.magpie.server..")
@@ -80,11 +80,10 @@ class ArchitectureTest {
     onlyInside("org.apache.bookkeeper..", "dev.magpie.server.log..");
   }
 
-  /** The log is let in because BookKeeper must be handed a ZooKeeper client. */
   @Test
   void zooKeeperStaysInsideTheCluster() {
     onlyInside("org.apache.curator..", "dev.magpie.server.cluster..");
-    onlyInside("org.apache.zookeeper..", "dev.magpie.server.cluster..", "dev.magpie.server.log..");
+    onlyInside("org.apache.zookeeper..", "dev.magpie.server.cluster..");
   }
 
   /** A checker that shared code with the summaries could share their mistakes. */
@@ -96,14 +95,13 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("dev.magpie.summary..")
-        .allowEmptyShould(true)
         .check(MAGPIE);
   }
 
-  private static void onlyInside(String library, String... packages) {
+  private static void onlyInside(String library, String home) {
     noClasses()
         .that()
-        .resideOutsideOfPackages(packages)
+        .resideOutsideOfPackage(home)
         .should()
         .dependOnClassesThat()
         .resideInAPackage(library)

@@ -7,7 +7,6 @@ import dev.magpie.summary.counter.FullWindow.Twist;
 import java.util.Locale;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CounterAccuracyTest {
   private static final long SEED = Long.getLong("counter.seed", 1);
 
-  private record Outcome(TopKeys top, long hundredth, long widest, int largestLeafBytes) {}
+  record Outcome(TopKeys top, long hundredth, long widest, int largestLeafBytes) {}
 
   @Test
   void theReferenceLoadIsExactAndCertainEvenIfNamesShareNothing() {
@@ -37,35 +36,8 @@ class CounterAccuracyTest {
     assertThat(outcome.widest()).isLessThanOrEqualTo(outcome.hundredth() / 100);
   }
 
-  /** Prints the rest of the table in docs/error-bounds/counters.md, which takes minutes. */
-  @EnabledIfSystemProperty(named = "counter.survey", matches = "true")
-  @ParameterizedTest
-  @CsvSource({
-    "1000000, 1.1, 0, 1, NONE",
-    "1000000, 1.1, 0, 16, NONE",
-    "1000000, 1.1, 0, 256, NONE",
-    "1000000, 0.8, 0, 1, NONE",
-    "1000000, 0.8, 0, 256, NONE",
-    "10000000, 0.8, 0, 16, NONE",
-    "1000000, 0.8, 0, 16, TAKEOVER",
-    "1000000, 0.8, 0.6, 16, NONE",
-    "1000000, 0.8, 0.95, 16, NONE",
-    "1000000, 0.8, 0.9, 16, LONG_FLOOD",
-    "1000000, 1.1, 0, 16, STICKY",
-    "1000000, 0.8, 0, 16, STICKY",
-    "1000000, 0.5, 0, 16, NONE",
-    "25000, 0, 0, 1, NONE",
-    "25000, 0, 0, 16, NONE",
-    "25000, 0, 0, 256, NONE",
-    "1000000, 0, 0, 16, NONE"
-  })
-  void boundsHoldOnHarderTraffic(
-      int merchants, double zipf, double flood, int spread, Twist twist) {
-    run(new Traffic(merchants, zipf, flood, spread, twist));
-  }
-
   /** Checks the answer against exact counts, and the error against the proved bound. */
-  private static Outcome run(Traffic traffic) {
+  static Outcome run(Traffic traffic) {
     FullWindow window = new FullWindow(traffic, SEED);
     CounterSummary root = window.fold(CounterSummary.DEFAULT_MERGE_KEEP);
     TopKeys top = root.top(100);
