@@ -172,6 +172,7 @@ final class Logs {
     private final Queue<CompletableFuture<Void>> untold = new ArrayDeque<>();
     private boolean fenced;
     private boolean failed;
+    private boolean torn;
 
     Writer(Log log, Life life) {
       this.log = log;
@@ -200,6 +201,12 @@ final class Logs {
     private void copyNext() {
       if (fenced) {
         scheduler.reach(Rare.APPEND_FENCED);
+        failSoon();
+        return;
+      }
+      if (torn || (flaky.isOn() && model.endsInACheckpoint(log.name))) {
+        // Left to chance, a checkpoint tears in only one seed of a thousand.
+        torn = true;
         failSoon();
         return;
       }

@@ -102,9 +102,13 @@ final class Model {
   }
 
   void tookOver(String log) {
-    if (groupLogs.contains(log) && groups.get(groupLogs.indexOf(log)).inCheckpoint) {
+    if (endsInACheckpoint(log)) {
       scheduler.reach(Rare.TORN_CHECKPOINT);
     }
+  }
+
+  boolean endsInACheckpoint(String log) {
+    return groupLogs.contains(log) && groups.get(groupLogs.indexOf(log)).inCheckpoint;
   }
 
   void durable(String log, byte[] entry) {
