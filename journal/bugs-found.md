@@ -200,9 +200,15 @@ shifts the dice. None lost or doubled an event, or broke a bound.
 - **Fix:** every fourth request for a group of its own goes by way of another node.
 - **Test:** the same run. It depends on which node leads, and did not strike in every run before the fix either.
 
-## Open: a full disk can crash the node's process
+## A full disk could crash the node's process
 
 - **Symptom:** `magpie torture --seed 3`, once in about eight full disks. The journal failed for lack of space, and
   the JVM died of SIGSEGV in native code. No event was lost and every result held, but the node stayed down.
-- **Likely cause, not confirmed:** a bookie whose journal fails shuts itself down and closes RocksDB, while requests
-  and repair still use it. The crash report went with the cluster's folder; fault runs now keep it.
+- **Cause:** a bookie whose journal fails shuts itself down and frees RocksDB and its caches. Requests and repair went
+  on until the supervisor noticed, up to 100 ms later. That run's crash report was lost, so the thread is not known,
+  but closing a store under its readers gave a SIGSEGV in `RocksDB.get` at the first try.
+- **Fix:** `FailStopStorage` waits for reads and appends under way before it closes, and refuses later ones. A stopping
+  bookie answers every read with a plain error, never "never had it" or "may have lost it". Closing also waits for
+  BookKeeper's cleanup of the index, which it would give only a second. That race was read in the source, not seen.
+- **Ruled out:** Zstandard. `Packing` shares no context or buffer between calls.
+- **Test:** `ClosedStoreTest`, which does not cover the wait for the cleanup; `magpie torture --faults full-disk`.

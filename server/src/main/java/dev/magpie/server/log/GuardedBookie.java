@@ -165,6 +165,7 @@ final class GuardedBookie extends BookieImpl {
 
   @Override
   public ByteBuf readEntry(long ledger, long entryId) throws IOException, BookieException {
+    checkRunning();
     if (ledger == REPORT_LEDGER) {
       byte[] report = Json.toBytes(new Report(trustedFrom, disk.hasRoom()));
       return Entry.of(ledger, entryId, -1, 0, report).writeTo(Unpooled.buffer());
@@ -255,6 +256,13 @@ final class GuardedBookie extends BookieImpl {
     return witnessed.computeIfAbsent(ledger, id -> isTrusted(id) ? new Witness() : null);
   }
 
+  /** The bookie says that it is stopping before it closes its storage. */
+  private void checkRunning() throws IOException {
+    if (stateManager.isShuttingDown()) {
+      throw new IOException("the store is stopping");
+    }
+  }
+
   private void checkAddressee(byte[] to) throws BookieException {
     if (!self.isNamedIn(to) || hearOf(Addressee.runIn(to))) {
       throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
@@ -292,10 +300,7 @@ final class GuardedBookie extends BookieImpl {
         }
         entry.release();
       } catch (IOException | BookieException | RuntimeException e) {
-        if (stateManager.isShuttingDown()) {
-          throw new IOException("the store is stopping", e);
-        }
-
+        checkRunning();
         disk.proveFilesOpen();
       }
     }
