@@ -131,8 +131,9 @@ shifts the dice. None lost or doubled an event, or broke a bound.
 
 - **Cause:** after a storage outage, an owner called itself stuck for 3 s although it was serving.
 - **Fix:** that ends once it serves, a second after its last failure. The check was too sharp as
-  well: it took one balanced instant as settled, while a claim could be on its way. Balance must now
-  hold for 400 ms, and no log may move after that.
+  well: it took one balanced instant as settled, while a claim could be on its way. Such a claim now
+  has 400 ms to land and may be evened out once (one seed in 16,000 needs that). No log may move
+  after that.
 - **Test:** random seeds 211 and 1157.
 
 ### Catching up after hours took more than half a minute

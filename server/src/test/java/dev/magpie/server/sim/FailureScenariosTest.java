@@ -26,6 +26,9 @@ import org.junit.jupiter.api.RepetitionInfo;
 class FailureScenariosTest {
   private static final int SEEDS = 20;
 
+  /** One for each size of cluster, where a seed takes over a second. */
+  private static final int SEEDS_IF_SLOW = 3;
+
   private final int seed;
   private final int nodes;
 
@@ -34,7 +37,7 @@ class FailureScenariosTest {
     nodes = 3 + seed % 3;
   }
 
-  @RepeatedTest(3)
+  @RepeatedTest(SEEDS_IF_SLOW)
   void withoutFaultsNoLogMovesAndEveryResultIsPrompt() {
     Simulation world = settled(seed, Plan.of(nodes, 10_000, 8000));
     long claims = world.metadata.claims();
@@ -110,7 +113,7 @@ class FailureScenariosTest {
     assertThat(world.metadata.claims()).isEqualTo(claims);
   }
 
-  @RepeatedTest(6)
+  @RepeatedTest(SEEDS)
   void aSlowNodeGivesUpItsLogsAndSeldomTriesAgain() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, 8000));
     world.addSource(5, 0);
@@ -128,7 +131,7 @@ class FailureScenariosTest {
     assertThat(world.metadata.claims() - claims).isLessThan(40);
   }
 
-  @RepeatedTest(9)
+  @RepeatedTest(SEEDS)
   void unreachableShardsAreListedByTheDeadline() {
     long windowMs = List.of(200L, 1000L, 10_000L).get(seed / 3 % 3);
     Simulation world = settled(seed, Plan.of(nodes, windowMs, 8000));
@@ -145,7 +148,7 @@ class FailureScenariosTest {
     world.demandRecovery();
   }
 
-  @RepeatedTest(3)
+  @RepeatedTest(SEEDS_IF_SLOW)
   void withPartialAfterNeverUnreachableShardsDelayTheResult() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, FOREVER_MS));
     strandShards(world, 60_000);
@@ -155,7 +158,7 @@ class FailureScenariosTest {
     assertThat(world.model.published()).allMatch(published -> published.result().complete());
   }
 
-  @RepeatedTest(6)
+  @RepeatedTest(SEEDS)
   void aRestartAfterHoursDoesNotTurnTheBacklogPartial() {
     Simulation world = settled(seed, Plan.of(nodes, 10_000, 8000));
     world.hosts.forEach(Host::crash);
@@ -172,6 +175,8 @@ class FailureScenariosTest {
   @RepeatedTest(SEEDS)
   void inABacklogOnlyTheUnreachableShardsAreMissing() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, 8000));
+    // Minutes of unanswered batches take long to simulate, and this is a backlog of windows.
+    world.sources.forEach(source -> source.bufferAtMost(60));
     List<Integer> shards = strandShards(world, 160_000);
     world.scheduler.runFor(1000);
     world.hosts.forEach(host -> host.paused.lastFor(100_000));
@@ -198,7 +203,7 @@ class FailureScenariosTest {
     assertThat(world.isBalanced()).isTrue();
   }
 
-  @RepeatedTest(3)
+  @RepeatedTest(SEEDS)
   void moreOwnersThanOneNodeMayAskSurviveADeath() {
     Simulation world = settled(seed, Plan.of(24, 1000, 8000));
     assertCompleteFor(world, 5000, 1200);
@@ -248,9 +253,12 @@ class FailureScenariosTest {
     world.metadata.down.lastFor(ms);
     world.cutFromPeers(host, ms);
     Layout layout = world.plan.layout();
-    return IntStream.range(0, layout.shards())
-        .filter(shard -> world.ownerOf(Context.groupLog(layout.groupOf(shard))).equals(host))
-        .boxed()
-        .toList();
+    List<Integer> shards =
+        IntStream.range(0, layout.shards())
+            .filter(shard -> world.ownerOf(Context.groupLog(layout.groupOf(shard))).equals(host))
+            .boxed()
+            .toList();
+    assertThat(shards).isNotEmpty();
+    return shards;
   }
 }

@@ -159,16 +159,22 @@ final class Model {
     group.sealedBelow = oldest;
     group.inCheckpoint = kind == 1;
     long lastWindow = UNSAVED;
-    ByteSource items = version == 2 ? unpack(in) : in;
+    ByteSource items = version == 1 ? in : unpack(in, kind == 0);
     while (kind == 0 && items.hasMore()) {
       lastWindow = Math.max(lastWindow, save(number, Batch.parse(items.sized()), oldest, newest));
     }
     group.lastWindows.add(lastWindow);
   }
 
-  private static ByteSource unpack(ByteSource in) {
+  private ByteSource unpack(ByteSource in, boolean batches) {
+    scheduler.reach(batches ? Rare.PACKED_BATCHES : Rare.PACKED_CHECKPOINT);
     int size = (int) in.unsigned();
-    return new ByteSource(Zstd.decompress(in.sized(), size));
+    byte[] items = Zstd.decompress(in.sized(), size);
+    scheduler.check(
+        items.length == size && !in.hasMore(),
+        Promise.SAVED_ONCE,
+        () -> "an entry unpacks to " + items.length + " bytes, not " + size + ", or has a tail");
+    return new ByteSource(items);
   }
 
   /** Returns the last window that gets an event. */

@@ -161,17 +161,9 @@ final class Simulation {
             calls.areAnsweredUpTo(healedMs)
                 && sources.stream().allMatch(source -> source.isAnsweredUpTo(healedMs))
                 && allShow(window));
-    Spell unsettled = new Spell(scheduler);
-    unsettled.lastFor(CLAIM_MS);
-    await(
-        "the logs are spread evenly",
-        REBALANCING_MS,
-        () -> {
-          if (!isBalanced()) {
-            unsettled.lastFor(CLAIM_MS);
-          }
-          return !unsettled.isOn();
-        });
+    await("the logs are spread evenly", REBALANCING_MS, this::isBalanced);
+    scheduler.runFor(CLAIM_MS);
+    await("a last claim is evened out", REBALANCING_MS, this::isBalanced);
 
     scheduler.note("the cluster is well");
     long claims = metadata.claims();

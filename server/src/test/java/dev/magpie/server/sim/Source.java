@@ -20,7 +20,6 @@ import java.util.TreeMap;
  */
 final class Source {
   private static final int REMEMBERED = 1024;
-  private static final int BUFFERED = 60;
 
   private final Scheduler scheduler;
   private final Model model;
@@ -35,6 +34,7 @@ final class Source {
   private long nextSequence;
   private long highestSaved = -1;
   private long settledBelow;
+  private int buffered = Integer.MAX_VALUE;
 
   Source(Simulation world, String name, String session, long clockErrorMs) {
     this.scheduler = world.scheduler;
@@ -56,9 +56,13 @@ final class Source {
     nextSequence += sequences;
   }
 
-  /** Sends nothing while its buffer is full. */
+  /** From now on it makes no new batch while this many are unanswered. */
+  void bufferAtMost(int batches) {
+    buffered = batches;
+  }
+
   void send(long size, long merchants) {
-    if (unanswered.size() >= BUFFERED) {
+    if (unanswered.size() >= buffered) {
       return;
     }
     List<Event> events = new ArrayList<>();
