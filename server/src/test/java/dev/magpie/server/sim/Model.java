@@ -10,6 +10,7 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.log.LogStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -171,9 +172,9 @@ final class Model {
     int size = (int) in.unsigned();
     byte[] items = Zstd.decompress(in.sized(), size);
     scheduler.check(
-        items.length == size && !in.hasMore(),
+        items.length == size && size <= LogStore.MAX_ENTRY_BYTES && !in.hasMore(),
         Promise.SAVED_ONCE,
-        () -> "an entry unpacks to " + items.length + " bytes, not " + size + ", or has a tail");
+        () -> "an entry of " + size + " bytes, unpacked to " + items.length + ", is unreadable");
     return new ByteSource(items);
   }
 
