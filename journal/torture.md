@@ -60,7 +60,8 @@ We built three nodes with a planted bug, by hand. Each was caught in its first r
 
 The first schedule began the next fault as soon as the last had ended. A window that ended under an old disk
 was then delayed by the crash that followed, and blamed on the disk. The limit stayed; the schedule now
-waits for the results by which a fault is judged.
+waits for the results by which a fault is judged. A review found that a crash could then no longer meet a result that
+a network fault was holding up, so `isolate-and-crash` does that on purpose.
 
 ## Still open
 

@@ -30,6 +30,7 @@ public enum Harm {
   // From here on they need the sandbox.
   FULL_DISK(DiskFaults::fill),
   ISOLATE(NetworkFaults::isolate),
+  ISOLATE_AND_CRASH(NetworkFaults::isolateAndCrash),
   SPLIT(NetworkFaults::split),
   ONE_WAY(NetworkFaults::oneWay),
   ONE_LINK(NetworkFaults::oneLink),

@@ -23,6 +23,23 @@ final class NetworkFaults {
     scene.sleep(1_000, 10_000);
   }
 
+  /**
+   * After a lone fault the schedule waits for its results. Here all nodes die without that wait,
+   * while the publisher's logs change hands and a result may be held up.
+   */
+  static void isolateAndCrash(Scene scene) throws IOException, InterruptedException {
+    scene.awaitHealth();
+    LocalNode publisher = scene.cluster.node(String.valueOf(scene.status().publisher()));
+    List<LocalNode> rest = scene.nodes().stream().filter(node -> !node.equals(publisher)).toList();
+    scene.begin("cut off " + publisher.id() + ", then crash all");
+    scene.network.cutBothWays(hostsOf(List.of(publisher)), hostsOf(rest)).apply();
+    scene.sleep(500, 3_000);
+    scene.network.heal();
+    scene.sleep(0, 500);
+    scene.cluster.kill();
+    ProcessFaults.startAll(scene);
+  }
+
   /** Each direction of each link fails or not by a toss, and then by another. */
   static void split(Scene scene) throws IOException, InterruptedException {
     scene.begin("cut random links");
