@@ -40,6 +40,8 @@ final class Bookies implements AutoCloseable {
   static final long LAST_ENTRY = BookieProtocol.LAST_ADD_CONFIRMED;
   private static final int READ_BYTES = 2 << 20;
   private static final int TIMEOUT_SECONDS = 4;
+  private static final long RESTORE_RETRY_FOR_MS = 400;
+  private static final long RESTORE_PAUSE_MS = 50;
 
   /** What became of an append. */
   enum Added {
@@ -114,9 +116,22 @@ final class Bookies implements AutoCloseable {
     return add(client, node, entry, BookieProtocol.FLAG_NONE);
   }
 
-  /** Stores an entry that was read from another copy, in spite of fences. */
+  /**
+   * Stores an entry that was read from another copy, in spite of fences. This connection is seldom
+   * used, so it may lead to a machine that has lost power since; a quick failure is tried again.
+   */
   CompletableFuture<Added> restore(String node, Entry entry) {
-    return add(restorer, node, entry, BookieProtocol.FLAG_RECOVERY_ADD);
+    return restore(node, entry, System.nanoTime());
+  }
+
+  private CompletableFuture<Added> restore(String node, Entry entry, long began) {
+    return add(restorer, node, entry, BookieProtocol.FLAG_RECOVERY_ADD)
+        .thenCompose(
+            added ->
+                added == Added.FAILED && Futures.millisSince(began) < RESTORE_RETRY_FOR_MS
+                    ? Futures.after(RESTORE_PAUSE_MS)
+                        .thenCompose(unused -> restore(node, entry, began))
+                    : CompletableFuture.completedFuture(added));
   }
 
   /**

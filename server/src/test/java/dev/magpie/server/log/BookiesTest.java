@@ -28,4 +28,19 @@ class BookiesTest extends StorageFixture {
       assertThat(restored.join()).isEqualTo(Added.SYNCED);
     }
   }
+
+  @Test
+  void aRestoreSurvivesAConnectionThatDiedUnnoticed() throws Exception {
+    cluster.start("a");
+    Client client = cluster.client();
+    StorageCluster.await(() -> client.store.health().of("a").isUp());
+    Bookies bookies = client.store.fleet().bookies();
+    long ledger = client.store.fleet().create(LOG, List.of("a")).join();
+
+    for (long id = 0; id < 5; id++) {
+      Entry entry = Entry.of(ledger, id, -1, 100, new byte[100]);
+      assertThat(bookies.restore("a", entry).join()).as("entry %d", id).isEqualTo(Added.SYNCED);
+      client.to("a").breakOnNextUse();
+    }
+  }
 }

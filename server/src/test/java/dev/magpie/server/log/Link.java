@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Link implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> doomed = ConcurrentHashMap.newKeySet();
   private volatile int port;
   private volatile CompletableFuture<Void> flowing = completedFuture(null);
 
@@ -30,6 +31,11 @@ final class Link implements AutoCloseable {
 
   void pause() {
     flowing = new CompletableFuture<>();
+  }
+
+  /** As after a power cut at the far end: each present connection breaks when it is next used. */
+  void breakOnNextUse() {
+    doomed.addAll(sockets);
   }
 
   void resume() {
@@ -73,7 +79,7 @@ final class Link implements AutoCloseable {
     byte[] buffer = new byte[1 << 16];
     try {
       to.setTcpNoDelay(true);
-      for (int n; (n = from.getInputStream().read(buffer)) > 0; ) {
+      for (int n; (n = from.getInputStream().read(buffer)) > 0 && !doomed.remove(from); ) {
         flowing.join();
         to.getOutputStream().write(buffer, 0, n);
       }
