@@ -225,3 +225,13 @@ Found on real machines. Locally a killed process closes its connections, so this
   to n1 had timed out.
 - **Fix:** a write-back that fails quickly is sent again.
 - **Test:** `BookiesTest.aRestoreSurvivesAConnectionThatDiedUnnoticed`, which failed first.
+
+## A node said that its copies were whole while they were not
+
+- **Symptom:** `BadDiskTest.findsAndRepairsDamageWhileItRuns` failed once in a full run. The node
+  reported no short segment, yet could not serve the segment's first entry.
+- **Cause:** by reading, either of two. Repair checked a damaged segment only from the first bad entry
+  that it had met, and trusted those before it until the next scrub. And the count of short segments
+  was brought up to date only at the end of a round.
+- **Fix:** any damage has the whole segment checked again, and the count rises before the copying starts.
+  The test is unchanged.

@@ -152,15 +152,19 @@ final class Repair implements AutoCloseable {
     intactBelow.keySet().retainAll(listed);
     setbacks.keySet().retainAll(listed);
     List<Closed> mine = closed.stream().filter(c -> isMine(c.segment())).toList();
+    // Damage seldom comes alone, so one bad entry casts doubt on those before it too.
     bookie
         .takeFoundWanting()
         .forEach(
-            (ledger, entry) -> intactBelow.computeIfPresent(ledger, (id, n) -> Math.min(n, entry)));
+            (ledger, entry) -> intactBelow.computeIfPresent(ledger, (id, n) -> entry < n ? 0 : n));
     for (Closed segment : mine) {
       intactBelow.computeIfAbsent(
           segment.ledger(),
           id -> bookie.hasTakenAll(id, segment.entries()) ? segment.entries() : 0);
     }
+    // Said before the copying as well: an operator who sees 0 may touch the next disk.
+    shortSegments =
+        Math.max(shortSegments, (int) mine.stream().filter(segment -> !isWhole(segment)).count());
     complete(mine);
     List<Closed> orphans = adopt(closed, writeOffs);
     scrub(mine);
@@ -340,7 +344,7 @@ final class Repair implements AutoCloseable {
       int size = bookie.check(scrubLedger, scrubEntry);
       if (size < 0) {
         LOG.warn("Found damage in this node's copy of log {}; fetching it again", segment.log());
-        intactBelow.put(scrubLedger, scrubEntry);
+        intactBelow.put(scrubLedger, 0L);
         return;
       }
       scrubEntry++;

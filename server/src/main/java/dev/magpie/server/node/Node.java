@@ -14,6 +14,7 @@ import dev.magpie.server.runtime.EventLoops;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.NettyPeers;
 import dev.magpie.server.runtime.ThreadLoop;
+import dev.magpie.server.shard.Packing;
 import dev.magpie.server.time.ClusterClock;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -78,6 +79,7 @@ public final class Node implements AutoCloseable {
   /** Opens the node's ports, on which it can now say what it is waiting for. */
   public static Node start(NodeConfig config, InstantSource wall) throws IOException {
     Context.foldSettings(config.settings()); // Checks the trees' names before they are stored.
+    Packing.loadLibrary();
     return new Node(config, wall);
   }
 

@@ -2,6 +2,7 @@ package dev.magpie.server.shard;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import dev.magpie.server.log.LogStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -11,10 +12,17 @@ import java.nio.ByteBuffer;
  * Compresses with Zstandard. The library is given memory outside the heap: while it works on an
  * array, Java 17 cannot collect garbage, and another thread may be told that memory has run out.
  */
-final class Packing {
+public final class Packing {
   private static final int LEVEL = 1;
 
   private Packing() {}
+
+  /**
+   * The library unpacks itself into the temporary folder. If it cannot, a node should not start.
+   */
+  public static void loadLibrary() {
+    Native.load();
+  }
 
   static byte[] pack(byte[] plain) {
     int room = (int) Zstd.compressBound(plain.length);
