@@ -53,6 +53,20 @@ def redated_on_time(record):
     return with_answer(record, True, began=at, ended=at, body=b'{"redated": [{"index": 0, "window": 1}]}')
 
 
+def dated(record, windows_ahead, redated):
+    """One event, sent and saved in the middle of window 10."""
+    length = record["window_ms"]
+    at, event = 10.5 * length / 1000, ((10 + windows_ahead) * length, *good(record)["events"][0][1:])
+    body = json.dumps({"redated": [{"index": 0, "window": window} for window in redated]})
+    return {"batches": [{**with_answer(record, True, began=at, ended=at, body=body)["batches"][0], "events": [event]}]}
+
+
+def hasty_partial(record):
+    start = record["first"] * record["window_ms"] / 1000
+    read = {**with_read(record, "window", 200, first_result(record))["reads"][-1], "ended": start + record["window_ms"] / 1000}
+    return {"reads": [read], **with_result(record, lambda x: x.update(missing_shards=list(range(16))), lambda x: True)}
+
+
 def falsely_certain(record):
     def change(result):
         rare = next(row[2] for row in record["replay"] if row[6] == result["window"] and row[2].startswith("once-"))
@@ -81,7 +95,11 @@ DOCTORS = [
     ("same-receipt", "a retry is redated", lambda r: with_answer(r, body=json.dumps(
         {"saved": len(good(r)["events"]), "redated": [{"index": 0, "window": 1}]}).encode())),
     ("any-order", "a new batch is too old", lambda r: with_answer(r, True, status=409)),
+    ("too-old", "a recent retry is too old", lambda r: with_answer(r, status=409)),
     ("own-window", "a punctual event is redated", redated_on_time),
+    ("redating", "an event two windows ahead keeps its date", lambda r: dated(r, 2, [])),
+    ("redating", "an event of the next window is redated", lambda r: dated(r, 1, [10])),
+    ("redating", "a late event goes to the future", lambda r: dated(r, -5, [11])),
     ("refusal", "a refused event is saved", lambda r: {
         "replay": [*r["replay"], (*next(b for b in r["batches"] if refused(b))["events"][0], 0, r["first"])]}),
     ("refusal", "a retry is refused", lambda r: with_answer(r, status=400)),
@@ -101,6 +119,9 @@ DOCTORS = [
         lambda x: x["status"] == "complete" and x["window"] == good_row(r)[6])),
     ("labelled", "complete with a missing shard", lambda r: with_result(
         r, lambda x: x.update(status="complete", missing_shards=[3]))),
+    ("patient", "one shard is missing alone", lambda r: with_result(r, lambda x: x.update(missing_shards=[3]))),
+    ("patient", "partial at the window's end", hasty_partial),
+    ("shapes", "one tree for both", lambda r: with_result(r, lambda x: x["fold"].update(latency=x["fold"]["counters"]))),
     ("counts", "bounds above the truth", top(lambda m: m.update(dict.fromkeys(("count", "lower", "upper"), m["upper"] + 1)))),
     ("counts", "unlisted_upper is 0", lambda r: with_result(r, lambda x: x.update(unlisted_upper=0))),
     ("counts", "99 merchants", lambda r: with_result(r, lambda x: x["top_merchants"].pop())),

@@ -2,6 +2,7 @@
 and a sentence for each that is wrong. A judge that yields nothing has checked nothing."""
 
 import json
+import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from itertools import accumulate
@@ -9,6 +10,8 @@ from itertools import accumulate
 JUDGES = {}
 REFUSED = (400, 401, 403, 413)
 QUANTILES = {0.5: 500, 0.99: 990, 0.999: 999}
+GRACE_MS = 500
+CLOCK_SLACK_MS = 250  # Nodes follow the voters' time, which is near ours but not the same.
 
 
 def judge(function):
@@ -154,6 +157,19 @@ def any_order(record):
 
 
 @judge
+def too_old(record):
+    """No batch gets 409 until one of its session that is 1,024 or more ahead has been sent."""
+    sessions = defaultdict(list)
+    for batch in record["batches"]:
+        if batch["attempts"] and not refused(batch):
+            sessions[batch["id"][:2]].append((batch["id"][2], min(a["began"] for a in batch["attempts"])))
+    for batch in record["batches"]:
+        for answer in answers(batch, 409):  # The other reason, 15 minutes of silence, outlasts a run.
+            ahead = any(n >= batch["id"][2] + 1024 and sent < answer["ended"] for n, sent in sessions[batch["id"][:2]])
+            yield unless(ahead, "too old too soon", batch["id"], answer)
+
+
+@judge
 def own_window(record):
     """An event counts in its own window if that is open, so surely if it is sent and saved within it."""
     length = record["window_ms"]
@@ -164,6 +180,24 @@ def own_window(record):
                 own = event[0] // length
                 if own * length <= began * 1000 and ended * 1000 < (own + 1) * length:
                     yield unless(window == own, "on time, yet redated", batch["id"], event, window, began, ended)
+
+
+@judge
+def redating(record):
+    """A window is open from one window before its start until its grace ends. No event is redated to the future."""
+    length = record["window_ms"]
+    for batch in record["batches"]:
+        if answers(batch, 200):
+            earliest = min(a["began"] for a in batch["attempts"]) * 1000 - CLOCK_SLACK_MS
+            latest = answers(batch, 200)[0]["ended"] * 1000 + CLOCK_SLACK_MS
+            for event, window in receipted(record, batch):
+                own = event[0] // length
+                opens, closes = (own - 1) * length, (own + 1) * length + GRACE_MS
+                if window == own:
+                    yield unless(opens <= latest, "far ahead, yet not redated", batch["id"], event, latest)
+                else:
+                    yield unless(window * length <= latest and (earliest < opens or closes <= latest),
+                                 "redated from an open window, or to the future", batch["id"], event, window, earliest, latest)
 
 
 @judge
@@ -298,6 +332,28 @@ def labelled(record):
                      and not (missing and record["partial_after"] == "never")
                      and (result["start_ms"], result["end_ms"]) == (start, start + record["window_ms"]),
                      "wrong label", result["window"], result["status"], missing)
+
+
+@judge
+def patient(record):
+    """Shards go missing by whole groups, and no result is partial before `--partial-after` has passed."""
+    partials = {r["window"]: r for r, _ in published(record) if r["missing_shards"]}
+    for window, result in partials.items():
+        groups = Counter(shard // 16 for shard in result["missing_shards"])
+        yield unless(set(groups.values()) == {16}, "part of a group is missing", window, result["missing_shards"])
+    after = record["partial_after"]
+    wait_ms = math.inf if after == "never" else int(after[:-2]) if after.endswith("ms") else int(after[:-1]) * 1000
+    for window, _, when, url in sightings(record):
+        if window in partials:
+            yield unless(when * 1000 + CLOCK_SLACK_MS >= partials[window]["end_ms"] + wait_ms, "partial too soon", window, when, url)
+
+
+@judge
+def shapes(record):
+    """Each result names a tree for each summary: `kary:16` for counters, and a chain for latencies."""
+    for result, _ in published(record):
+        named = (result["fold"]["counters"]["shape"], result["fold"]["latency"]["shape"])
+        yield unless(named == ("kary:16", "chain"), "wrong shapes", result["window"], result["fold"])
 
 
 @judge

@@ -35,8 +35,9 @@ RUNS = {
     "d": dict(nodes=5, spread=1, window_ms=1000, partial_after="3s", client=True, faults=
               "kill-two pause-all-but-one flap wiped old rotten last-copy-old crash-all cut-publisher clock-fast"),
 }
-PAGES = ["/v1/status", "/metrics", "/-/healthy", "/-/ready", "/openapi.json", "/"]
-UNJUDGED = {"faults": [], "verdicts": {}, "doctors": {}, "figures": {}, "unfinished": "the audit itself failed"}
+PAGES = ["/v1/status", "/-/healthy", "/-/ready", "/"]
+PLANNED = ["/metrics", "/openapi.json", "/v1/rollup", "/v1/traces"]
+UNJUDGED = {"faults": [], "unbuilt": set(), "verdicts": {}, "doctors": {}, "figures": {}, "unfinished": "the audit itself failed"}
 CLIENT_SECONDS, CLIENT_RATE = 90, 2500
 
 
@@ -59,6 +60,26 @@ def fetch(cluster, url, path):
     got = []
     cluster.until(lambda: got.append(call(url, "GET", path, timeout=PATIENCE)) or got[-1][0] == 200, f"{url}{path}")
     return got[-1][1]
+
+
+def documented(page):
+    root = HERE.parent
+    documents = [root / "README.md", root / "client/README.md", *(root / "docs").rglob("*.md")]
+    return any(page in document.read_text(encoding="utf-8") for document in documents)
+
+
+def check_pages(record, url, window):
+    """A planned page is excused only while it gives 404 and no document names it."""
+    for page in PAGES + PLANNED:
+        if page == "/v1/traces":
+            status = call(url, "POST", page, b"", {"Content-Type": "application/x-protobuf"}, PATIENCE)[0]
+        else:
+            query = f"?from={window}&to={window}" if page == "/v1/rollup" else ""
+            status = call(url, "GET", page + query, timeout=PATIENCE)[0]
+        if page in PLANNED and status == 404 and not documented(page):
+            record["unbuilt"].add(page)
+        else:
+            record["surface"][url + page] = (status, 200)
 
 
 def exercise(cluster, load, record, folder, faults):
@@ -115,10 +136,7 @@ def collect(cluster, record, folder):
                                 "ended": time.time(), "status": 200, "body": body})
         record["results"] = {json.loads(line)["window"]: line for line in body.splitlines()}
         record["regions"][url] = json.loads(fetch(cluster, url, "/v1/regions"))
-        for page in [*PAGES, f"/v1/rollup?from={first}&to={first}"]:
-            record["surface"][f"GET {url}{page}"] = (call(url, "GET", page, timeout=PATIENCE)[0], 200)
-        traces = call(url, "POST", "/v1/traces", b"", {"Content-Type": "application/x-protobuf"}, PATIENCE)
-        record["surface"][f"POST {url}/v1/traces"] = (traces[0], 200)
+        check_pages(record, url, first)
     span = ("--url", urls[-1], "--from", first, "--to", last)
     commands = [(("replay", *span), 0), (("verify", *span), 0), (("status", "--url", urls[0]), 0),
                 (("verify", "--url", urls[0], "--from", last + 10**6, "--to", last + 10**6), 1), (("replay",), 2)]
@@ -159,7 +177,7 @@ def one_run(name, seed, folder, own_network, only_faults):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     plan, rng = RUNS[name], random.Random(f"{seed} {name}")
     record = {**plan, "faults": [], "batches": [], "reads": [], "streams": [], "alone": [], "replays": [], "fold": [],
-              "regions": {}, "surface": {}, "unfinished": None, "region_limit": traffic.REGION_LIMIT}
+              "regions": {}, "surface": {}, "unbuilt": set(), "unfinished": None, "region_limit": traffic.REGION_LIMIT}
     if plan["client"]:
         record["client"] = {"events": traffic.client_file(folder / "client.csv", rng, CLIENT_SECONDS, CLIENT_RATE)}
     cluster = Cluster(folder / "cluster", rng, record, own_network)
@@ -181,7 +199,7 @@ def one_run(name, seed, folder, own_network, only_faults):
 def judge_run(folder):
     gc.disable()
     record = pickle.loads((folder / "record.pickle").read_bytes())
-    summary = {**UNJUDGED, "faults": record["faults"], "unfinished": record["unfinished"]}
+    summary = {**UNJUDGED, **{key: record[key] for key in ("faults", "unbuilt", "unfinished")}}
     if not record["unfinished"]:
         summary.update(verdicts=verdicts(record), doctors=try_doctors(record), figures=figures(record))
     return summary
@@ -196,17 +214,22 @@ def report(seed, commit, seconds, runs):
     trouble = [f"Run {n} could not be judged: {run['unfinished']}" for n, run in runs.items() if run["unfinished"]]
     trouble += [f"Run {n}, {f['name']}: {f['stuck']}" for n, run in runs.items() for f in run["faults"] if f["stuck"]]
     trouble += [f"A judge missed a lie: {lie}" for lie, caught in doctors if not caught]
+    unbuilt = sorted(set().union(*(run["unbuilt"] for run in runs.values())))
     promises = []
     for name, function in JUDGES.items():
         found = {n: run["verdicts"][name] for n, run in runs.items() if run["verdicts"]}
         cases, wrong = (sum(v[key] for v in found.values()) for key in ("cases", "wrong"))
         lies = len({lie for lie, caught in doctors if caught and lie.startswith(name + ":")})
-        promises.append([name, function.__doc__, "**broken**" if wrong else "kept" if cases else "not checked",
+        unchecked = "not built yet" if name == "rollup" and "/v1/rollup" in unbuilt else "not checked"
+        promises.append([name, function.__doc__, "**broken**" if wrong else "kept" if cases else unchecked,
                          f"{cases:,}", wrong, f"{lies} of {sum(d[0] == name for d in DOCTORS)}"])
         trouble += [f"Run {n}, {name}: {example}" for n, v in found.items() for example in v["examples"][:3]]
     lines = ["# Audit report", "", f"Commit `{commit}`, by `audit/run.py --seed {seed}`, in {seconds:.0f} s.",
              "[README.md](README.md) says how each promise is judged, and lists those that are **not checked** at all."]
     lines += table(["Judge", "Promise", "Verdict", "Cases", "Wrong", "Lies caught"], promises)
+    if unbuilt:
+        lines += ["## Not built yet", "", ", ".join(f"`{page}`" for page in unbuilt) + ".",
+                  "These are planned, and give 404. No document promises them, so they neither pass nor fail.", ""]
     if trouble:
         lines += ["## What went wrong", "", "```", *trouble, "```", ""]
     rows = [[key, *(RUNS[n][key] for n in runs)] for key in ("nodes", "spread", "window_ms", "partial_after")]
