@@ -218,7 +218,7 @@ shifts the dice. None lost or doubled an event, or broke a bound.
 
 Found on real machines. Locally a killed process closes its connections, so this could not show.
 
-- **Symptom:** in four of 30 faults at a window's close, the result came after 5 to 6.4 s. The new owner
+- **Symptom:** in four of 30 faults at a window's close, the result came after 5.5 to 6.3 s. The new owner
   was "waiting for storage node n0 or n1 to take a copy of the last entries", though only n1 was cut off.
 - **Cause:** recovery writes a log's tail back over a connection of its own, which is idle otherwise. n0
   had lost power 40 s before, so the first write on it was reset. Nothing tried n0 again until the write
