@@ -56,6 +56,31 @@ were 9.24, 7.58 and 8.08, against 9.52 and 8.14 before; a third old run timed ou
 short of CPU during that run and the first figure of each side. This shows no clear gain, and I had
 expected one. The rounds have not been shown to help on their own.
 
+## Again, after the later fixes
+
+v0.1.0 (09e28cc) and 6b25610 in turn on a quiet 32-core machine, at the reference load, with new
+seeds. These are all six runs, in their order.
+
+    ./magpie bench --nodes 5 --warmup 30s --duration 30s --retention 30s
+
+| Version | Seed | Server cores | Client cores | Stored bytes an event, all copies | Ack p50 / p99, ms | Worst freshness, ms | Peak MB, node / load | Verdict |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| v0.1.0 | 871258637 | 9.31 | 4.03 | not reported | 12 / 108 | 620 | 1723 / 6545 | ok |
+| 6b25610 | 637998951 | 6.48 | 3.47 | 31.5 | 18 / 36 | 617 | 1046 / 2952 | ok |
+| v0.1.0 | 375805704 | 8.20 | 3.76 | 87.2 | 12 / 52 | 659 | 910 / 3033 | ok |
+| 6b25610 | 324076031 | 6.33 | 3.44 | 31.7 | 19 / 36 | 624 | 936 / 3642 | ok |
+| v0.1.0 | 720605783 | 8.47 | 3.98 | 85.8 | 12 / 67 | 632 | 878 / 3128 | ok |
+| 6b25610 | 974228378 | 5.91 | 3.15 | 32.0 | 19 / 37 | 621 | 965 / 2827 | ok |
+
+At the median, servers use 25% less CPU and clients 14% less, and 63% fewer bytes are stored. The
+median ack is 7 ms slower, and p99 is 31 ms faster. Freshness and memory show no clear change. All 36
+windows were complete and right, and no event was lost. The first window of each warm-up, which is
+not measured, took 1.0 to 1.2 s before and about 1.0 s now.
+
+The machine is virtual, and its CPUs waited longer for the host in the old runs (7.9, 2.3 and 6.1 s
+in all) than in the new (1.1, 1.4 and 0.5 s). That may have raised the old figures, p99 above all.
+Each run measures only three windows, and every node sees all 32 cores.
+
 ## What failed
 
 To save time I first ran twelve trials, two at a time on one machine, from a commit with a property
