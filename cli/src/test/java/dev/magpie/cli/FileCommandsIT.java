@@ -35,7 +35,9 @@ class FileCommandsIT {
     assertThat(results).extracting(WindowResult::events).containsExactly(2L, 0L, 1L);
     assertThat(results.get(0).topMerchants())
         .containsExactly(new WindowResult.Merchant("café", 2, 2, 2, true));
-    assertThat(results.get(0).fold().latency()).isEqualTo(new WindowResult.Tree("flat", 1));
+    assertThat(results.get(0).fold().latency())
+        .extracting(WindowResult.Tree::shape, WindowResult.Tree::depth)
+        .containsExactly("flat", 1);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.magpie.protocol;
 
 import java.util.List;
+import java.util.Objects;
 
 /** A window's published answer. All of it speaks of the shards that are not missing. */
 public record WindowResult(
@@ -30,7 +31,30 @@ public record WindowResult(
 
   public record Fold(Tree counters, Tree latency) {}
 
-  public record Tree(String shape, int depth) {}
+  /** The levels run from the shards up. A result without shards has none. */
+  public record Tree(String shape, int depth, List<Level> levels) {
+    public Tree {
+      // Results that were published before there were levels lack the field.
+      levels = Objects.requireNonNullElse(levels, List.of());
+    }
+
+    public Tree(String shape, int depth) {
+      this(shape, depth, List.of());
+    }
+  }
+
+  /** What the merges at one level of a stage did together; docs/api.md explains each figure. */
+  public record Level(
+      String stage,
+      int merges,
+      int inputs,
+      int outputs,
+      int fanIn,
+      int depth,
+      long sizeIn,
+      long sizeOut,
+      long errorAdded,
+      double rankError) {}
 
   public boolean complete() {
     return status.equals(COMPLETE);

@@ -1,5 +1,6 @@
 package dev.magpie.summary;
 
+import dev.magpie.summary.Trace.Traced;
 import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.counter.TopKeys;
 import dev.magpie.summary.tree.MergePlan;
@@ -19,7 +20,7 @@ public final class Contribution {
   /** How many merchants a merge keeps. */
   public static final int MERGE_KEEP = CounterSummary.DEFAULT_MERGE_KEEP;
 
-  private static final Envelope ENVELOPE = new Envelope('W', 1);
+  private static final Envelope ENVELOPE = new Envelope('W', 2);
 
   private final FoldSettings settings;
   private final long window;
@@ -28,7 +29,10 @@ public final class Contribution {
   private final int counterDepth;
   private final RegionLatencies latencies;
   private final int latencyDepth;
+  private final Trace counterTrace;
+  private final Trace latencyTrace;
 
+  /** One that no merge has touched, as far as its traces tell. */
   Contribution(
       FoldSettings settings,
       long window,
@@ -37,6 +41,28 @@ public final class Contribution {
       int counterDepth,
       RegionLatencies latencies,
       int latencyDepth) {
+    this(
+        settings,
+        window,
+        shards,
+        new Traced<>(counters, Trace.ofLeaf(counters, Gauges.COUNTERS)),
+        counterDepth,
+        new Traced<>(latencies, Trace.ofLeaf(latencies, Gauges.LATENCY)),
+        latencyDepth);
+  }
+
+  private Contribution(
+      FoldSettings settings,
+      long window,
+      ShardSet shards,
+      Traced<CounterSummary> tracedCounters,
+      int counterDepth,
+      Traced<RegionLatencies> tracedLatencies,
+      int latencyDepth) {
+    this.counters = tracedCounters.summary();
+    this.latencies = tracedLatencies.summary();
+    this.counterTrace = tracedCounters.trace();
+    this.latencyTrace = tracedLatencies.trace();
     if (counters.total() != latencies.events()) {
       throw new IllegalArgumentException(
           "the counts cover " + counters.total() + " events, the latencies " + latencies.events());
@@ -44,9 +70,7 @@ public final class Contribution {
     this.settings = settings;
     this.window = window;
     this.shards = shards;
-    this.counters = counters;
     this.counterDepth = counterDepth;
-    this.latencies = latencies;
     this.latencyDepth = latencyDepth;
   }
 
@@ -68,13 +92,19 @@ public final class Contribution {
         settings,
         parts.get(0).window,
         shards,
-        counterPlan.execute(
-            ordered.stream().map(part -> part.counters).toList(),
-            (inputs, share) -> CounterSummary.merge(inputs, MERGE_KEEP)),
+        Trace.execute(
+            counterPlan,
+            ordered.stream().map(part -> new Traced<>(part.counters, part.counterTrace)).toList(),
+            (inputs, share) -> CounterSummary.merge(inputs, MERGE_KEEP),
+            stage,
+            Gauges.COUNTERS),
         counterPlan.depth(ordered.stream().mapToInt(part -> part.counterDepth).toArray()),
-        latencyPlan.execute(
-            ordered.stream().map(part -> part.latencies).toList(),
-            (inputs, share) -> RegionLatencies.merge(inputs, stage.slackSpent(share))),
+        Trace.execute(
+            latencyPlan,
+            ordered.stream().map(part -> new Traced<>(part.latencies, part.latencyTrace)).toList(),
+            (inputs, share) -> RegionLatencies.merge(inputs, stage.slackSpent(share)),
+            stage,
+            Gauges.LATENCY),
         latencyPlan.depth(ordered.stream().mapToInt(part -> part.latencyDepth).toArray()));
   }
 
@@ -106,6 +136,15 @@ public final class Contribution {
         latencies.answer(quantiles),
         new Answer.Tree(settings.counterShape().name(), counterDepth),
         new Answer.Tree(settings.latencyShape().name(), latencyDepth));
+  }
+
+  /** What each level of the counters' tree did, from the shards up. */
+  public List<Level> counterLevels() {
+    return counterTrace.levels();
+  }
+
+  public List<Level> latencyLevels() {
+    return latencyTrace.levels();
   }
 
   public byte[] toBytes() {
@@ -152,6 +191,8 @@ public final class Contribution {
     out.writeVarint(latencyDepth);
     counters.writeTo(out);
     latencies.writeTo(out);
+    counterTrace.writeTo(out);
+    latencyTrace.writeTo(out);
   }
 
   private static Contribution readFrom(WireReader in) {
@@ -165,6 +206,12 @@ public final class Contribution {
     WireReader.check(counters.columns() == settings.columns(), "the counts have another spread");
     RegionLatencies latencies = RegionLatencies.readFrom(in);
     return new Contribution(
-        settings, window, shards, counters, counterDepth, latencies, latencyDepth);
+        settings,
+        window,
+        shards,
+        new Traced<>(counters, Trace.readFrom(in)),
+        counterDepth,
+        new Traced<>(latencies, Trace.readFrom(in)),
+        latencyDepth);
   }
 }

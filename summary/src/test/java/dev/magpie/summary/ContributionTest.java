@@ -101,6 +101,39 @@ class ContributionTest {
   }
 
   @Test
+  void theLevelsTellWhatEachStageDid() {
+    FoldSettings settings = FoldSettings.of(16, 16);
+    List<Contribution> groups = new ArrayList<>();
+    for (int first = 0; first < 16; first += 8) {
+      List<Contribution> leaves = new ArrayList<>();
+      for (int shard = first; shard < first + 8; shard++) {
+        ShardRecorder recorder = new ShardRecorder(settings, shard);
+        for (int i = 0; i < 3000; i++) {
+          recorder.add(shard + "-" + i % 1000, "r", 16 * i + shard);
+        }
+        leaves.add(recorder.seal(7));
+      }
+      groups.add(
+          Contribution.fromBytes(Contribution.fold(leaves, settings, Stage.GROUP).toBytes()));
+    }
+    Contribution root = Contribution.fold(groups, settings, Stage.ROOT);
+    // Every merchant has 3 events, so each group's cut adds 3, and the root's stays within their
+    // sum.
+    assertThat(root.counterLevels())
+        .containsExactly(
+            new Level(null, 0, 0, 0, 16, 0, 0, 0, 16_000, 0, 0),
+            new Level(Stage.GROUP, 1, 2, 16, 2, 8, 1, 16_000, 8192, 6, 0),
+            new Level(Stage.ROOT, 1, 1, 2, 1, 2, 1, 8192, 4096, 0, 0));
+    List<Level> latency = root.latencyLevels();
+    assertThat(latency).extracting(Level::merges).containsExactly(0, 14, 1);
+    assertThat(latency).extracting(Level::outputs).containsExactly(16, 2, 1);
+    assertThat(latency).extracting(Level::depth).containsExactly(0, 7, 1);
+    assertThat(latency).extracting(Level::rankError).isSorted().last().isNotEqualTo(0.0);
+    assertThat(latency.get(1).sizeIn()).isEqualTo(latency.get(0).sizeOut());
+    assertThat(latency.get(2).sizeIn()).isEqualTo(latency.get(1).sizeOut());
+  }
+
+  @Test
   void aChainAndALaterStageGiveASmallerRoot() {
     assertThat(rootBytes("auto", Stage.ROOT)).isLessThan(rootBytes("balanced", Stage.ROOT));
     assertThat(rootBytes("auto", Stage.ROOT)).isLessThan(rootBytes("auto", Stage.NODE));

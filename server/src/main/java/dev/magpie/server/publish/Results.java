@@ -5,10 +5,13 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.summary.Answer;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.Level;
 import dev.magpie.summary.ShardSet;
+import dev.magpie.summary.Stage;
 import dev.magpie.summary.latency.Percentile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /** Turns the root of a fold into what readers see. */
 public final class Results {
@@ -19,8 +22,12 @@ public final class Results {
 
   /** The missing shards come from the root's own set, so they cannot disagree with its counts. */
   public static WindowResult of(Layout layout, Contribution root, long redated) {
-    return of(
-        layout, root.window(), root.shards(), root.answer(WindowResult.TOP, QUANTILES), redated);
+    Answer answer = root.answer(WindowResult.TOP, QUANTILES);
+    WindowResult.Fold fold =
+        new WindowResult.Fold(
+            treeOf(answer.counterTree(), root.counterLevels()),
+            treeOf(answer.latencyTree(), root.latencyLevels()));
+    return of(layout, root.window(), root.shards(), answer, redated, fold);
   }
 
   static WindowResult withoutShards(Layout layout, FoldSettings settings, long window) {
@@ -31,11 +38,17 @@ public final class Results {
         window,
         ShardSet.of(),
         new Answer(0, List.of(), 0, List.of(), counters, latency),
-        0);
+        0,
+        new WindowResult.Fold(treeOf(counters, List.of()), treeOf(latency, List.of())));
   }
 
   private static WindowResult of(
-      Layout layout, long window, ShardSet shards, Answer answer, long redated) {
+      Layout layout,
+      long window,
+      ShardSet shards,
+      Answer answer,
+      long redated,
+      WindowResult.Fold fold) {
     List<Integer> missing = shards.missing(layout.shards());
     return new WindowResult(
         window,
@@ -53,7 +66,7 @@ public final class Results {
             .toList(),
         answer.unlistedUpper(),
         answer.regions().stream().map(Results::regionOf).toList(),
-        new WindowResult.Fold(treeOf(answer.counterTree()), treeOf(answer.latencyTree())));
+        fold);
   }
 
   private static WindowResult.Region regionOf(Answer.Region region) {
@@ -66,7 +79,23 @@ public final class Results {
     return new WindowResult.Region(region.name(), region.events(), percentiles);
   }
 
-  private static WindowResult.Tree treeOf(Answer.Tree tree) {
-    return new WindowResult.Tree(tree.shape(), tree.depth());
+  private static WindowResult.Tree treeOf(Answer.Tree tree, List<Level> levels) {
+    return new WindowResult.Tree(
+        tree.shape(), tree.depth(), levels.stream().map(Results::levelOf).toList());
+  }
+
+  private static WindowResult.Level levelOf(Level level) {
+    Stage stage = level.stage();
+    return new WindowResult.Level(
+        stage == null ? "shard" : stage.name().toLowerCase(Locale.ROOT),
+        level.merges(),
+        level.inputs(),
+        level.outputs(),
+        level.fanIn(),
+        level.depth(),
+        level.sizeIn(),
+        level.sizeOut(),
+        level.errorAdded(),
+        Math.ceil(level.rankError() * 1e5) / 1e5);
   }
 }

@@ -91,6 +91,15 @@ public final class CounterSummary {
     return columns.values().stream().mapToLong(Column::floor).max().orElse(0);
   }
 
+  /** The highest floor that the parts have together before any cut. */
+  public static long maxErrorOfSum(List<CounterSummary> parts) {
+    SortedMap<Integer, Long> floors = new TreeMap<>();
+    for (CounterSummary part : parts) {
+      part.columns.forEach((id, column) -> floors.merge(id, column.floor(), Long::sum));
+    }
+    return floors.values().stream().reduce(0L, Math::max);
+  }
+
   /** The {@code k} keys with the largest counts, or all listed keys if there are fewer. */
   public TopKeys top(int k) {
     return TopKeys.of(entries, maxError(), k);
