@@ -28,8 +28,19 @@ is just what an operator does.
   A superseded bookie that stays down for good could be the replacement, if the old process started its
   own last; so it restarts, and membership decides which process leaves.
 - **Test:** `ReplacedNodeTest`, whose two cases for these histories failed first.
-- **Left:** a voter's twin, which [metadata.md](../docs/metadata.md#limits) states as a limit. ZooKeeper's
-  quorum protocol has no place for a run, so the guard would have to track and cut its connections.
+
+## The same for a voter
+
+This one stayed a documented limit for longer, because ZooKeeper's quorum protocol has no place for a run.
+
+- **History:** voter a is replaced while its old process lives. The leader and old a commit a write.
+  New a and the third voter, both proven, elect one of themselves without it.
+- **Fix:** the guard's own questions carry each voter's latest run ([metadata.md](../docs/metadata.md#a-replaced-process-may-still-be-alive)).
+- **Not chosen:** a handshake on ZooKeeper's connections. Its hooks are not public, and would block the
+  thread that accepts followers. Having each follower ask its leader, once connected, needs no handshake.
+  A roster in memory alone is forgotten if the two others restart and hear only the old process.
+- **Nearly missed:** two runs of one *leader* could share an epoch, since promises named only its number.
+- **Test:** `TwinVoterTest`, which failed first, and four cases in `GuardTest`.
 
 ## Two more ways for a takeover to go wrong
 

@@ -2,9 +2,11 @@ package dev.magpie.server.cluster.voter;
 
 import dev.magpie.server.cluster.voter.Standing.Term;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Keeps a voter whose disk may have gone back in time from tipping any quorum.
@@ -12,6 +14,10 @@ import java.util.Map;
  * <p>Nobody can tell such a disk from a good one, so every voter is unproven from its start until
  * it has caught up. At most one is really bad. A quorum of proven voters is therefore sound, and so
  * is any quorum plus one, since it stays a quorum without the bad one.
+ *
+ * <p>A voter's earlier process may still be alive, and believe that it is proven. So only the
+ * latest {@link Run} of a voter is heard, and a run follows only a leader that knows it for the
+ * latest.
  */
 final class Guard {
   /** How long an opposed leader still hopes for enough backers among the rest. */
@@ -62,23 +68,45 @@ final class Guard {
     if (!isSound(stillBacking(again, backers, term))) {
       throw new IOException("a voter has withdrawn");
     }
+    requireLatest(term.leader());
   }
 
   /**
-   * Returns once this voter may follow. If it is unproven, it may have forgotten helping to depose
-   * this very leader, so a quorum of the others must say that they have not.
+   * Returns the leader's run, once this one may follow it. We are connected by now, so from its
+   * answer on, the leader hangs up on us when it hears of our replacement.
+   *
+   * <p>An unproven voter may have forgotten helping to depose this very leader, so a quorum of the
+   * others must also say that they have not.
    */
-  void awaitCompany(long leader, long epoch) throws IOException, InterruptedException {
+  Run awaitCompany(Run own, long leader, long epoch) throws IOException, InterruptedException {
     Map<String, Standing> heard =
-        witnesses.hear(limitMs, now -> hasCompany(now.values(), leader, epoch));
-    if (!hasCompany(heard.values(), leader, epoch)) {
-      throw new IOException("too few voters follow this leader");
+        witnesses.hear(
+            limitMs,
+            now -> company(now, leader, epoch).isPresent() || witnesses.roster().isReplaced(own));
+    requireLatest(own);
+    return company(heard, leader, epoch)
+        .orElseThrow(() -> new IOException("too few voters follow this leader"));
+  }
+
+  private Optional<Run> company(Map<String, Standing> heard, long leader, long epoch) {
+    Run run = witnesses.roster().latest(leader);
+    List<Standing> bound =
+        heard.values().stream()
+            .filter(other -> run != null && isLatest(other) && other.isIn(run, epoch))
+            .toList();
+    return proven || bound.size() >= witnesses.quorum()
+        ? bound.stream().map(Standing::run).filter(its -> Objects.equals(its, run)).findAny()
+        : Optional.empty();
+  }
+
+  private void requireLatest(Run own) throws IOException {
+    if (witnesses.roster().isReplaced(own)) {
+      throw new IOException("another process has started as this voter");
     }
   }
 
-  private boolean hasCompany(Collection<Standing> others, long leader, long epoch) {
-    return proven
-        || others.stream().filter(other -> other.isIn(leader, epoch)).count() >= witnesses.quorum();
+  private boolean isLatest(Standing other) {
+    return other.run() != null && !witnesses.roster().isReplaced(other.run());
   }
 
   /** Whether these and this voter are a quorum even if any unproven one of them is left out. */
@@ -91,13 +119,13 @@ final class Guard {
     return heard.values().stream().anyMatch(other -> other.opposes(term));
   }
 
-  private static Map<String, Standing> backers(Map<String, Standing> heard, Term term) {
+  private Map<String, Standing> backers(Map<String, Standing> heard, Term term) {
     Map<String, Standing> backers = new HashMap<>(heard);
-    backers.values().removeIf(other -> !other.backs(term));
+    backers.values().removeIf(other -> !isLatest(other) || !other.backs(term));
     return backers;
   }
 
-  private static Map<String, Standing> stillBacking(
+  private Map<String, Standing> stillBacking(
       Map<String, Standing> heard, Map<String, Standing> earlier, Term term) {
     Map<String, Standing> backers = backers(heard, term);
     backers.keySet().retainAll(earlier.keySet());

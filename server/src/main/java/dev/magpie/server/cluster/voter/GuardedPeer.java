@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
@@ -17,6 +18,7 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.StateSummary;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
@@ -45,8 +47,10 @@ final class GuardedPeer extends QuorumPeer {
   private final Links links;
   private final Guard guard;
   private final Consumer<IOException> diskFailed;
+  private volatile @Nullable Run run;
   private volatile @Nullable Term term;
   private volatile long promisedEpoch;
+  private @Nullable Run followed;
   private boolean standAside;
 
   GuardedPeer(NodeConfig config, Witnesses witnesses, Links links, Consumer<IOException> diskFailed)
@@ -91,6 +95,28 @@ final class GuardedPeer extends QuorumPeer {
     promisedEpoch = getAcceptedEpoch();
   }
 
+  /** Call once enough others have been heard, and tell them before {@link #open}. */
+  void beginRun() throws IOException {
+    run = witnesses.roster().begin(getMyId());
+  }
+
+  boolean isReplaced() {
+    Run own = run;
+    return own != null && witnesses.roster().isReplaced(own);
+  }
+
+  /** If this voter leads, it sends that one nothing more until it has connected again. */
+  void hangUpOn(long voter) {
+    Leader leading = leader;
+    if (leading != null) {
+      for (LearnerHandler follower : leading.getLearners()) {
+        if (Long.valueOf(voter).equals(follower.getLearnerHandlerInfo().get("sid"))) {
+          follower.shutdown();
+        }
+      }
+    }
+  }
+
   void open(NodeConfig config) throws IOException {
     NIOServerCnxnFactory clients = new NIOServerCnxnFactory();
     setCnxnFactory(clients);
@@ -117,13 +143,16 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   Standing standing(@Nullable String clusterId) {
-    return new Standing(clusterId, true, guard.proven(), promisedEpoch, term);
+    return new Standing(
+        clusterId, run, witnesses.roster().runs(), true, guard.proven(), promisedEpoch, term);
   }
 
   /** ZooKeeper calls this when, and only when, it promises an epoch that it never has before. */
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
-    Term promise = new Term(getCurrentVote().getId(), epoch, position());
+    long leaderId = getCurrentVote().getId();
+    Run promisedTo = leaderId == getMyId() ? run : witnesses.roster().latest(leaderId);
+    Term promise = promisedTo == null ? null : new Term(promisedTo, epoch, position());
     try {
       super.setAcceptedEpoch(epoch);
       syncRename();
@@ -151,7 +180,9 @@ final class GuardedPeer extends QuorumPeer {
   public void setZabState(ZabState state) {
     try {
       if (state == ZabState.SYNCHRONIZATION && getPeerState() == ServerState.FOLLOWING) {
-        guard.awaitCompany(getCurrentVote().getId(), promisedEpoch);
+        followed =
+            guard.awaitCompany(
+                Objects.requireNonNull(run), getCurrentVote().getId(), promisedEpoch);
       } else if (state == ZabState.BROADCAST) {
         caughtUp();
       }
@@ -164,13 +195,15 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   private void caughtUp() throws IOException {
-    long leaderId = getCurrentVote().getId();
-    Term promised = term;
-    if (promised == null || promised.leader() != leaderId || promised.epoch() != promisedEpoch) {
-      term = new Term(leaderId, promisedEpoch, position());
-    }
     guard.prove();
     if (getPeerState() == ServerState.FOLLOWING) {
+      Run leaderRun = Objects.requireNonNull(followed);
+      Term promised = term;
+      if (promised == null
+          || !promised.leader().equals(leaderRun)
+          || promised.epoch() != promisedEpoch) {
+        term = new Term(leaderRun, promisedEpoch, position());
+      }
       follower.getSocket().setSoTimeout(LEADER_SILENCE_MS);
     } else {
       LOG.info("This voter leads the metadata, in epoch {}", promisedEpoch);
@@ -238,7 +271,7 @@ final class GuardedPeer extends QuorumPeer {
         throws IOException, InterruptedException {
       if (voter == getMyId()) {
         Term own = term;
-        if (own == null || own.leader() != voter || own.epoch() != promisedEpoch) {
+        if (own == null || !own.leader().equals(run) || own.epoch() != promisedEpoch) {
           throw new IOException("the new epoch is not on disk");
         }
         try {

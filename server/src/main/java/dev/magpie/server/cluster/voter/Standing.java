@@ -1,12 +1,15 @@
 package dev.magpie.server.cluster.voter;
 
 import dev.magpie.server.runtime.Peers;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a voter tells the others about itself.
  *
  * @param clusterId that of its data directory, if it has joined one
+ * @param run null until it has heard enough others to choose one
+ * @param roster the latest runs that it knows
  * @param loaded its database is open; without one it backs nobody
  * @param proven it has caught up since it opened its database, or an operator vouches for it
  * @param acceptedEpoch it has promised, on disk, to follow no leader of a lower one
@@ -14,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Standing(
     @Nullable String clusterId,
+    @Nullable Run run,
+    List<Run> roster,
     boolean loaded,
     boolean proven,
     long acceptedEpoch,
@@ -26,11 +31,12 @@ record Standing(
     }
   }
 
-  /** A voter's promise to one leader, and where the voter stood when it gave it. */
-  record Term(long leader, long epoch, Position from) {}
+  /** A voter's promise to one run of one leader, and where the voter stood when it gave it. */
+  record Term(Run leader, long epoch, Position from) {}
 
-  /** Asks for a voter's standing; with {@code vouch}, first makes it trust its disk. */
-  record Ask(boolean vouch) implements Peers.Request<Standing> {
+  /** Tells a voter our roster and asks for its standing. {@code vouch}: it is to trust its disk. */
+  record Ask(@Nullable String clusterId, List<Run> roster, boolean vouch)
+      implements Peers.Request<Standing> {
     @Override
     public Class<Standing> replyType() {
       return Standing.class;
@@ -38,9 +44,9 @@ record Standing(
   }
 
   /** Whether it is bound to this leader, and has promised nothing later. */
-  boolean isIn(long leader, long epoch) {
+  boolean isIn(Run leader, long epoch) {
     return term != null
-        && term.leader() == leader
+        && term.leader().equals(leader)
         && term.epoch() == epoch
         && acceptedEpoch == epoch;
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.magpie.server.cluster.store.Identity;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.runtime.Peers;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +13,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.zookeeper.server.ExitCode;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
@@ -27,6 +30,8 @@ public final class Voter implements AutoCloseable {
   private static final long PURGE_ROUNDS = 120;
   private static final long MAX_BACK_OFF_MS = 4000;
   private static final long STOP_MS = 5000;
+  // Long enough for the membership to stop one of two processes with the same id.
+  private static final long REPLACED_MS = 10_000;
 
   // ZooKeeper takes these only as properties of the whole process.
   private static final Map<String, String> TUNING =
@@ -61,6 +66,8 @@ public final class Voter implements AutoCloseable {
   private final NodeConfig config;
   private final Path dir;
   private final @Nullable String clusterId;
+  private final ExecutorService disk =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("voter-roster", true));
   private final Witnesses witnesses;
   private final Links links;
   private final Thread keeper = new Thread(this::keep, "voter");
@@ -75,14 +82,21 @@ public final class Voter implements AutoCloseable {
     this.config = config;
     dir = config.dataDir().resolve("voter");
     clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
-    witnesses = new Witnesses(config, peers, clusterId);
+    witnesses =
+        new Witnesses(config, peers, clusterId, new Roster(config.dataDir(), disk, this::hangUpOn));
     links = new Links(config, peers, this::isProven, this::resign);
   }
 
   /** Returns at once. */
   public static Voter start(NodeConfig config, Peers peers) throws IOException {
     Voter voter = new Voter(config, peers);
-    peers.serve(Standing.Ask.class, ask -> CompletableFuture.completedFuture(voter.answer(ask)));
+    peers.serve(
+        Standing.Ask.class,
+        ask ->
+            voter
+                .witnesses
+                .learn(ask.clusterId(), ask.roster())
+                .thenApply(done -> voter.answer(ask)));
     voter.keeper.setDaemon(true);
     voter.keeper.start();
     voter.links.start();
@@ -101,7 +115,10 @@ public final class Voter implements AutoCloseable {
             .map(
                 voter ->
                     peers
-                        .ask(voter.peerAddress(), new Standing.Ask(true), Witnesses.ASK_MS)
+                        .ask(
+                            voter.peerAddress(),
+                            new Standing.Ask(null, List.of(), true),
+                            Witnesses.ASK_MS)
                         .<@Nullable String>handle((its, silent) -> its == null ? null : voter.id()))
             .toList();
     return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
@@ -129,6 +146,8 @@ public final class Voter implements AutoCloseable {
     keeper.interrupt();
     try {
       keeper.join(2 * STOP_MS);
+      disk.shutdown();
+      disk.awaitTermination(STOP_MS, MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -137,6 +156,13 @@ public final class Voter implements AutoCloseable {
   private boolean isProven() {
     GuardedPeer now = peer;
     return now != null && now.guard().proven();
+  }
+
+  private void hangUpOn(long voter) {
+    GuardedPeer now = peer;
+    if (now != null) {
+      now.hangUpOn(voter);
+    }
   }
 
   private void resign() {
@@ -155,7 +181,9 @@ public final class Voter implements AutoCloseable {
         now.guard().prove();
       }
     }
-    return now == null ? new Standing(clusterId, false, false, 0, null) : now.standing(clusterId);
+    return now == null
+        ? new Standing(clusterId, null, witnesses.roster().runs(), false, false, 0, null)
+        : now.standing(clusterId);
   }
 
   private void keep() {
@@ -193,9 +221,10 @@ public final class Voter implements AutoCloseable {
         fresh.guard().prove();
       }
       // An election before then could not be accepted, and would only use up epochs.
-      while (!hearsEnough(fresh)) {
-        LOG.debug("Too few voters are up");
-      }
+      awaitEnough(fresh);
+      fresh.beginRun();
+      // They must know our run before they promise us anything.
+      awaitEnough(fresh);
       fresh.open(config);
       throw watch(fresh, database, failures);
     } finally {
@@ -234,6 +263,10 @@ public final class Voter implements AutoCloseable {
       } else {
         hearsEnough(running);
       }
+      if (running.isReplaced()) {
+        backOffMs = REPLACED_MS;
+        return new IOException("another process has started as this voter");
+      }
       IOException failure = failures.poll(ROUND_MS, MILLISECONDS);
       if (failure != null || !running.isAlive()) {
         return failure == null ? new IOException("the server's thread has ended") : failure;
@@ -242,6 +275,12 @@ public final class Voter implements AutoCloseable {
       if (round % PURGE_ROUNDS == 4 && running.serving()) {
         database.purge();
       }
+    }
+  }
+
+  private void awaitEnough(GuardedPeer starting) throws InterruptedException {
+    while (!hearsEnough(starting)) {
+      LOG.debug("Too few voters are up");
     }
   }
 

@@ -26,12 +26,18 @@ final class Witnesses {
   private final Peers peers;
   private final List<Endpoint> others;
   private final @Nullable String clusterId;
+  private final Roster roster;
   private final AtomicLong highestEpoch = new AtomicLong();
 
-  Witnesses(NodeConfig config, Peers peers, @Nullable String clusterId) {
+  Witnesses(NodeConfig config, Peers peers, @Nullable String clusterId, Roster roster) {
     this.peers = peers;
+    this.roster = roster;
     this.others = config.voters().stream().filter(voter -> !voter.equals(config.self())).toList();
     this.clusterId = clusterId;
+  }
+
+  Roster roster() {
+    return roster;
   }
 
   int quorum() {
@@ -58,7 +64,7 @@ final class Witnesses {
   /**
    * Keeps asking until the answers are enough or the time is up, and returns the last of each
    * voter, by id. All were given during this call, by voters of our cluster with an open database.
-   * A silent voter delays nothing.
+   * Each had learnt our roster first, and we theirs. A silent voter delays nothing.
    */
   Map<String, Standing> hear(long limitMs, Predicate<Map<String, Standing>> enough)
       throws InterruptedException {
@@ -80,12 +86,19 @@ final class Witnesses {
     }
   }
 
+  /** Takes in the roster of a voter, unless it is of another cluster. */
+  CompletableFuture<Void> learn(@Nullable String itsClusterId, List<Run> runs) {
+    return roster.learn(isStranger(itsClusterId) ? List.of() : runs);
+  }
+
   private CompletableFuture<Void> ask(Endpoint voter, Map<String, Standing> heard, Semaphore news) {
     return peers
-        .ask(voter.peerAddress(), new Standing.Ask(false), ASK_MS)
+        .ask(voter.peerAddress(), new Standing.Ask(clusterId, roster.runs(), false), ASK_MS)
+        .thenCompose(
+            standing -> learn(standing.clusterId(), standing.roster()).thenApply(done -> standing))
         .thenAccept(
             standing -> {
-              if (standing.loaded() && !isStranger(standing)) {
+              if (standing.loaded() && !isStranger(standing.clusterId())) {
                 highestEpoch(standing.acceptedEpoch());
                 if (!Objects.equals(heard.put(voter.id(), standing), standing)) {
                   news.release();
@@ -94,7 +107,7 @@ final class Witnesses {
             });
   }
 
-  private boolean isStranger(Standing other) {
-    return clusterId != null && other.clusterId() != null && !clusterId.equals(other.clusterId());
+  private boolean isStranger(@Nullable String otherId) {
+    return clusterId != null && otherId != null && !clusterId.equals(otherId);
   }
 }
