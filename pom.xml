@@ -111,6 +111,11 @@
             <groupId>org.apache.logging.log4j</groupId>
             <artifactId>*</artifactId>
           </exclusion>
+          <!-- Only its own TLS uses this, whose classes clash with those of bcprov. -->
+          <exclusion>
+            <groupId>org.bouncycastle</groupId>
+            <artifactId>bc-fips</artifactId>
+          </exclusion>
         </exclusions>
       </dependency>
       <dependency>

@@ -39,6 +39,7 @@ final class BenchCommand implements Callable<Integer> {
       List.of(
           "--nodes",
           "--dir",
+          "--secure",
           "--window",
           "--shards",
           "--spread",
@@ -72,6 +73,11 @@ final class BenchCommand implements Callable<Integer> {
       paramLabel = "U",
       description = "Measures this cluster instead, which must get no other events.")
   private List<URI> urls = List.of();
+
+  @Mixin AccessOptions access = new AccessOptions();
+
+  @Option(names = "--secure", description = "With TLS on every port, and tokens.")
+  private boolean secure;
 
   @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes (3).")
   private int nodes = 3;
@@ -158,6 +164,9 @@ final class BenchCommand implements Callable<Integer> {
     try (TemporaryCluster temporary = TemporaryCluster.create(dir, nodes, settings)) {
       LocalCluster cluster = temporary.cluster();
       say("starting " + nodes + " nodes in " + cluster.dir());
+      if (secure) {
+        cluster.secure();
+      }
       cluster.start();
       Bench bench =
           new Bench(

@@ -10,6 +10,8 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
+import dev.magpie.server.security.Scope;
+import dev.magpie.server.security.Secrets;
 import dev.magpie.summary.FoldSettings;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -61,6 +63,11 @@ final class ClusterCommand {
         description = "The first node's port (7401). Six ports a node are taken from there on.")
     private int basePort = Ports.DEFAULT;
 
+    @Option(
+        names = "--secure",
+        description = "With TLS on every port, and tokens, all made in DIR/secrets.")
+    private boolean secure;
+
     @Mixin private LayoutOptions layoutOptions;
 
     @Option(
@@ -98,14 +105,32 @@ final class ClusterCommand {
             LocalCluster.existsIn(dir)
                 ? reopen()
                 : LocalCluster.create(dir, nodes, basePort, settings());
+        if (secure) {
+          secure(cluster);
+        }
         warn(cluster);
         cluster.start();
         for (LocalNode node : cluster.nodes()) {
           spec.commandLine().getOut().println(node.id() + " " + node.url());
         }
+        if (cluster.isSecured()) {
+          Secrets secrets = cluster.secrets();
+          say(
+              "To get in: export MAGPIE_CA="
+                  + secrets.ca()
+                  + " MAGPIE_TOKEN_FILE="
+                  + secrets.token(Scope.ADMIN));
+        }
         say("Ready. Stop it with: magpie cluster stop --dir " + dir);
       }
       return 0;
+    }
+
+    private void secure(LocalCluster cluster) throws IOException {
+      if (!cluster.isSecured() && cluster.nodes().stream().anyMatch(LocalNode::isRunning)) {
+        throw new IllegalArgumentException("stop the cluster in " + dir + " before you secure it");
+      }
+      cluster.secure();
     }
 
     private ClusterSettings settings() {

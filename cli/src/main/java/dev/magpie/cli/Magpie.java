@@ -23,6 +23,8 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       NodeCommand.class,
       ClusterCommand.class,
+      SecretsCommand.class,
+      TokenCommand.class,
       StatusCommand.class,
       TopCommand.class,
       ReplayCommand.class,

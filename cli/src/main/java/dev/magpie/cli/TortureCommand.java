@@ -78,6 +78,9 @@ final class TortureCommand implements Callable<Integer> {
   @Option(names = "--retention", paramLabel = "D", description = "As for a cluster (2m).")
   private String retention = "2m";
 
+  @Option(names = "--secure", description = "With TLS on every port, and tokens.")
+  private boolean secure;
+
   @Option(
       names = "--out",
       paramLabel = "DIR",
@@ -128,6 +131,6 @@ final class TortureCommand implements Callable<Integer> {
         new LoadPlan(
             LoadPlan.parseRate(rate), Mix.REFERENCE.withSources(sources), seed, Part.WHOLE);
     long durationMs = duration == null ? 0 : Durations.parseMs(duration);
-    return new Torture(nodes, voters, settings, load, harms, durationMs, out);
+    return new Torture(nodes, voters, settings, load, harms, durationMs, secure, out);
   }
 }

@@ -5,6 +5,7 @@ import dev.magpie.server.config.Ports;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Where a running cluster is reached. */
@@ -16,6 +17,8 @@ final class UrlOption {
       defaultValue = "http://127.0.0.1:" + Ports.DEFAULT,
       description = "Any node, or several (${DEFAULT-VALUE}).")
   private List<URI> urls = List.of();
+
+  @Mixin AccessOptions access = new AccessOptions();
 
   /** Only the nodes that were named. */
   ClusterApi named() {

@@ -1,5 +1,6 @@
 package dev.magpie.client;
 
+import dev.magpie.protocol.Credentials;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
@@ -42,12 +43,12 @@ public final class MagpieClient implements AutoCloseable {
   private final AtomicBoolean closing = new AtomicBoolean();
   private final CompletableFuture<ClientStats> closed = new CompletableFuture<>();
 
-  private MagpieClient(Settings settings, long bufferBytes, EventLoop loop) {
+  private MagpieClient(Settings settings, long bufferBytes, EventLoop loop, Dialer dialer) {
     this.settings = settings;
     this.loop = loop;
     outbox = new Outbox(bufferBytes);
     SplittableRandom random = new SplittableRandom(SESSIONS.nextLong());
-    sender = new Sender(settings, new NettyHost(loop), outbox, random);
+    sender = new Sender(settings, new NettyHost(loop, dialer), outbox, random);
   }
 
   /** The URLs are of any nodes that take events. The client learns of the others from them. */
@@ -170,6 +171,7 @@ public final class MagpieClient implements AutoCloseable {
     private long minTimeoutMs = 600;
     private boolean discover = true;
     private BatchListener listener = (batch, outcome) -> {};
+    private Credentials credentials = Credentials.fromEnvironment();
     private @Nullable ClientThreads threads;
 
     private Builder(String source, List<String> urls) {
@@ -181,7 +183,7 @@ public final class MagpieClient implements AutoCloseable {
       if (urls.isEmpty()) {
         throw new IllegalArgumentException("a client needs the URL of at least one node");
       }
-      urls.forEach(NettyHost::addressOf);
+      urls.forEach(Dialer::parse);
       this.urls = urls.stream().map(url -> url.replaceAll("/+$", "")).toList();
     }
 
@@ -209,6 +211,12 @@ public final class MagpieClient implements AutoCloseable {
       return this;
     }
 
+    /** For {@code https} URLs. By default, {@link Credentials#fromEnvironment}. */
+    public Builder credentials(Credentials given) {
+      credentials = given;
+      return this;
+    }
+
     public Builder listener(BatchListener batchListener) {
       listener = batchListener;
       return this;
@@ -225,8 +233,9 @@ public final class MagpieClient implements AutoCloseable {
       String session = HexFormat.of().toHexDigits(SESSIONS.nextLong());
       Settings settings =
           new Settings(source, session, urls, discover, batchIntervalMs, minTimeoutMs, listener);
+      Dialer dialer = new Dialer(urls, credentials);
       ClientThreads used = threads == null ? new ClientThreads(1) : threads;
-      MagpieClient client = new MagpieClient(settings, bufferBytes, used.next());
+      MagpieClient client = new MagpieClient(settings, bufferBytes, used.next(), dialer);
       if (threads == null) {
         client.closed.thenRun(used::close);
       }

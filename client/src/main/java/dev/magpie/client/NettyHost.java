@@ -13,8 +13,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,23 +23,14 @@ import org.jspecify.annotations.Nullable;
 final class NettyHost implements Host {
   private static final long ORIGIN_NANOS = System.nanoTime();
   private static final long NANOS_PER_MS = 1_000_000;
-  private static final int HTTP_PORT = 80;
 
   private final EventLoop loop;
+  private final Dialer dialer;
   private @Nullable Future<?> timer;
 
-  NettyHost(EventLoop loop) {
+  NettyHost(EventLoop loop, Dialer dialer) {
+    this.dialer = dialer;
     this.loop = loop;
-  }
-
-  /** Throws {@link IllegalArgumentException} unless the URL is like {@code http://host:7401}. */
-  static InetSocketAddress addressOf(String url) {
-    URI uri = URI.create(url);
-    if (!"http".equals(uri.getScheme()) || uri.getHost() == null) {
-      throw new IllegalArgumentException("'" + url + "' is not a URL like http://host:7401");
-    }
-    return InetSocketAddress.createUnresolved(
-        uri.getHost(), uri.getPort() < 0 ? HTTP_PORT : uri.getPort());
   }
 
   @Override
@@ -70,9 +61,9 @@ final class NettyHost implements Host {
   public Link connect(String url, Guest guest) {
     Connection connection = new Connection(url, guest);
     try {
-      connection.open(addressOf(url));
-    } catch (IllegalArgumentException badUrl) {
-      connection.fail(badUrl.toString());
+      connection.open(dialer.addressOf(url), dialer.opening());
+    } catch (IllegalArgumentException | IOException unusable) {
+      connection.fail(unusable.toString());
     }
     return connection;
   }
@@ -89,7 +80,7 @@ final class NettyHost implements Host {
       this.guest = guest;
     }
 
-    void open(InetSocketAddress address) {
+    void open(InetSocketAddress address, byte[] firstBytes) {
       ChannelFuture opening =
           new Bootstrap()
               .group(loop)
@@ -102,7 +93,8 @@ final class NettyHost implements Host {
       opening.addListener(
           opened -> {
             if (opened.isSuccess()) {
-              opening.channel().writeAndFlush(Unpooled.wrappedBuffer(Frames.opening()));
+              dialer.protect(opening.channel(), address);
+              opening.channel().writeAndFlush(Unpooled.wrappedBuffer(firstBytes));
             } else {
               fail(String.valueOf(opened.cause()));
             }

@@ -1,5 +1,8 @@
 package dev.magpie.protocol;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -7,6 +10,7 @@ import java.util.Arrays;
  *
  * <pre>
  * client = opening frame*     each frame holds one {@link Batch}
+ *        | opening' frame+    the same after a first frame with a token
  * node   = frame*             each frame holds one {@link Reply}, the first a greeting
  * frame  = length payload     the length is four big-endian bytes, and counts the payload only
  * </pre>
@@ -22,16 +26,33 @@ public final class Frames {
   /** Room for a receipt that redates every event of the largest batch. */
   public static final int MAX_REPLY_BYTES = 1 << 20;
 
+  public static final int MAX_TOKEN_BYTES = 1024;
+
   /** Marks a refusal of the whole connection. */
   public static final long NO_SEQUENCE = -1;
 
   // No HTTP or TLS request starts with 0x89. The last byte is the version.
   private static final byte[] OPENING = {(byte) 0x89, 'M', 'G', 'P', 1};
+  private static final byte[] OPENING_BEFORE_TOKEN = {OPENING[0], 'M', 'G', 'T', OPENING[4]};
 
   private Frames() {}
 
   public static byte[] opening() {
     return OPENING.clone();
+  }
+
+  /** The other opening, and the frame with the token. */
+  public static byte[] opening(String token) {
+    byte[] secret = token.getBytes(US_ASCII);
+    return ByteBuffer.allocate(OPENING_BYTES + LENGTH_BYTES + secret.length)
+        .put(OPENING_BEFORE_TOKEN)
+        .putInt(secret.length)
+        .put(secret)
+        .array();
+  }
+
+  public static boolean announcesToken(byte[] opening) {
+    return Arrays.equals(opening, OPENING_BEFORE_TOKEN);
   }
 
   /** Whether a connection that starts with this byte speaks this protocol. */
@@ -41,7 +62,7 @@ public final class Frames {
 
   /** Throws a {@link Refusal} unless these are the {@link #OPENING_BYTES} of this version. */
   public static void checkOpening(byte[] opening) {
-    if (!Arrays.equals(opening, OPENING)) {
+    if (!Arrays.equals(opening, OPENING) && !announcesToken(opening)) {
       throw Refusal.invalid("opening", "is not that of protocol version " + OPENING[4]);
     }
   }

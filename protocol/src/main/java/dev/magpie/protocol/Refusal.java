@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 /** Why a request got no answer. The status has its HTTP meaning on every protocol. */
 public final class Refusal extends RuntimeException {
   public static final int INVALID = 400;
+  public static final int UNAUTHORIZED = 401;
+  public static final int FORBIDDEN = 403;
   public static final int NOT_FOUND = 404;
   public static final int TOO_OLD = 409;
   public static final int EXPIRED = 410;

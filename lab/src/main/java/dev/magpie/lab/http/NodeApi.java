@@ -20,9 +20,11 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.security.cert.CertificateException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +113,9 @@ public record NodeApi(URI url, int silenceMs) {
   HttpURLConnection connect(String path, Map<String, String> headers) throws IOException {
     HttpURLConnection connection =
         (HttpURLConnection) url.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secured) {
+      Keyring.present(secured, url);
+    }
     connection.setConnectTimeout(CONNECT_MS);
     connection.setReadTimeout(silenceMs);
     connection.setRequestProperty("Accept", "*/*");
@@ -131,6 +136,14 @@ public record NodeApi(URI url, int silenceMs) {
       }
       return connection.getInputStream();
     } catch (IOException e) {
+      if (e.getCause() instanceof CertificateException bad) {
+        throw new IOException(
+            url
+                + " has a certificate that is not trusted; name the cluster's ca.pem with --ca or MAGPIE_CA, and use a host that the certificate names ("
+                + bad.getMessage()
+                + ")",
+            e);
+      }
       String reason = e instanceof UnknownHostException ? "unknown host" : e.getMessage();
       throw new IOException("no answer from " + url + ": " + reason, e);
     }
@@ -155,10 +168,12 @@ public record NodeApi(URI url, int silenceMs) {
         return new Refusal(status, null, "HTTP " + status + " " + new String(body, UTF_8).strip());
       }
       JsonNode problem = Json.MAPPER.readTree(body);
+      String advice =
+          status == Refusal.UNAUTHORIZED ? "; give one with --token-file or MAGPIE_TOKEN" : "";
       return new Refusal(
           status,
           problem.path("field").textValue(),
-          problem.path("detail").asText("HTTP " + status));
+          problem.path("detail").asText("HTTP " + status) + advice);
     }
   }
 }

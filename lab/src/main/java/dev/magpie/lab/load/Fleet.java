@@ -4,6 +4,7 @@ import dev.magpie.client.BatchListener;
 import dev.magpie.client.ClientStats;
 import dev.magpie.client.ClientThreads;
 import dev.magpie.client.MagpieClient;
+import dev.magpie.lab.http.Keyring;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ public final class Fleet implements AutoCloseable {
     }
     long bufferBytes = (long) (share * Runtime.getRuntime().maxMemory() / 4);
     MagpieClient client =
-        MagpieClient.builder(source, urls)
+        Keyring.client(source, urls)
             .threads(threads)
             .listener(listener)
             .bufferBytes(Math.max(MIN_BUFFER_BYTES, bufferBytes))

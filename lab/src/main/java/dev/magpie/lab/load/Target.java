@@ -35,6 +35,9 @@ public record Target(List<URI> given, ClusterSettings settings, List<ClusterStat
           }
           trouble = status.node() + " has not joined: " + String.join("; ", status.waitingFor());
         } catch (IOException | Refusal e) {
+          if (e instanceof Refusal refusal && !refusal.retryable()) {
+            throw refusal;
+          }
           trouble = String.valueOf(e.getMessage());
         }
       }

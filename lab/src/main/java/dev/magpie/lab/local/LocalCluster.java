@@ -1,13 +1,18 @@
 package dev.magpie.lab.local;
 
+import dev.magpie.lab.http.Keyring;
 import dev.magpie.lab.http.NodeApi;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Credentials;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
+import dev.magpie.server.config.SecurityFiles;
+import dev.magpie.server.security.Scope;
+import dev.magpie.server.security.Secrets;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -35,6 +40,7 @@ public final class LocalCluster {
 
   private static final int VOTERS = 3;
   private static final String HOST = "127.0.0.1";
+  private static final String SECRETS = "secrets";
   private static final int STATUS_SILENCE_MS = 3_000;
   private static final int POLL_MS = 100;
 
@@ -53,6 +59,9 @@ public final class LocalCluster {
     this.dir = dir.toRealPath();
     while (Files.exists(nextFolder().resolve(LocalNode.CONFIG))) {
       nodes.add(new LocalNode(this, nextFolder()));
+    }
+    if (isSecured()) {
+      presentAdminToken();
     }
   }
 
@@ -100,7 +109,44 @@ public final class LocalCluster {
   public LocalNode addNode() throws IOException {
     NodeConfig first = nodes.get(0).config();
     int port = first.ports().client() + nodes.size() * PORTS_PER_NODE;
-    return add(endpoint(nextId(), port, 1), first.voters(), first.copies(), first.settings());
+    LocalNode node =
+        add(endpoint(nextId(), port, 1), first.voters(), first.copies(), first.settings());
+    if (isSecured()) {
+      secure();
+    }
+    return node;
+  }
+
+  /** Turns on TLS and tokens for the nodes that lack them, which must be down. */
+  public void secure() throws IOException {
+    Secrets secrets = secrets();
+    for (LocalNode node : nodes) {
+      NodeConfig config = node.config();
+      if (config.security() == null) {
+        secrets.certify(node.id(), List.of(config.self().host(), "localhost"));
+        write(
+            node.configFile(),
+            config.withSecurity(SecurityFiles.in(Path.of("..", SECRETS), node.id())));
+      }
+    }
+    presentAdminToken();
+  }
+
+  public boolean isSecured() {
+    return !nodes.isEmpty() && nodes.get(0).config().security() != null;
+  }
+
+  /** Makes them if there are none. */
+  public Secrets secrets() throws IOException {
+    return Secrets.open(dir.resolve(SECRETS));
+  }
+
+  private void presentAdminToken() throws IOException {
+    Secrets secrets = secrets();
+    urls()
+        .forEach(
+            url ->
+                Keyring.put(url, new Credentials(secrets.ca(), null, secrets.token(Scope.ADMIN))));
   }
 
   public Path dir() {
@@ -206,8 +252,7 @@ public final class LocalCluster {
     for (LocalNode node : nodes) {
       NodeConfig config = node.config();
       Long pid = node.process().map(ProcessHandle::pid).orElse(null);
-      listed.add(
-          new Listed(node.id(), URI.create(config.self().url()), pid, config.dataDir().toString()));
+      listed.add(new Listed(node.id(), URI.create(config.url()), pid, config.dataDir().toString()));
     }
     String json =
         Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(Map.of("nodes", listed));
@@ -239,13 +284,21 @@ public final class LocalCluster {
   private LocalNode add(Endpoint self, List<Endpoint> voters, int copies, ClusterSettings settings)
       throws IOException {
     Path folder = nextFolder();
-    String toml = NodeConfig.local(self, folder.resolve("data"), voters, copies, settings).toToml();
-    // Relative, so that a copy of the cluster's folder does not write into the original.
-    String movable = toml.replaceFirst("(?m)^data_dir = .*$", "data_dir = \"data\"");
-    Folders.replace(Files.createDirectories(folder).resolve(LocalNode.CONFIG), movable);
+    write(
+        Files.createDirectories(folder).resolve(LocalNode.CONFIG),
+        NodeConfig.local(self, folder.resolve("data"), voters, copies, settings));
     LocalNode node = new LocalNode(this, folder);
     nodes.add(node);
     return node;
+  }
+
+  private static void write(Path file, NodeConfig config) throws IOException {
+    String toml = config.toToml();
+    if (config.dataDir().equals(file.resolveSibling("data"))) {
+      // Relative, so that a copy of the cluster's folder does not write into the original.
+      toml = toml.replaceFirst("(?m)^data_dir = .*$", "data_dir = \"data\"");
+    }
+    Folders.replace(file, toml);
   }
 
   private static Endpoint endpoint(String id, int port, int step) {

@@ -63,7 +63,7 @@ public final class LocalNode {
   }
 
   public URI url() {
-    return URI.create(config().self().url());
+    return URI.create(config().url());
   }
 
   public NodeApi api() {

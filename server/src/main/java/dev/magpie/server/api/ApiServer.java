@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Frames;
 import dev.magpie.server.runtime.EventLoops;
+import dev.magpie.server.security.ApiSecurity;
+import dev.magpie.server.security.Lobby;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** A node's port for clients and readers. The first byte tells HTTP from the binary protocol. */
 public final class ApiServer implements AutoCloseable {
@@ -33,6 +36,8 @@ public final class ApiServer implements AutoCloseable {
 
   private final Backend backend;
   private final Limits limits;
+  private final @Nullable ApiSecurity security;
+  private final Lobby strangers;
   private final Budget slots;
   private final Budget arrivingRequests;
   private final Budget unreadAnswers;
@@ -46,14 +51,23 @@ public final class ApiServer implements AutoCloseable {
   private volatile boolean closed;
 
   /** Starts listening. The backend need not have joined its cluster yet. */
-  public ApiServer(EventLoops loops, InetSocketAddress listen, Backend backend) throws IOException {
-    this(loops, listen, backend, Limits.forThisProcess());
+  public ApiServer(
+      EventLoops loops, InetSocketAddress listen, Backend backend, @Nullable ApiSecurity security)
+      throws IOException {
+    this(loops, listen, backend, security, Limits.forThisProcess());
   }
 
-  ApiServer(EventLoops loops, InetSocketAddress listen, Backend backend, Limits limits)
+  ApiServer(
+      EventLoops loops,
+      InetSocketAddress listen,
+      Backend backend,
+      @Nullable ApiSecurity security,
+      Limits limits)
       throws IOException {
     this.backend = backend;
     this.limits = limits;
+    this.security = security;
+    strangers = new Lobby(limits.connections() / 4);
     slots = new Budget(limits.connections());
     arrivingRequests = new Budget(limits.bufferBytes());
     unreadAnswers = new Budget(limits.bufferBytes());
@@ -84,7 +98,8 @@ public final class ApiServer implements AutoCloseable {
       channel.close();
       return;
     }
-    Connection connection = new Connection(channel, limits, unreadAnswers);
+    Connection connection =
+        new Connection(channel, Gate.of(channel, security, strangers), limits, unreadAnswers);
     neighbours.add(connection);
     channels.add(channel);
     channel

@@ -1,11 +1,14 @@
 package dev.magpie.server.api;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Frames;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Reply;
+import dev.magpie.server.security.Scope;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -25,6 +28,7 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
 
   // The opening is read like a frame whose length is already known.
   private boolean opened;
+  private boolean admitted;
   private int lengthBytesRead = Frames.LENGTH_BYTES;
   private int length = Frames.OPENING_BYTES;
 
@@ -49,10 +53,12 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
         lengthBytesRead = 0;
         length = 0;
         connection.progressed(in.isReadable());
-        if (opened) {
+        if (admitted) {
           save(frame);
+        } else if (opened) {
+          greet(new String(frame, US_ASCII));
         } else {
-          greet(frame);
+          open(frame);
         }
       }
     } catch (RuntimeException failure) {
@@ -67,9 +73,9 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
       }
       length = (length << 8) | in.readUnsignedByte();
     }
-    if (length < 0 || length > Batch.MAX_BYTES) {
-      throw new Refusal(
-          Refusal.TOO_LARGE, null, "a frame holds at most " + Batch.MAX_BYTES + " bytes");
+    int most = admitted ? Batch.MAX_BYTES : Frames.MAX_TOKEN_BYTES;
+    if (length < 0 || length > most) {
+      throw new Refusal(Refusal.TOO_LARGE, null, "a frame holds at most " + most + " bytes");
     }
     return true;
   }
@@ -79,9 +85,17 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
     return payload.size() == length;
   }
 
-  private void greet(byte[] opening) {
+  private void open(byte[] opening) {
     Frames.checkOpening(opening);
     opened = true;
+    if (!Frames.announcesToken(opening)) {
+      greet(null);
+    }
+  }
+
+  private void greet(@Nullable String token) {
+    connection.gate().admit(token, Scope.INGEST);
+    admitted = true;
     send(new Reply.Greeting(backend.layout().windowMs(), backend.ingestUrls()));
   }
 
@@ -170,7 +184,9 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof Connection.Shutdown) {
+    if (event == Connection.Shutdown.REVOKED) {
+      endWith(new Refusal(Refusal.UNAUTHORIZED, null, "the token has been revoked"));
+    } else if (event instanceof Connection.Shutdown) {
       endWith(Refusal.unavailable("this node is shutting down"));
     }
   }

@@ -6,19 +6,23 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Keeps one caller within its {@link Limits}, whatever protocol it speaks. It stands first in the
- * pipeline, and belongs to the channel's event loop.
+ * Keeps one caller within its {@link Limits}, whatever protocol it speaks. Only TLS stands before
+ * it in the pipeline. It belongs to the channel's event loop.
  */
 final class Connection extends ChannelDuplexHandler {
   /** The event by which a protocol learns that it should answer what it has begun, and finish. */
   enum Shutdown {
-    BEGUN
+    BEGUN,
+    /** The caller's token has been revoked. */
+    REVOKED
   }
 
   /** Input is passed on in slices, so that a hold takes effect within a few requests. */
@@ -27,6 +31,7 @@ final class Connection extends ChannelDuplexHandler {
   private static final int LINGER_SECONDS = 5;
 
   private final Channel channel;
+  private final Gate gate;
   private final Limits limits;
   private final Budget unreadAnswers;
   private final Queue<ByteBuf> backlog = new ArrayDeque<>(2);
@@ -38,14 +43,19 @@ final class Connection extends ChannelDuplexHandler {
   private long stalledMs;
   private long chargedBytes;
 
-  Connection(Channel channel, Limits limits, Budget unreadAnswers) {
+  Connection(Channel channel, Gate gate, Limits limits, Budget unreadAnswers) {
     this.channel = channel;
+    this.gate = gate;
     this.limits = limits;
     this.unreadAnswers = unreadAnswers;
   }
 
   Channel channel() {
     return channel;
+  }
+
+  Gate gate() {
+    return gate;
   }
 
   /** Stops or resumes input. It also stops while the caller is not reading its answers. */
@@ -74,10 +84,9 @@ final class Connection extends ChannelDuplexHandler {
     finished = true;
     progressed(true);
     feed();
-    channel
-        .pipeline()
-        .context(this)
-        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+    ChannelFuture flushed = channel.pipeline().context(this).writeAndFlush(Unpooled.EMPTY_BUFFER);
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    (tls == null ? flushed : tls.closeOutbound())
         .addListener(
             sent -> {
               ((DuplexChannel) channel).shutdownOutput();
@@ -92,6 +101,8 @@ final class Connection extends ChannelDuplexHandler {
     long allowedMs = midRequest && !held ? limits.patienceMs() : limits.idleMs();
     if (waitedMs > allowedMs || stalledMs > limits.patienceMs()) {
       channel.close();
+    } else if (gate.isRevoked()) {
+      channel.pipeline().fireUserEventTriggered(Shutdown.REVOKED);
     }
   }
 
@@ -130,7 +141,7 @@ final class Connection extends ChannelDuplexHandler {
         first.readableBytes() > SLICE_BYTES
             ? first.readRetainedSlice(SLICE_BYTES)
             : backlog.remove();
-    channel.pipeline().firstContext().fireChannelRead(slice);
+    channel.pipeline().context(this).fireChannelRead(slice);
   }
 
   /** A decoder asks for more whenever a read gave it nothing, which would undo a hold. */

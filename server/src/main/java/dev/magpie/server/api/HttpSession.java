@@ -3,6 +3,7 @@ package dev.magpie.server.api;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.security.Scope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -114,11 +115,16 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
     head = request;
     idle = false;
     lastRequest |= !HttpUtil.isKeepAlive(request);
+    // Before any of the body is taken, so that strangers cannot use up the room for bodies.
+    Scope scope = routes.scopeFor(Request.of(request, Feed.END));
+    if (scope != null) {
+      connection.gate().admit(request.headers(), scope);
+    }
     long length = HttpUtil.getContentLength(request, (long) Request.MAX_BODY_BYTES);
     if (length > Request.MAX_BODY_BYTES) {
       throw Request.tooLarge();
     }
-    bodyLimit = (int) length;
+    bodyLimit = scope == null ? 0 : (int) length;
     if (HttpUtil.is100ContinueExpected(request)) {
       channel.writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
@@ -213,6 +219,9 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   private HttpResponse withHeaders(HttpResponse start, Response response) {
     start.headers().set("Cache-Control", "no-store").set("X-Content-Type-Options", "nosniff");
     response.headers().forEach(start.headers()::set);
+    if (response.status() == Refusal.UNAUTHORIZED) {
+      start.headers().set("WWW-Authenticate", Gate.challengeTo(head.headers()));
+    }
     if (lastRequest || !head.protocolVersion().isKeepAliveDefault()) {
       start.headers().set("Connection", lastRequest ? "close" : "keep-alive");
     }
@@ -268,7 +277,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof Connection.Shutdown) {
       lastRequest = true;
-      if (idle || (feed != null && feed.endless())) {
+      if (event == Connection.Shutdown.REVOKED || idle || (feed != null && feed.endless())) {
         channel.close();
       }
     }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +55,8 @@ final class Problems {
   }
 
   static void hangUp(Channel channel, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    // A failed handshake comes wrapped, and is the caller's fault like a broken connection.
+    if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
       logSparingly(cause);
     }
     channel.close();

@@ -8,6 +8,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.security.Scope;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What each HTTP method and path does. */
 final class Routes {
@@ -31,12 +33,14 @@ final class Routes {
   private static final String PAGE_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:";
 
+  private static final Set<String> INGEST_PATHS = Set.of("/v1/events", "/v1/traces");
+
   /** {@code name} is what stood in place of the path's star. */
   private interface Handler {
     CompletableFuture<Response> handle(Request request, String name);
   }
 
-  private record Route(String method, Pattern path, Handler handler) {}
+  private record Route(String method, Pattern path, @Nullable Scope scope, Handler handler) {}
 
   private final Backend backend;
   private final Executor workers;
@@ -62,8 +66,8 @@ final class Routes {
     add("PUT", "/v1/regions", (request, none) -> replaceRegions(request));
     add("DELETE", "/v1/regions/*", (request, region) -> retire(region));
     add("POST", "/v1/nodes/*/give-up", (request, node) -> giveUpOn(node));
-    add("GET", "/-/healthy", (request, none) -> text("healthy"));
-    add("GET", "/-/ready", (request, none) -> ready());
+    addPublic("/-/healthy", (request, none) -> text("healthy"));
+    addPublic("/-/ready", (request, none) -> ready());
     addFile("/", "live.html", "text/html");
     addFile("/live.js", "live.js", "text/javascript");
     addFile("/live.css", "live.css", "text/css");
@@ -79,12 +83,35 @@ final class Routes {
     return origin != null && !origin.endsWith("://" + request.headers().get("Host"));
   }
 
+  /** Null for what anyone may ask. Strangers are not even told that a path leads nowhere. */
+  @Nullable Scope scopeFor(Request request) {
+    String method = methodOf(request);
+    for (Route route : routes) {
+      if (route.method.equals(method) && route.path.matcher(request.path()).matches()) {
+        return route.scope;
+      }
+    }
+    return usualScope(method, request.path());
+  }
+
+  private static Scope usualScope(String method, String path) {
+    if (method.equals("GET")) {
+      return Scope.READ;
+    }
+    return method.equals("POST") && INGEST_PATHS.contains(path) ? Scope.INGEST : Scope.ADMIN;
+  }
+
+  private static String methodOf(Request request) {
+    return request.method().equals("HEAD") ? "GET" : request.method();
+  }
+
   /** Throws, or fails its future with, whatever should become a problem document. */
   CompletableFuture<Response> answer(Request request) {
-    String method = request.method().equals("HEAD") ? "GET" : request.method();
+    String method = methodOf(request);
     if (!method.equals("GET") && isFromAnotherSite(request)) {
       // Any page that an operator visits can make the browser post to a node.
-      throw new Refusal(403, null, "a page of another site may not change anything here");
+      throw new Refusal(
+          Refusal.FORBIDDEN, null, "a page of another site may not change anything here");
     }
     Set<String> allowed = new TreeSet<>();
     for (Route route : routes) {
@@ -136,8 +163,16 @@ final class Routes {
   }
 
   private void add(String method, String path, Handler handler) {
-    String pattern = path.replace(".", "\\.").replace("*", "([^/]+)");
-    routes.add(new Route(method, Pattern.compile(pattern), handler));
+    routes.add(new Route(method, patternOf(path), usualScope(method, path), handler));
+  }
+
+  /** Needs no token, so it must tell nothing of the events or the cluster. */
+  private void addPublic(String path, Handler handler) {
+    routes.add(new Route("GET", patternOf(path), null, handler));
+  }
+
+  private static Pattern patternOf(String path) {
+    return Pattern.compile(path.replace(".", "\\.").replace("*", "([^/]+)"));
   }
 
   private void addFile(String path, String resource, String type) {
@@ -145,7 +180,7 @@ final class Routes {
       Response file =
           Response.of(200, type + "; charset=utf-8", in.readAllBytes())
               .with("Content-Security-Policy", PAGE_POLICY);
-      add("GET", path, (request, none) -> completedFuture(file));
+      addPublic(path, (request, none) -> completedFuture(file));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,7 +24,8 @@ final class ConfigReader {
 
   static NodeConfig read(Table file, Path folder) {
     file.only(
-        ENDPOINT_KEYS + " machine roles data_dir listen insecure voters zookeeper storage cluster");
+        ENDPOINT_KEYS
+            + " machine roles data_dir listen insecure voters zookeeper security storage cluster");
     Table storage = file.table("storage").only("copies max_bytes replace_after bookkeeper");
     Table cluster =
         file.table("cluster")
@@ -55,7 +57,21 @@ final class ConfigReader {
         settings(cluster),
         cluster.parsed(
             "results_retention", Durations::parseLimitMs, NodeConfig.DEFAULT_RESULTS_RETENTION_MS),
-        cluster.number("region_limit", NodeConfig.DEFAULT_REGION_LIMIT));
+        cluster.number("region_limit", NodeConfig.DEFAULT_REGION_LIMIT),
+        file.has("security") ? security(file.table("security"), folder) : null);
+  }
+
+  private static SecurityFiles security(Table table, Path folder) {
+    table.only("ca certificate key tokens api_certificate api_key");
+    Function<String, Path> path = key -> folder.resolve(table.text(key)).normalize();
+    String api = table.has("api_certificate") || table.has("api_key") ? "api_" : "";
+    return new SecurityFiles(
+        path.apply("ca"),
+        path.apply("certificate"),
+        path.apply("key"),
+        path.apply("tokens"),
+        path.apply(api + "certificate"),
+        path.apply(api + "key"));
   }
 
   /** A voter need not repeat what the list says of it. */

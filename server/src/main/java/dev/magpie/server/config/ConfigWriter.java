@@ -27,6 +27,9 @@ final class ConfigWriter {
     out.text("listen", config.listen());
     out.bare("insecure", config.insecure());
     out.text("zookeeper", config.zookeeper());
+    if (config.security() != null) {
+      out.security(config.security());
+    }
     out.storage(config);
     out.cluster(config);
     for (Endpoint voter : config.voters()) {
@@ -34,6 +37,18 @@ final class ConfigWriter {
       out.endpoint(voter);
     }
     return out.toml.toString();
+  }
+
+  private void security(SecurityFiles files) {
+    line("\n[security]");
+    text("ca", files.ca().toString());
+    text("certificate", files.certificate().toString());
+    text("key", files.key().toString());
+    text("tokens", files.tokens().toString());
+    if (!files.apiCertificate().equals(files.certificate())) {
+      text("api_certificate", files.apiCertificate().toString());
+      text("api_key", files.apiKey().toString());
+    }
   }
 
   private void storage(NodeConfig config) {

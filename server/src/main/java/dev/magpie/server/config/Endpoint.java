@@ -16,10 +16,6 @@ public record Endpoint(String id, String host, Ports ports) {
         "host must be an address that others can reach; " + host + " belongs in listen");
   }
 
-  public String url() {
-    return "http://" + address(ports.client());
-  }
-
   public String peerAddress() {
     return address(ports.peer());
   }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param zookeeper as {@code host:port,host:port/root}
  * @param bookkeeper the metadata URI of an external BookKeeper
  * @param maxStoredBytes {@link #NO_CAP}, or the most that this node's storage may hold
+ * @param security null if every port is plain and open to whoever reaches it
  */
 public record NodeConfig(
     Endpoint self,
@@ -37,7 +38,8 @@ public record NodeConfig(
     long replaceAfterMs,
     ClusterSettings settings,
     long resultsRetentionMs,
-    int regionLimit) {
+    int regionLimit,
+    @Nullable SecurityFiles security) {
   public static final long NO_CAP = Long.MAX_VALUE;
   public static final long DEFAULT_REPLACE_AFTER_MS = 5 * 60_000;
   public static final long DEFAULT_RESULTS_RETENTION_MS = 30 * 86_400_000L;
@@ -53,11 +55,15 @@ public record NodeConfig(
     require(!machine.isBlank(), "machine must not be empty");
     require(!roles.isEmpty(), "roles must not be empty");
     require(
-        insecure || isLoopback(listen),
+        insecure || security != null || isLoopback(listen),
         "listening on "
             + listen
-            + " lets anyone who reaches it read and change everything, as there is no TLS or"
-            + " authentication; on a network that you trust, set insecure = true");
+            + " lets anyone who reaches it read and change everything; add [security], for which"
+            + " `magpie secrets` makes the files, or on a network that you trust set insecure = true");
+    require(
+        insecure || security == null || (zookeeper == null && bookkeeper == null),
+        "[security] does not cover an external ZooKeeper or BookKeeper; set insecure = true to"
+            + " accept plain links to them");
     checkMetadata(self, roles, voters, zookeeper);
     if (bookkeeper != null) {
       require(
@@ -94,10 +100,32 @@ public record NodeConfig(
         DEFAULT_REPLACE_AFTER_MS,
         settings,
         DEFAULT_RESULTS_RETENTION_MS,
-        DEFAULT_REGION_LIMIT);
+        DEFAULT_REGION_LIMIT,
+        null);
   }
 
-  /** A relative {@code data_dir} starts at the file's folder. */
+  /** The same node with TLS and tokens, which needs no leave to be insecure. */
+  public NodeConfig withSecurity(SecurityFiles files) {
+    return new NodeConfig(
+        self,
+        machine,
+        roles,
+        dataDir,
+        listen,
+        zookeeper != null || bookkeeper != null,
+        voters,
+        zookeeper,
+        bookkeeper,
+        copies,
+        maxStoredBytes,
+        replaceAfterMs,
+        settings,
+        resultsRetentionMs,
+        regionLimit,
+        files);
+  }
+
+  /** A relative path starts at the file's folder. */
   public static NodeConfig read(Path file) throws IOException {
     String toml = Files.readString(file);
     try {
@@ -120,6 +148,11 @@ public record NodeConfig(
     return self.id();
   }
 
+  /** Where clients and readers reach this node. */
+  public String url() {
+    return (security == null ? "http://" : "https://") + self.address(ports().client());
+  }
+
   public Ports ports() {
     return self.ports();
   }
@@ -130,7 +163,7 @@ public record NodeConfig(
 
   public Member member() {
     return new Member(
-        id(), machine, roles, self.url(), self.peerAddress(), self.storageAddress(), false);
+        id(), machine, roles, url(), self.peerAddress(), self.storageAddress(), false);
   }
 
   static Set<Role> possibleRoles(

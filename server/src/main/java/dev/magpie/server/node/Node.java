@@ -9,11 +9,13 @@ import dev.magpie.server.cluster.store.Metadata;
 import dev.magpie.server.cluster.voter.Voter;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.config.SecurityFiles;
 import dev.magpie.server.placement.Keeper;
 import dev.magpie.server.runtime.EventLoops;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.NettyPeers;
 import dev.magpie.server.runtime.ThreadLoop;
+import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.shard.Packing;
 import dev.magpie.server.time.ClusterClock;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -58,6 +60,7 @@ public final class Node implements AutoCloseable {
     this.config = config;
     this.wall = wall;
     try {
+      SecurityFiles files = config.security();
       control = loop("control");
       // Apart from the clients' sockets, so that a ping never waits behind thousands of them.
       EventLoops peerLoops = own(new EventLoops());
@@ -69,7 +72,10 @@ public final class Node implements AutoCloseable {
       clock = new ClusterClock(control, peers, wall, this::timeReferences);
       Voter voter = config.has(Role.VOTER) ? own(Voter.start(config, peers)) : null;
       services = new Services(config, peers, voter);
-      api = new ApiServer(own(new EventLoops()), listenOn(config.ports().client()), services);
+      ApiSecurity security = files == null ? null : own(ApiSecurity.open(files));
+      api =
+          new ApiServer(
+              own(new EventLoops()), listenOn(config.ports().client()), services, security);
     } catch (IOException | RuntimeException e) {
       closeResources();
       throw e;
@@ -120,7 +126,7 @@ public final class Node implements AutoCloseable {
             config.has(Role.SHARD),
             config.resultsRetentionMs());
     services.begin(new Services.Joined(member, storage, core));
-    LOG.info("{} has joined, and listens at {}", config.id(), config.self().url());
+    LOG.info("{} has joined, and listens at {}", config.id(), config.url());
     throw member.evicted().get();
   }
 

@@ -43,7 +43,11 @@ abstract class ServedApi {
       int port = ThreadLocalRandom.current().nextInt(10_000, 32_000);
       try {
         return new ApiServer(
-            loops, new InetSocketAddress(InetAddress.getLoopbackAddress(), port), backend, limits);
+            loops,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+            backend,
+            null,
+            limits);
       } catch (IOException e) {
         if (!(e.getCause() instanceof BindException) && !e.toString().contains("bind(")) {
           throw new UncheckedIOException(e);

@@ -40,6 +40,7 @@ public record Torture(
     LoadPlan load,
     List<Harm> harms,
     long durationMs,
+    boolean secure,
     Path out) {
   private static final long PATIENCE_MS = 45_000;
   // Short, so that some outages are long enough for a node's copies to be rebuilt elsewhere.
@@ -63,6 +64,9 @@ public record Torture(
     try (TemporaryCluster temporary = TemporaryCluster.create(nodes, settings)) {
       LocalCluster cluster = temporary.cluster();
       equip(cluster);
+      if (secure) {
+        cluster.secure();
+      }
       try (RecordWriter writer = new RecordWriter(file);
           Notebook notebook = new Notebook(writer, progress)) {
         cluster.start();
@@ -154,7 +158,8 @@ public record Torture(
               REPLACE_AFTER_MS,
               settings,
               NodeConfig.DEFAULT_RESULTS_RETENTION_MS,
-              NodeConfig.DEFAULT_REGION_LIMIT);
+              NodeConfig.DEFAULT_REGION_LIMIT,
+              null);
       Files.writeString(node.configFile(), config.toToml());
       ClockedNode.setClock(node, 0);
       node.launchWith(

@@ -2,6 +2,7 @@ package dev.magpie.lab.torture.record;
 
 import dev.magpie.client.BatchListener;
 import dev.magpie.client.MagpieClient;
+import dev.magpie.lab.http.Keyring;
 import dev.magpie.lab.torture.history.Promise;
 import dev.magpie.lab.traffic.Traffic;
 import dev.magpie.protocol.Layout;
@@ -24,7 +25,7 @@ final class WrongClocks {
     for (long errorMs : List.of(-3 * HOUR_MS, -windowMs / 2, windowMs * 3 / 2, 3 * HOUR_MS)) {
       String source = Receipts.ODD_SOURCE + "clock" + errorMs;
       List<String> nodes = urls.stream().map(URI::toString).toList();
-      byErrorMs.put(errorMs, MagpieClient.builder(source, nodes).listener(listener).build());
+      byErrorMs.put(errorMs, Keyring.client(source, nodes).listener(listener).build());
     }
   }
 

@@ -209,7 +209,7 @@ public final class Metadata implements AutoCloseable {
   private boolean correctAddress() throws ExecutionException, InterruptedException {
     Document stored = store.read(StoredDirectory.MEMBERS + "/" + config.id()).get();
     if (stored.version() == Documents.ABSENT
-        || !Json.read(stored.bytes(), Member.class).url().equals(config.self().url())) {
+        || !Json.read(stored.bytes(), Member.class).url().equals(config.url())) {
       directory.announce(config.member()).get();
     }
     return true;

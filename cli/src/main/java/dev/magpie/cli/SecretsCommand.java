@@ -1,0 +1,59 @@
+package dev.magpie.cli;
+
+import dev.magpie.server.config.SecurityFiles;
+import dev.magpie.server.security.Secrets;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "secrets",
+    description = {
+      "Makes a cluster's authority, its nodes' certificates, and a token for each scope.",
+      "Run again, it keeps the authority and the tokens, and certifies the named nodes anew."
+    },
+    footer = {
+      "",
+      "Example:",
+      "  magpie secrets --dir secrets n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,magpie.corp"
+    })
+@SuppressWarnings("NullAway.Init")
+final class SecretsCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Gets the files.")
+  private Path dir;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "ID=HOSTS",
+      description =
+          "A node, and each name or address by which clients reach it, with commas between.")
+  private Map<String, String> nodes;
+
+  @Override
+  public Integer call() throws IOException {
+    Secrets secrets = Secrets.open(dir);
+    for (Map.Entry<String, String> node : nodes.entrySet()) {
+      SecurityFiles files = secrets.certify(node.getKey(), List.of(node.getValue().split(",")));
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "%s: %s %s %s %s%n",
+              node.getKey(), files.ca(), files.certificate(), files.key(), files.tokens());
+    }
+    spec.commandLine()
+        .getErr()
+        .println(
+            "Copy each node's four files to it, and name them under [security]. Give clients ca.pem and"
+                + " ingest.token or read.token. Keep ca.key and admin.token off the nodes.");
+    return 0;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.magpie.client;
+
+import dev.magpie.protocol.Credentials;
+import dev.magpie.protocol.Frames;
+import dev.magpie.protocol.Pem;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** How a client reaches nodes: all in the clear, or all by TLS and with its token. */
+final class Dialer {
+  private static final Map<String, Integer> PORTS = Map.of("http", 80, "https", 443);
+
+  // Clients that trust the same authorities share a context, and with it their resumable sessions.
+  private static final Map<List<X509Certificate>, SslContext> CONTEXTS = new ConcurrentHashMap<>();
+
+  private final String scheme;
+  private final Credentials credentials;
+  private final @Nullable SslContext tls;
+
+  /** Throws {@link IllegalArgumentException} if the URLs or the credentials cannot be used. */
+  Dialer(List<String> urls, Credentials credentials) {
+    scheme = parse(urls.get(0)).getScheme();
+    this.credentials = credentials;
+    urls.forEach(this::addressOf);
+    try {
+      tls = scheme.equals("https") ? contextFor(credentials.ca()) : null;
+      opening();
+    } catch (IOException e) {
+      throw new IllegalArgumentException("the credentials cannot be read: " + e, e);
+    }
+  }
+
+  static URI parse(String url) {
+    URI uri = URI.create(url);
+    if (uri.getHost() == null || !PORTS.containsKey(String.valueOf(uri.getScheme()))) {
+      throw new IllegalArgumentException("'" + url + "' is not a URL like https://host:7401");
+    }
+    return uri;
+  }
+
+  /** Refuses the other scheme, so that no node can lead a client into the clear. */
+  InetSocketAddress addressOf(String url) {
+    URI uri = parse(url);
+    if (!uri.getScheme().equals(scheme)) {
+      throw new IllegalArgumentException("'" + url + "' is not " + scheme + " like the first URL");
+    }
+    return InetSocketAddress.createUnresolved(
+        uri.getHost(), uri.getPort() < 0 ? PORTS.getOrDefault(scheme, 0) : uri.getPort());
+  }
+
+  /** TLS holds back what is written until the node has proved that it has this name. */
+  void protect(Channel channel, InetSocketAddress node) {
+    if (tls != null) {
+      String host = node.getHostString().replaceAll("[\\[\\]]", "");
+      channel.pipeline().addFirst(tls.newHandler(channel.alloc(), host, node.getPort()));
+    }
+  }
+
+  byte[] opening() throws IOException {
+    String token = tls == null ? null : credentials.currentToken();
+    return token == null ? Frames.opening() : Frames.opening(token);
+  }
+
+  private static SslContext contextFor(@Nullable Path ca) throws IOException {
+    List<X509Certificate> authorities = ca == null ? List.of() : Pem.certificates(ca);
+    SslContext context = CONTEXTS.get(authorities);
+    if (context == null) {
+      // Netty takes BoringSSL if it is on the class path, and else the JDK's engine.
+      context =
+          SslContextBuilder.forClient()
+              .trustManager(Pem.trust(ca))
+              .endpointIdentificationAlgorithm("HTTPS")
+              .build();
+      CONTEXTS.put(authorities, context);
+    }
+    return context;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.magpie.protocol;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a caller needs for a secured cluster. It is used for {@code https} URLs only, so a token is
+ * never sent in the clear.
+ *
+ * @param ca a PEM file of the authorities to trust; without it, those of the JDK
+ * @param tokenFile read at each use, so that the token can be replaced without a restart
+ */
+public record Credentials(@Nullable Path ca, @Nullable String token, @Nullable Path tokenFile) {
+  public static final Credentials NONE = new Credentials(null, null, null);
+
+  /** From MAGPIE_CA, and MAGPIE_TOKEN or else MAGPIE_TOKEN_FILE. */
+  public static Credentials fromEnvironment() {
+    return new Credentials(path("MAGPIE_CA"), variable("MAGPIE_TOKEN"), path("MAGPIE_TOKEN_FILE"));
+  }
+
+  public Credentials withCa(Path file) {
+    return new Credentials(file, token, tokenFile);
+  }
+
+  public Credentials withToken(String secret) {
+    return new Credentials(ca, secret, null);
+  }
+
+  public Credentials withTokenFile(Path file) {
+    return new Credentials(ca, null, file);
+  }
+
+  /** The token as it is now, if there is one. */
+  public @Nullable String currentToken() throws IOException {
+    String text = token == null && tokenFile != null ? Files.readString(tokenFile) : token;
+    if (text != null && !text.strip().matches("[!-~]{1," + Frames.MAX_TOKEN_BYTES + "}")) {
+      throw new IOException((token == null ? tokenFile : "what was given") + " is not a token");
+    }
+    return text == null ? null : text.strip();
+  }
+
+  @Override
+  public String toString() {
+    return "Credentials[ca=" + ca + ", token=" + (token == null ? tokenFile : "(hidden)") + "]";
+  }
+
+  private static @Nullable Path path(String name) {
+    String value = variable(name);
+    return value == null ? null : Path.of(value);
+  }
+
+  private static @Nullable String variable(String name) {
+    String value = System.getenv(name);
+    return value == null || value.isEmpty() ? null : value;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.magpie.protocol;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Reads certificates from PEM files. */
+public final class Pem {
+  private Pem() {}
+
+  /** At least one, in the file's order. */
+  public static List<X509Certificate> certificates(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      List<X509Certificate> all =
+          CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (all.isEmpty()) {
+        throw new CertificateException("it is empty");
+      }
+      return all;
+    } catch (CertificateException bad) {
+      throw new IllegalArgumentException(file + " is not a PEM file of certificates", bad);
+    }
+  }
+
+  /** Trusts the authorities in this file and no others; without a file, those of the JDK. */
+  public static TrustManagerFactory trust(@Nullable Path file) throws IOException {
+    try {
+      KeyStore authorities = null;
+      if (file != null) {
+        authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+        authorities.load(null, null);
+        for (X509Certificate certificate : certificates(file)) {
+          authorities.setCertificateEntry("ca" + authorities.size(), certificate);
+        }
+      }
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(authorities);
+      return trust;
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot trust " + file + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.magpie.server.security;
+
+import dev.magpie.protocol.Pem;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A certificate, with those that lead from it to an authority, and its key. */
+record Identity(List<X509Certificate> chain, PrivateKey key) {
+  /** BoringSSL where its library loads, and else the JDK's own. */
+  static final SslProvider ENGINE = OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Identity.class);
+  private static final Duration NOTICE = Duration.ofDays(30);
+
+  /** Refuses now what would otherwise fail in every handshake, with a far less clear message. */
+  static Identity read(Path certificateFile, Path keyFile) throws IOException {
+    Identity identity = new Identity(Pem.certificates(certificateFile), Keys.read(keyFile));
+    if (!identity.keyFits()) {
+      throw new IllegalArgumentException(
+          keyFile + " is not the ECDSA or RSA key of " + certificateFile);
+    }
+    Instant end = identity.end();
+    if (end.isBefore(Instant.now())) {
+      throw new IllegalArgumentException(certificateFile + " expired at " + end);
+    } else if (end.isBefore(Instant.now().plus(NOTICE))) {
+      LOG.warn("{} expires at {}", certificateFile, end);
+    }
+    return identity;
+  }
+
+  Instant end() {
+    return chain.get(0).getNotAfter().toInstant();
+  }
+
+  SslContextBuilder asServer() {
+    return SslContextBuilder.forServer(key, chain).sslProvider(ENGINE);
+  }
+
+  private boolean keyFits() {
+    try {
+      Signature signature =
+          Signature.getInstance(key instanceof ECKey ? "SHA256withECDSA" : "SHA256withRSA");
+      signature.initSign(key);
+      byte[] signed = signature.sign();
+      signature.initVerify(chain.get(0).getPublicKey());
+      return signature.verify(signed);
+    } catch (GeneralSecurityException ofAnotherKind) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.magpie.server.security;
+
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.Ports;
+import dev.magpie.server.config.SecurityFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** The folder in which a cluster's authority, certificates and first tokens are made. */
+public final class Secrets {
+  static final String PRIVATE = "rw-------";
+  static final String PUBLIC = "rw-r--r--";
+
+  private final Path dir;
+
+  private Secrets(Path dir) {
+    this.dir = dir;
+  }
+
+  /** Makes an authority, and a token for each scope, unless the folder has them. */
+  public static Secrets open(Path dir) throws IOException {
+    Secrets secrets = new Secrets(Files.createDirectories(dir, mode("rwx------")));
+    if (!Files.exists(secrets.ca())) {
+      try {
+        Authority.create(secrets.ca(), secrets.caKey());
+      } catch (GeneralSecurityException e) {
+        throw new IOException("cannot make an authority: " + e.getMessage(), e);
+      }
+    }
+    if (!Files.exists(secrets.tokens())) {
+      for (Scope scope : Scope.values()) {
+        Set<Scope> scopes = scope == Scope.ADMIN ? EnumSet.allOf(Scope.class) : Set.of(scope);
+        String token = TokenFile.add(secrets.tokens(), scope.toString(), scopes);
+        write(secrets.token(scope), token + "\n", PRIVATE);
+      }
+    }
+    return secrets;
+  }
+
+  /** Gives a node a new key and certificate. The hosts are those by which clients reach it. */
+  public SecurityFiles certify(String nodeId, List<String> hosts) throws IOException {
+    if (nodeId.equalsIgnoreCase("ca") || hosts.isEmpty()) {
+      throw new IllegalArgumentException("a node needs a host, and cannot be called ca");
+    }
+    // An endpoint refuses names that no node could have.
+    hosts.forEach(host -> new Endpoint(nodeId, host, Ports.from(Ports.DEFAULT)));
+    SecurityFiles files = SecurityFiles.in(dir, nodeId);
+    try {
+      new Authority(ca(), caKey()).certify(nodeId, hosts, files);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot certify " + nodeId + ": " + e.getMessage(), e);
+    }
+    return files;
+  }
+
+  public Path ca() {
+    return dir.resolve(SecurityFiles.CA);
+  }
+
+  public Path tokens() {
+    return dir.resolve(SecurityFiles.TOKENS);
+  }
+
+  /** The file with the first token of this scope. The admin's has the other two as well. */
+  public Path token(Scope scope) {
+    return dir.resolve(scope + ".token");
+  }
+
+  private Path caKey() {
+    return dir.resolve("ca.key");
+  }
+
+  /** All at once, and never readable by more users than the permissions say. */
+  static void write(Path file, String text, String permissions) throws IOException {
+    Path draft =
+        Files.createTempFile(
+            file.toAbsolutePath().resolveSibling(""), ".", ".new", mode(permissions));
+    Files.writeString(draft, text, StandardOpenOption.SYNC);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static FileAttribute<?> mode(String permissions) {
+    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
+  }
+}
