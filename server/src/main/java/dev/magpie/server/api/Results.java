@@ -8,7 +8,11 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Backend.Published;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,10 @@ final class Results {
 
   /** Results are kept for 30 days, so a shorter history has lost none. */
   private static final long UNTRIMMED_MS = Duration.ofDays(29).toMillis();
+
+  private static final DateTimeFormatter HTTP_DATE =
+      DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
+          .withZone(ZoneOffset.UTC);
 
   private record Read(long window, CompletableFuture<List<byte[]>> results) {}
 
@@ -101,7 +109,9 @@ final class Results {
         window ->
             Response.streamed(
                     "text/event-stream", new EventStream(backend, this, window, keepAliveMs))
-                .with("X-Accel-Buffering", "no"));
+                .with("X-Accel-Buffering", "no")
+                // Lets a reader tell that results are overdue without trusting its own clock.
+                .with("Date", HTTP_DATE.format(Instant.now())));
   }
 
   /** Some results from {@code from} on, which must be published. */

@@ -9,14 +9,10 @@ import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.security.Scope;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -29,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class Routes {
   /** Larger bodies are parsed by a worker, since the event loops also carry the nodes' pings. */
   private static final int INLINE_BYTES = 64 << 10;
-
-  private static final String PAGE_POLICY =
-      "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:";
 
   private static final Set<String> INGEST_PATHS = Set.of("/v1/events", "/v1/traces");
 
@@ -68,9 +61,10 @@ final class Routes {
     add("POST", "/v1/nodes/*/give-up", (request, node) -> giveUpOn(node));
     addPublic("/-/healthy", (request, none) -> text("healthy"));
     addPublic("/-/ready", (request, none) -> ready());
-    addFile("/", "live.html", "text/html");
-    addFile("/live.js", "live.js", "text/javascript");
-    addFile("/live.css", "live.css", "text/css");
+    Dashboard dashboard = new Dashboard();
+    addPublic("/", (request, none) -> completedFuture(dashboard.page(request)));
+    addPublic(
+        "/assets/*/*", (request, version) -> completedFuture(dashboard.asset(request, version)));
   }
 
   /** Over plain HTTP, a browser sends Sec-Fetch-Site to loopback only, but Origin to every host. */
@@ -173,17 +167,6 @@ final class Routes {
 
   private static Pattern patternOf(String path) {
     return Pattern.compile(path.replace(".", "\\.").replace("*", "([^/]+)"));
-  }
-
-  private void addFile(String path, String resource, String type) {
-    try (InputStream in = Objects.requireNonNull(Routes.class.getResourceAsStream(resource))) {
-      Response file =
-          Response.of(200, type + "; charset=utf-8", in.readAllBytes())
-              .with("Content-Security-Policy", PAGE_POLICY);
-      addPublic(path, (request, none) -> completedFuture(file));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static CompletableFuture<Response> json(CompletableFuture<?> value) {

@@ -134,8 +134,22 @@ class HttpTest extends ServedApi {
     problem(503, get("/-/ready"));
     assertThat(get("/-/healthy").statusCode()).isEqualTo(200);
     assertThat(get("/v1/status").body()).contains("\"ready\":false", "\"waiting_for\"");
-    assertThat(get("/").body()).contains("live.js");
-    assertThat(get("/live.js").body()).contains("v1/stream").doesNotContain("innerHTML");
+  }
+
+  @Test
+  void browsersKeepTheDashboardsFilesOnlyUnderTheirOwnVersion() throws Exception {
+    var page = get("/");
+    assertThat(page.headers().firstValue("Cache-Control")).hasValue("no-store");
+    assertThat(page.headers().firstValue("Content-Security-Policy").orElseThrow())
+        .contains("default-src 'none'", "require-trusted-types-for")
+        .doesNotContain("unsafe");
+    String script = page.body().replaceFirst("(?s).*\"(assets/\\w+/app.js)\".*", "/$1");
+    assertThat(get(script).headers().firstValue("Cache-Control").orElseThrow())
+        .contains("immutable");
+    assertThat(get("/assets/older/app.js").headers().firstValue("Cache-Control"))
+        .hasValue("no-store");
+    assertThat(get("/assets/older/app.js").body()).isEqualTo(get(script).body());
+    problem(404, get("/assets/older/..%2FRoutes.class"));
   }
 
   @Test

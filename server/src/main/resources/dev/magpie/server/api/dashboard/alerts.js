@@ -1,0 +1,178 @@
+// Whatever makes the page's figures less than whole and current is said in words, above them.
+
+import { byId, h, show, svg } from "./dom.js";
+import { clock, counted, duration, percent, period, runs } from "./format.js";
+import { LIVE, linkTo } from "./link.js";
+import { live, nowMs, overdueMs } from "./live.js";
+import { marksOf } from "./scene.js";
+
+const ABSENCES = {
+  expired: "expired",
+  not_published: "not published yet",
+  before_first: "before the cluster's first window",
+};
+
+/** Of a window, or of any window in a range. Ascending. */
+export const missingShardsOf = (answer) =>
+  answer.missing_shards ??
+  [...new Set(answer.missing.flatMap((gap) => gap.shards))].sort((a, b) => a - b);
+
+/** A cell for each shard, in rows. A missing one is crossed out, so colour is not the only sign. */
+export function shardMap(shards, missing, kind = "partial") {
+  const columns = 2 ** Math.ceil(Math.log2(Math.sqrt(shards * 4)));
+  const away = new Set(missing);
+  const place = (shard) => `M${(shard % columns) * 10} ${Math.floor(shard / columns) * 10}`;
+  const each = (some, shape) => some.map((shard) => place(shard) + shape).join("");
+  const present = [...Array(shards).keys()].filter((shard) => !away.has(shard));
+  return svg(
+    `svg.shards.${kind}`,
+    {
+      viewBox: `0 0 ${columns * 10 - 2} ${Math.ceil(shards / columns) * 10 - 2}`,
+      role: "img",
+      "aria-label": missing.length ? `Missing shards: ${runs(missing)}` : "No shard is missing",
+    },
+    svg("path.present", { d: each(present, "h8v8h-8z") }),
+    svg("path.away", { d: each(missing, "h8v8h-8z") }),
+    svg("path.cross", { d: each(missing, "m2 2l4 4m0-4l-4 4") }),
+  );
+}
+
+export const alert = (kind, title, lines, picture) =>
+  h(
+    `section.alert.${kind}`,
+    h(
+      "div",
+      h("h2", { role: "alert" }, title),
+      lines.filter(Boolean).map((line) => h("p", line)),
+    ),
+    picture,
+  );
+
+const reasons = (status) =>
+  status.waiting_for.slice(0, 5).map((reason) => `Waiting for: ${reason}`);
+
+const nodesLink = () => h("a", { href: linkTo({ view: "nodes" }) }, "See the nodes");
+
+function partial({ answer, layout }) {
+  const missing = missingShardsOf(answer);
+  const spanOf = ({ from, to }) =>
+    period({ start_ms: from * layout.window_ms, end_ms: (to + 1) * layout.window_ms });
+  const map = missing.length > 0 && shardMap(layout.shards, missing);
+  if (answer.missing) {
+    const gaps = answer.missing.map(
+      (gap) => `${spanOf(gap)}: ${ABSENCES[gap.reason] ?? `shards ${runs(gap.shards)}`}`,
+    );
+    const more = gaps.length > 5 && `and ${gaps.length - 5} more`;
+    return alert(
+      "partial",
+      "Partial range: some of it is missing",
+      ["The figures and their bounds leave out:", ...gaps.slice(0, 5), more],
+      map,
+    );
+  }
+  return alert(
+    "partial",
+    `Partial window: ${missing.length} of ${layout.shards} shards are missing`,
+    [
+      "Every figure and bound covers only the other shards, so true counts may be higher.",
+      [`Missing: shards ${runs(missing)}. `, nodesLink()],
+    ],
+    map,
+  );
+}
+
+const redated = ({ answer }) =>
+  alert(
+    "redated",
+    `Heavily redated: ${percent(answer.redated_events / answer.events)} of these requests belong to another time`,
+    [
+      `${counted(answer.redated_events, "request")} came too late or too early for their own window, and count here instead. ` +
+        "Look for a backlog that is draining, or a sender with a wrong clock.",
+    ],
+  );
+
+const delayed = ({ answer }) =>
+  alert(
+    "delayed",
+    `Delayed: this window arrived ${duration(live.delaysMs.get(answer.window))} after its end`,
+    ["A delay does not weaken its bounds."],
+  );
+
+function overdue({ layout, status: { value: status } = {} }) {
+  const stuck = (status?.groups ?? []).filter((group) => !group.serving);
+  const shards = stuck.flatMap(({ first_shard, last_shard }) =>
+    Array.from({ length: last_shard - first_shard + 1 }, (_, i) => first_shard + i),
+  );
+  return alert(
+    "delayed",
+    "Delayed: results are overdue",
+    [
+      `The window that ended at ${clock((live.latest + 2) * layout.window_ms)} has still not reached ${live.node} after ${duration(overdueMs())}.`,
+      ...(status ? reasons(status) : []),
+      [stuck.length > 0 && `Not served: shards ${runs(shards)}. `, nodesLink()],
+    ],
+    stuck.length > 0 && shardMap(layout.shards, shards, "delayed"),
+  );
+}
+
+/** A partial window is on screen for only seconds, and the operator may have looked away. */
+function earlierTrouble({ charts, answer, isLive, range }) {
+  const bad = charts.points.filter((point) => point.status === "partial" && point.events > 0);
+  if (!isLive || !bad.length || answer?.status === "partial") return null;
+  const link = linkTo({
+    ...LIVE,
+    ...(bad.at(-1).window
+      ? { at: bad.at(-1).window, end: range.to }
+      : { from: bad.at(-1).from, to: bad.at(-1).to }),
+  });
+  return h(
+    "p.notice",
+    `Earlier in these charts: ${counted(bad.length, charts.step === 1 ? "partial window" : "partial step")}. `,
+    h("a", { href: link }, `See the last, at ${clock(bad.at(-1).start_ms)}`),
+  );
+}
+
+function connection({ isLive }) {
+  if (live.lost) return ["lost", "Disconnected"];
+  if (live.openedMs === null) return ["idle", "Connecting"];
+  if (overdueMs()) return ["delayed", "Delayed"];
+  return isLive ? ["complete", "Live"] : ["idle", "Paused"];
+}
+
+export function drawAlerts(scene) {
+  const [kind, state] = connection(scene);
+  byId("connection").className = `chip ${kind}`;
+  show(byId("connection"), state);
+  document.body.classList.toggle(
+    "stale",
+    live.lost !== null || (scene.isLive && kind !== "complete"),
+  );
+  show(
+    byId("outage"),
+    live.lost && [
+      h("b", "Connection lost. This page is not up to date."),
+      h(
+        "span",
+        { "aria-live": "off" },
+        `For ${duration(nowMs() - live.lost.sinceMs)}, ${live.lost.reason}. Trying again; any other node serves this page too.`,
+      ),
+    ],
+  );
+
+  const marks = scene.answer && scene.view !== "nodes" ? marksOf(scene.answer) : [];
+  const trouble = kind === "lost" || kind === "delayed" ? state : marks[0];
+  document.title = trouble ? `⚠ ${trouble.toUpperCase()} · Magpie` : "Magpie";
+  const waiting = scene.status?.value;
+  show(
+    byId("alerts"),
+    overdueMs() > 0 && overdue(scene),
+    marks.map((mark) => ({ partial, delayed, redated })[mark](scene)),
+    scene.error &&
+      scene.view !== "nodes" &&
+      alert("idle", "There is no answer for this time", [`The reason: ${scene.error}.`]),
+    live.latest === null &&
+      waiting &&
+      alert("idle", "Waiting for the first result", reasons(waiting)),
+    scene.charts && earlierTrouble(scene),
+  );
+}

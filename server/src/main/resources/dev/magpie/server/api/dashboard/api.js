@@ -1,0 +1,96 @@
+import { byId } from "./dom.js";
+
+const TOKEN = "magpie.token";
+const RETRY_MS = 5_000;
+const TIMEOUT_MS = 30_000;
+
+/** Says "change" whenever something arrives that the page may want to draw. */
+export const news = new EventTarget();
+export const announce = () => news.dispatchEvent(new Event("change"));
+
+/** Spreads out the requests of many dashboards that saw the same thing at the same moment. */
+export const jittered = (ms) => ms * (0.75 + Math.random() / 2);
+
+let asking = null;
+
+function askForToken(refusedOne) {
+  byId("token-reason").textContent = refusedOne
+    ? "That token was refused. It may have been replaced, or may lack the read scope."
+    : "It stays in this browser, and is never put in a link.";
+  const dialog = byId("token-dialog");
+  asking ??= new Promise((resolve) => {
+    dialog.onclose = () => {
+      const token = byId("token").value.trim();
+      if (!byId("token").checkValidity()) return dialog.showModal();
+      [sessionStorage, localStorage].forEach((storage) => storage.removeItem(TOKEN));
+      (byId("remember").checked ? localStorage : sessionStorage).setItem(TOKEN, token);
+      byId("token").value = "";
+      asking = null;
+      resolve();
+    };
+    dialog.showModal();
+  });
+  return asking;
+}
+
+const storedToken = () => sessionStorage.getItem(TOKEN) ?? localStorage.getItem(TOKEN);
+
+/** A node's answer that is not the one asked for. */
+export class Refusal extends Error {}
+
+/** Each try takes a fresh signal, because a person may take long to find a token. */
+export async function request(path, newSignal = () => AbortSignal.timeout(TIMEOUT_MS)) {
+  const token = storedToken();
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const response = await fetch(path, { headers, signal: newSignal() });
+  if (response.ok) return response;
+  if (response.status === 401 || response.status === 403) {
+    if (token === storedToken()) await askForToken(token !== null);
+    return request(path, newSignal);
+  }
+  const problem = await response.json().catch(() => ({}));
+  throw new Refusal(problem.detail ?? `the answer had status ${response.status}`);
+}
+
+export const reasonOf = (error) =>
+  error instanceof Refusal ? error.message : "the node does not answer";
+
+/** Holds the answer to one question at a time, and has at most one request under way. */
+export class Remote {
+  #read;
+  #path = null;
+  #busy = false;
+  #staleAt = 0;
+  #held = {};
+
+  constructor(read = (response) => response.json()) {
+    this.#read = read;
+  }
+
+  /** Gives {value} or {error} if it has them, and otherwise {}. Asks the node if need be. */
+  get(path, freshForMs = Infinity) {
+    if (!this.#busy && (path !== this.#path || Date.now() >= this.#staleAt)) {
+      this.#fetch(path, freshForMs);
+    }
+    return path === this.#path ? this.#held : {};
+  }
+
+  /** The last answer, whichever question it was for. */
+  get last() {
+    return this.#held.value;
+  }
+
+  async #fetch(path, freshForMs) {
+    this.#busy = true;
+    try {
+      this.#held = { value: await this.#read(await request(path)) };
+      this.#staleAt = Date.now() + jittered(freshForMs);
+    } catch (error) {
+      this.#held = { error: reasonOf(error) };
+      this.#staleAt = Date.now() + jittered(RETRY_MS);
+    }
+    this.#path = path;
+    this.#busy = false;
+    announce();
+  }
+}

@@ -1,0 +1,201 @@
+// The header, the toolbar and the keyboard. Each control only changes the link.
+
+import { announce } from "./api.js";
+import { byId, chip, h, show } from "./dom.js";
+import { counted, day, duration, period, zone } from "./format.js";
+import { LIVE, SPANS_MS, VIEWS, adjust, go, linkTo, viewLink } from "./link.js";
+import { live, nowMs } from "./live.js";
+import { currentScene, marksOf } from "./scene.js";
+
+const THEME = "magpie.theme";
+const STRIDE = 6;
+const prefersDark = matchMedia("(prefers-color-scheme: dark)");
+
+function applyTheme() {
+  document.documentElement.dataset.theme =
+    localStorage.getItem(THEME) ?? (prefersDark.matches ? "dark" : "light");
+  announce();
+}
+
+/** Switching back to the system's theme follows the system again. */
+function switchTheme() {
+  const dark = document.documentElement.dataset.theme !== "dark";
+  if (dark === prefersDark.matches) localStorage.removeItem(THEME);
+  else localStorage.setItem(THEME, dark ? "dark" : "light");
+  applyTheme();
+}
+
+/** Makes an action wait for the first result, and gives it the scene. */
+const inTime = (action) => (argument) => live.latest !== null && action(currentScene(), argument);
+
+const pause = inTime(({ isLive }) => go(isLive ? { at: live.latest } : LIVE));
+
+/** The charts stay still until the window would leave them. */
+function moveTo(at, { from, to }) {
+  adjust({ ...LIVE, at, end: Math.min(Math.max(to, at), at + to - from) });
+}
+
+const step = inTime(({ link, range }, by) => {
+  if (link.from === null)
+    return moveTo(Math.min((link.at ?? live.latest) + by, live.latest), range);
+  const shift = Math.min(by * (link.to - link.from + 1), live.latest - link.to);
+  adjust({ from: link.from + shift, to: link.to + shift });
+});
+
+const stepToMark = inTime(({ link, range, charts }, direction) => {
+  const here = link.at ?? live.latest;
+  const marked = charts.points.filter(
+    (point) => marksOf(point).length > 0 && (point.window - here) * direction > 0,
+  );
+  if (marked.length) moveTo(marked.at(direction > 0 ? 0 : -1).window, range);
+  else toast("No further marked window in these charts");
+});
+
+const pickRange = inTime(({ range, layout }) => {
+  // These inputs hold local time as if it were UTC.
+  const local = (ms) =>
+    new Date(ms - new Date(ms).getTimezoneOffset() * 60_000).toISOString().slice(0, 19);
+  byId("range-from").value = local(range.from * layout.window_ms);
+  byId("range-to").value = local((range.to + 1) * layout.window_ms);
+  byId("range-dialog").showModal();
+});
+
+const showRange = inTime(({ layout }) => {
+  const [start, end] = ["range-from", "range-to"]
+    .map((id) => Date.parse(byId(id).value) / layout.window_ms)
+    .sort((a, b) => a - b);
+  const to = Math.min(Math.ceil(end) - 1, live.latest);
+  go({ ...LIVE, from: Math.min(Math.floor(start), to), to });
+});
+
+let toastTimer;
+
+function toast(text) {
+  show(byId("toast"), text);
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => show(byId("toast")), 2_500);
+}
+
+/** A live page is paused first, so that whoever opens the link sees the same window. */
+const copyLink = inTime(async ({ isLive, view }) => {
+  if (isLive && view !== "nodes") go({ at: live.latest });
+  try {
+    await navigator.clipboard.writeText(location.href);
+    toast("Link copied");
+  } catch {
+    // Browsers keep the clipboard from pages that are served without TLS.
+    toast("The address bar now holds the link");
+  }
+});
+
+function moveFocus(by) {
+  const links = [...document.querySelectorAll("#ranking tbody a")];
+  links[
+    Math.max(0, Math.min(links.length - 1, links.indexOf(document.activeElement) + by))
+  ]?.focus();
+}
+
+const KEYS = new Map(
+  Object.entries({
+    " ": pause,
+    arrowleft: (event) => step(event.shiftKey ? -STRIDE : -1),
+    arrowright: (event) => step(event.shiftKey ? STRIDE : 1),
+    "[": () => stepToMark(-1),
+    "]": () => stepToMark(1),
+    j: () => moveFocus(1),
+    k: () => moveFocus(-1),
+    r: pickRange,
+    c: copyLink,
+    t: switchTheme,
+    "/": () => byId("search").focus(),
+    "?": () => byId("help-dialog").showModal(),
+    escape: () => go({ merchant: null, region: null }),
+    ...Object.fromEntries(Object.keys(VIEWS).map((view, i) => [i + 1, () => go(viewLink(view))])),
+  }),
+);
+
+function actionFor({ key, target }) {
+  if (target.closest("#ranking, #search")) {
+    if (key === "ArrowDown" || (key === "Enter" && target.id === "search")) return KEYS.get("j");
+    if (key === "ArrowUp") return KEYS.get("k");
+  }
+  if (key === "Escape" && target.id === "search" && target.value === "") return () => target.blur();
+  const takenByTarget = target.closest(
+    key === " " ? "input, select, dialog, button" : "input, select, dialog",
+  );
+  return takenByTarget ? null : KEYS.get(key.toLowerCase());
+}
+
+export function connectControls() {
+  applyTheme();
+  prefersDark.addEventListener("change", applyTheme);
+  const clicks = {
+    pause,
+    earlier: () => step(-1),
+    later: () => step(1),
+    pick: pickRange,
+    share: copyLink,
+    theme: switchTheme,
+    help: KEYS.get("?"),
+    "range-cancel": () => byId("range-dialog").close(),
+  };
+  Object.entries(clicks).forEach(([id, action]) => byId(id).addEventListener("click", action));
+  byId("range-dialog").addEventListener("submit", showRange);
+  byId("search").addEventListener("input", ({ target }) => adjust({ q: target.value }));
+  byId("any-region").addEventListener("change", ({ target }) =>
+    go({ region: target.value, merchant: null }),
+  );
+  document.addEventListener("keydown", (event) => {
+    const action = !event.metaKey && !event.ctrlKey && !event.altKey && actionFor(event);
+    if (!action) return;
+    event.preventDefault();
+    action(event);
+  });
+}
+
+function momentOf({ link, layout, answer }) {
+  const from = answer?.from ?? link.from ?? link.at ?? live.latest;
+  const to = answer?.to ?? link.to ?? from;
+  const during = { start_ms: from * layout.window_ms, end_ms: (to + 1) * layout.window_ms };
+  const marks = answer ? marksOf(answer) : [];
+  const what = from === to ? `window ${from}` : counted(to - from + 1, "window");
+  const age = during.end_ms - 2_000 < nowMs() ? ` · ${duration(nowMs() - during.end_ms)} ago` : "";
+  return [
+    h("strong", { "data-window": answer?.window }, period(during)),
+    answer &&
+      (answer.status === "complete" ? ["complete", ...marks] : marks).map((kind) =>
+        chip(kind, kind),
+      ),
+    h("span.muted", `${day(during.start_ms)}, ${zone(during.start_ms)} · ${what}${age}`),
+  ];
+}
+
+export function drawControls(scene) {
+  const { link, view, isLive } = scene;
+  show(
+    byId("views"),
+    Object.entries(VIEWS).map(([key, title]) =>
+      h("a", { href: linkTo(viewLink(key)), "aria-current": key === view && "page" }, title),
+    ),
+  );
+  byId("time").hidden = view === "nodes" || live.latest === null;
+  if (byId("time").hidden) return;
+  show(byId("pause"), isLive ? "Pause" : "Go live");
+  byId("pause").classList.toggle("primary", !isLive);
+  byId("later").setAttribute("aria-disabled", (link.to ?? link.at ?? Infinity) >= live.latest);
+  byId("spans").parentElement.hidden = view !== "overview";
+  show(byId("moment"), momentOf(scene));
+  show(
+    byId("spans"),
+    Object.keys(SPANS_MS).map((span) =>
+      h(
+        "a",
+        {
+          href: linkTo({ ...LIVE, at: link.at, span }),
+          "aria-current": link.from === null && span === scene.span,
+        },
+        span,
+      ),
+    ),
+  );
+}

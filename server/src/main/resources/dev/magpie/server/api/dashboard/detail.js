@@ -1,0 +1,134 @@
+// The panel for one merchant or one region. Its axes are close enough to show the bounds as bands.
+
+import { Remote } from "./api.js";
+import { Chart } from "./chart.js";
+import { byId, h, nameOf, show, visible } from "./dom.js";
+import { compact, counted, exactLatency, interval, latency, whole } from "./format.js";
+import { stepsOf } from "./history.js";
+import { linkTo } from "./link.js";
+import { live } from "./live.js";
+import { PERCENTILES, latencyChart, regionIn } from "./regions.js";
+import { rateOf } from "./scene.js";
+
+const HEIGHT = 170;
+
+const lookUp = new Remote();
+let open = null;
+
+function figure(makeChart) {
+  const [caption, host] = [h("figcaption"), h("div")];
+  byId("detail-charts").append(h("figure", caption, host));
+  return { caption, chart: makeChart(host) };
+}
+
+/** A result bounds every merchant, listed or not. */
+const boundsIn = (answer, name) =>
+  answer.top_merchants.find(({ merchant }) => merchant === name) ?? {
+    count: 0,
+    lower: 0,
+    upper: answer.unlisted_upper,
+    unlisted: true,
+  };
+
+/** The results in hand will do if they all list the merchant. Otherwise the node knows better. */
+function countsOf(name, { charts, range }) {
+  const inHand = charts.points
+    .filter((point) => point.top_merchants)
+    .map((point) => ({ ...point, ...boundsIn(point, name) }));
+  if (charts.step === 1 && inHand.every((point) => !point.unlisted || point.upper === 0))
+    return { points: inHand };
+  const { step, from, to } = stepsOf({ ...range, to: Math.min(range.to, live.latest) });
+  const { error } = lookUp.get(`v1/merchants?${new URLSearchParams({ name, from, to, step })}`);
+  const known =
+    lookUp.last?.merchant === name
+      ? lookUp.last.points.filter((point) => point.from >= from && point.to <= to)
+      : [];
+  return {
+    error,
+    points: [...known, ...inHand.filter((point) => point.from > (known.at(-1)?.to ?? 0))],
+  };
+}
+
+function merchantPanel(name) {
+  const { caption, chart } = figure(
+    (host) =>
+      new Chart(host, {
+        label: `Requests a second of ${visible(name)} over time`,
+        height: HEIGHT,
+        scale: "zero",
+        format: compact,
+        lines: [{ label: "Requests", colour: "accent", read: (point) => rateOf(point, point) }],
+        describe: ({ total }) => [whole(total.count), interval(total)],
+      }),
+  );
+  const draw = (scene) => {
+    const { points, error } = countsOf(name, scene);
+    show(
+      caption,
+      h("span.key.accent", "Requests a second"),
+      h(
+        "span.muted",
+        error ? `From the top 100 alone: ${error}.` : "The truth lies within the band.",
+      ),
+    );
+    chart.draw(scene, points);
+    if (!scene.answer) return "";
+    const now = boundsIn(scene.answer, name);
+    return now.unlisted
+      ? `Not in the top 100: at most ${counted(now.upper, "request")}`
+      : `${counted(now.count, "request")} (${interval(now)})`;
+  };
+  return { charts: [chart], draw };
+}
+
+function regionPanel(name) {
+  const figures = PERCENTILES.map((line) =>
+    figure((host) => latencyChart(host, name, [line], { height: HEIGHT, scale: "close" })),
+  );
+  const draw = (scene) => {
+    const region = regionIn(scene.answer, name);
+    PERCENTILES.forEach(({ label, colour, of }, i) => {
+      const at = of(region);
+      show(
+        figures[i].caption,
+        h(`span.key.${colour}`, label),
+        at && [h("b", latency(at.value)), h("span.muted", interval(at, exactLatency))],
+      );
+      figures[i].chart.draw(scene);
+    });
+    return (
+      scene.answer && `${counted(region?.events ?? 0, "request")}. The truth lies within each band.`
+    );
+  };
+  return { charts: figures.map(({ chart }) => chart), draw };
+}
+
+export function drawDetail(scene) {
+  const { merchant, region } = scene.link;
+  const name = scene.view === "overview" && scene.charts ? merchant || region : null;
+  const key = name ? JSON.stringify([merchant, region]) : undefined;
+  const panel = byId("detail");
+  if (key !== open?.key) {
+    const opener = panel.contains(document.activeElement) ? open?.opener : document.activeElement;
+    open?.charts.forEach((chart) => chart.destroy());
+    byId("detail-charts").replaceChildren();
+    panel.hidden = !name;
+    open = name ? { key, opener, ...(merchant ? merchantPanel : regionPanel)(name) } : null;
+    (name ? panel : opener)?.focus({ preventScroll: true });
+  }
+  if (!open) return;
+  show(
+    byId("detail-heading"),
+    h("h2", nameOf(name)),
+    h("p", open.draw(scene)),
+    h(
+      "a.close",
+      {
+        href: linkTo({ merchant: null, region: null }),
+        "aria-label": "Close",
+        title: "Close (Esc)",
+      },
+      "×",
+    ),
+  );
+}

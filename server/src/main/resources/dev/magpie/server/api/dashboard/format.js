@@ -1,0 +1,61 @@
+const numbers = (options) => new Intl.NumberFormat("en-US", options).format;
+const dates = (options) => new Intl.DateTimeFormat("en-GB", options);
+
+export const whole = numbers({ maximumFractionDigits: 0 });
+export const compact = numbers({ notation: "compact", maximumSignificantDigits: 3 });
+export const percent = numbers({ style: "percent", maximumSignificantDigits: 2 });
+export const share = numbers({ style: "percent", minimumFractionDigits: 2 });
+export const tenths = numbers({ style: "percent", minimumFractionDigits: 1 });
+const rounded = numbers({ maximumSignificantDigits: 3 });
+const unrounded = numbers({ maximumFractionDigits: 6 });
+
+export const counted = (n, noun) => `${whole(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+function inUnits(us, digits) {
+  if (us < 1e3) return `${digits(us)} µs`;
+  return us < 1e6 ? `${digits(us / 1e3)} ms` : `${digits(us / 1e6)} s`;
+}
+
+export const latency = (us) => inUnits(us, rounded);
+
+/** For the ends of an interval, which would no longer be bounds if they were rounded. */
+export const exactLatency = (us) => inUnits(us, unrounded);
+
+export const interval = ({ lower, upper }, format = whole) =>
+  lower === upper ? "exact" : `${format(lower)} – ${format(upper)}`;
+
+export function duration(ms) {
+  const s = Math.max(0, Math.round(ms / 1000));
+  if (s < 120) return `${s} s`;
+  return s < 7200 ? `${Math.round(s / 60)} min` : `${rounded(s / 3600)} h`;
+}
+
+export function bytes(n) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, n)) / 3));
+  return `${rounded(n / 1000 ** power)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+export const clock = dates({ timeStyle: "medium" }).format;
+export const day = dates({ weekday: "short", day: "numeric", month: "short" }).format;
+export const zone = (ms) => dates({ timeZoneName: "short" }).formatToParts(ms).at(-1).value;
+
+export function period({ start_ms, end_ms }) {
+  const otherDay = day(start_ms) === day(end_ms - 1) ? "" : `${day(end_ms)} `;
+  return `${clock(start_ms)} – ${otherDay}${clock(end_ms)}`;
+}
+
+/** Ascending numbers as [first, last] runs. */
+export function runsOf(ascending) {
+  const runs = [];
+  for (const n of ascending) {
+    if (runs.at(-1)?.[1] === n - 1) runs.at(-1)[1] = n;
+    else runs.push([n, n]);
+  }
+  return runs;
+}
+
+export const listed = (items, most = 12) =>
+  items.slice(0, most).join(", ") + (items.length > most ? ` and ${items.length - most} more` : "");
+
+export const runs = (ascending) =>
+  listed(runsOf(ascending).map(([first, last]) => (first === last ? first : `${first}–${last}`)));

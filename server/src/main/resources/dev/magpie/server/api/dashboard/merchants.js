@@ -1,0 +1,150 @@
+import { byId, empty, h, nameOf, row, show, table, visible } from "./dom.js";
+import { interval, share, tenths, whole } from "./format.js";
+import { LIVE, linkTo } from "./link.js";
+
+const COLUMNS = [
+  ["#", "rank"],
+  ["Merchant", "merchant"],
+  ["Requests", "number"],
+  ["Interval", "number.wide.muted"],
+  ["Share", "number.share"],
+  ["Change", "number.change"],
+  ["Certain", "certain"],
+];
+
+/** It claims a direction only if the two intervals prove one. */
+function change(now, { answer, previous }, before) {
+  if (!previous) return h("span.muted", "–");
+  if (String(previous.missing_shards) !== String(answer.missing_shards)) {
+    return h("span.muted", { title: "The two windows cover different shards" }, "n/a");
+  }
+  if (!before || (before.upper === 0 && now.lower > 0))
+    return h(
+      "span.new",
+      { title: `At most ${whole(previous.unlisted_upper)} in the window before` },
+      "new",
+    );
+  const [least, most] = [now.lower - before.upper, now.upper - before.lower];
+  const title = `Changed by ${least === most ? whole(least) : `between ${whole(least)} and ${whole(most)}`}`;
+  if (least <= 0 && most >= 0) return h("span.muted", { title }, least === most ? "0" : "≈");
+  const ratio = Math.abs(now.count - before.count) / Math.max(1, before.count);
+  return h(
+    `span.${ratio < 0.25 ? "muted" : "large"}`,
+    { title },
+    `${least > 0 ? "▲" : "▼"} ${ratio < 10 ? tenths(ratio) : `${whole(ratio + 1)}×`}`,
+  );
+}
+
+/** The total is exact, so the listed merchants' bounds also bound the rest. */
+function restOf({ events, top_merchants }) {
+  const without = (field) =>
+    Math.max(
+      0,
+      top_merchants.reduce((rest, merchant) => rest - merchant[field], events),
+    );
+  return { count: without("count"), lower: without("upper"), upper: without("lower") };
+}
+
+function figures(counts, events, largest) {
+  const width = (n) => `${Math.min(100, (100 * n) / largest).toFixed(1)}%`;
+  const bar =
+    largest &&
+    h("span.bar", { style: `--lower:${width(counts.lower)};--upper:${width(counts.upper)}` });
+  return [
+    [whole(counts.count), counts.lower < counts.upper && h("small.narrow", interval(counts))],
+    interval(counts),
+    [bar, h("span", share(counts.count / events))],
+  ];
+}
+
+function ranking(scene) {
+  const { answer, previous, link } = scene;
+  if (!answer) return empty(scene.error ? "No answer." : "Loading…");
+  if (answer.events === 0) return empty("No requests were counted in this time.");
+  const before = new Map(previous?.top_merchants.map((merchant) => [merchant.merchant, merchant]));
+  const wanted = (link.q ?? "").toLowerCase();
+  const largest = Math.max(...answer.top_merchants.map((merchant) => merchant.upper));
+  const open = (merchant, text, tabindex) =>
+    h("a", { href: linkTo({ merchant, region: null }), tabindex }, text);
+  const rows = [...answer.top_merchants.entries()]
+    .filter(([, { merchant }]) =>
+      [merchant, visible(merchant)].some((name) => name.toLowerCase().includes(wanted)),
+    )
+    .map(([rank, now], shown) =>
+      row(
+        COLUMNS,
+        [
+          rank + 1,
+          // The list is one stop for the Tab key. J, K and the arrows move within it.
+          open(now.merchant, nameOf(now.merchant), shown === 0 ? 0 : -1),
+          ...figures(now, answer.events, largest),
+          change(now, scene, before.get(now.merchant)),
+          now.certain
+            ? h(
+                "span.yes",
+                { role: "img", "aria-label": "certain", title: "Proven to be in the top 100" },
+                "✓",
+              )
+            : h(
+                "span.maybe",
+                {
+                  role: "img",
+                  "aria-label": "not certain",
+                  title: "An unlisted merchant may be larger",
+                },
+                "?",
+              ),
+        ],
+        now.merchant === link.merchant ? "chosen" : "",
+      ),
+    );
+  const unlisted = h(
+    "tr",
+    h(
+      "td.empty",
+      { colspan: COLUMNS.length },
+      `No listed merchant matches. Any other had at most ${whole(answer.unlisted_upper)} requests. `,
+      open(link.q, "Look up this exact name"),
+    ),
+  );
+  const rest = restOf(answer);
+  const restLabel = ["Everything else", h("small", `none above ${whole(answer.unlisted_upper)}`)];
+  return table(
+    COLUMNS,
+    h("tbody", rows.length ? rows : unlisted),
+    h(
+      "tfoot",
+      row(COLUMNS, [
+        "",
+        restLabel,
+        ...figures(rest, answer.events),
+        change(rest, scene, previous && restOf(previous)),
+      ]),
+    ),
+  );
+}
+
+export function drawMerchants(scene) {
+  const { link, drawn, charts } = scene;
+  const range = { ...drawn, from: Math.max(drawn.from, charts.points[0]?.from ?? 0) };
+  const ranged = link.from !== null;
+  show(
+    byId("scope"),
+    h(
+      "a",
+      { href: linkTo(ranged ? { ...LIVE, at: link.to } : {}), "aria-current": !ranged },
+      "Window",
+    ),
+    h(
+      "a",
+      {
+        href: linkTo({ ...LIVE, ...range }),
+        "aria-current": ranged,
+        title: "Sum all that the charts cover",
+      },
+      "Range",
+    ),
+  );
+  if (document.activeElement !== byId("search")) byId("search").value = link.q ?? "";
+  show(byId("ranking"), ranking(scene));
+}

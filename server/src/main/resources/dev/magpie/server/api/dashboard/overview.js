@@ -1,0 +1,92 @@
+import { missingShardsOf, shardMap } from "./alerts.js";
+import { Chart } from "./chart.js";
+import { byId, h, show, tile } from "./dom.js";
+import { compact, counted, duration, percent, whole } from "./format.js";
+import { drawMerchants } from "./merchants.js";
+import { PERCENTILES, drawRegions } from "./regions.js";
+import { marksOf, rateOf } from "./scene.js";
+
+const LABELS = ["Requests", "Shards included", "Top merchants", "Percentiles", "Redated"];
+
+let traffic;
+
+/** How far the truth can lie from the figure shown, at worst, as a share of that figure. */
+function accuracy(figures) {
+  const widest = figures.reduce(
+    (most, { value, lower, upper }) =>
+      Math.max(most, Math.max(upper - value, value - lower) / Math.max(1, value)),
+    0,
+  );
+  // Rounded up, so that it is still a bound.
+  const unit = 10 ** (Math.floor(Math.log10(widest)) - 1);
+  return widest ? `±${percent(Math.ceil(widest / unit) * unit)}` : "exact";
+}
+
+function tiles({ answer, layout }) {
+  if (!answer) return LABELS.map((label) => tile(label, "–", "\u00a0"));
+  const { events, redated_events, top_merchants, regions } = answer;
+  const missing = missingShardsOf(answer);
+  const marks = marksOf(answer);
+  const small = (text) => h("small", text);
+  const counts = accuracy(
+    top_merchants.map((merchant) => ({ ...merchant, value: merchant.count })),
+  );
+  const rate = (events * 1000) / (Math.max(1, answer.windows ?? 1) * layout.window_ms);
+  return [
+    [[compact(rate), small("a second")], `${whole(events)} in all`],
+    [
+      [whole(layout.shards - missing.length), small(`of ${whole(layout.shards)}`)],
+      [
+        h("span", missing.length ? `${missing.length} missing` : "none missing"),
+        shardMap(layout.shards, missing),
+      ],
+      missing.length ? "partial" : "",
+    ],
+    [
+      [
+        top_merchants.filter((merchant) => merchant.certain).length,
+        small(`of ${top_merchants.length} certain`),
+      ],
+      counts === "exact" ? "every count is exact" : `counts within ${counts}`,
+    ],
+    [
+      accuracy(regions.flatMap((region) => PERCENTILES.map(({ of }) => of(region)))),
+      `at worst, in ${counted(regions.length, "region")}`,
+    ],
+    [
+      percent(events ? redated_events / events : 0),
+      counted(redated_events, "request"),
+      marks.includes("redated") ? "redated" : "",
+    ],
+  ].map((parts, i) => tile(LABELS[i], ...parts));
+}
+
+function noteOn({ charts, layout }) {
+  if (charts.error) return `History is incomplete: ${charts.error}.`;
+  if (charts.loading) return "Loading history…";
+  return `${charts.step > 1 ? `In steps of ${duration(charts.step * layout.window_ms)}. ` : ""}Click for a window, drag for a range.`;
+}
+
+export function drawOverview(scene) {
+  show(byId("tiles"), tiles(scene));
+  show(byId("timeline-note"), noteOn(scene));
+  traffic ??= new Chart(byId("traffic"), {
+    label: "Requests a second over time, with partial, delayed and redated windows marked",
+    height: 128,
+    scale: "zero",
+    filled: true,
+    ribbon: true,
+    format: compact,
+    lines: [
+      {
+        label: "Requests",
+        colour: "accent",
+        read: (point) => rateOf({ count: point.events }, point),
+      },
+    ],
+    describe: ({ value }, point) => [`${compact(value)}/s`, `${whole(point.events)} in all`],
+  });
+  traffic.draw(scene);
+  drawMerchants(scene);
+  drawRegions(scene);
+}

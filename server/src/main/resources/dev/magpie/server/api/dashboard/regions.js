@@ -1,0 +1,125 @@
+import { Chart } from "./chart.js";
+import { byId, h, nameOf, show, visible } from "./dom.js";
+import { compact, exactLatency, interval, latency } from "./format.js";
+import { linkTo } from "./link.js";
+
+/** A cluster may have a thousand regions. The busiest get a chart, and a list opens the others. */
+const MOST_CHARTS = 16;
+
+export const PERCENTILES = [
+  ["p50", 0.5, "p50"],
+  ["p99", 0.99, "p99"],
+  ["p99.9", 0.999, "p999"],
+].map(([label, q, colour]) => ({
+  label,
+  colour,
+  of(region) {
+    const found = region?.percentiles.find((percentile) => percentile.q === q);
+    return found && { value: found.value_us, lower: found.lower_us, upper: found.upper_us };
+  },
+}));
+
+export const regionIn = (answer, name) => answer?.regions.find(({ region }) => region === name);
+
+export const latencyChart = (host, name, percentiles, options) =>
+  new Chart(host, {
+    label: `${percentiles.map(({ label }) => label).join(", ")} of ${visible(name)} over time`,
+    format: latency,
+    lines: percentiles.map((line) => ({
+      ...line,
+      read: (point) => line.of(regionIn(point, name)),
+    })),
+    describe: (at) => [latency(at.value), interval(at, exactLatency)],
+    ...options,
+  });
+
+const cards = new Map();
+
+/** By the whole of the charts, so that a region that falls silent stays in sight. */
+function busiestFirst({ charts, answer }) {
+  const events = new Map();
+  for (const point of [...charts.points, answer].filter(Boolean)) {
+    point.regions.forEach(({ region, events: n }) =>
+      events.set(region, (events.get(region) ?? 0) + n),
+    );
+  }
+  return [...events.keys()].sort((a, b) => events.get(b) - events.get(a));
+}
+
+function newCard(name) {
+  const [heading, host] = [h("div"), h("div")];
+  const element = byId("region-charts").appendChild(h("article", heading, host));
+  return {
+    element,
+    heading,
+    chart: latencyChart(host, name, PERCENTILES, { height: 88, scale: "log" }),
+  };
+}
+
+/** Says so if the p99 is proven to be at least twice its median over the charts. */
+function surge(name, { answer, charts }) {
+  const p99 = (point) => PERCENTILES[1].of(regionIn(point, name));
+  const usual = charts.points.flatMap((point) => p99(point)?.upper ?? []).sort((a, b) => a - b);
+  const times = p99(answer)?.lower / Math.max(1, usual[usual.length >> 1]);
+  return (
+    times >= 2 &&
+    h(
+      "span.chip.accent",
+      { title: "Against its median in this chart" },
+      `p99 ▲ ${Math.floor(times * 10) / 10}×`,
+    )
+  );
+}
+
+function headingOf(name, scene) {
+  const { answer } = scene;
+  const region = regionIn(answer, name);
+  return [
+    h(
+      "h3",
+      h("a", { href: linkTo({ region: name, merchant: null }) }, nameOf(name)),
+      surge(name, scene) ||
+        (answer && h("small", region ? `${compact(region.events)} requests` : "no requests")),
+    ),
+    h(
+      "dl",
+      PERCENTILES.map(({ label, colour, of }) => {
+        const at = of(region);
+        return h(
+          "div",
+          { title: at && `${label}: ${interval(at, exactLatency)}` },
+          h(`dt.key.${colour}`, h("span.unseen", label)),
+          h("dd", at ? latency(at.value) : "–"),
+        );
+      }),
+    ),
+  ];
+}
+
+export function drawRegions(scene) {
+  const all = busiestFirst(scene);
+  // In order of name, so that each keeps its place.
+  const names = all.slice(0, MOST_CHARTS).sort();
+  for (const [name, card] of cards) {
+    if (!names.includes(name)) {
+      card.chart.destroy();
+      card.element.remove();
+      cards.delete(name);
+    }
+  }
+  names.forEach((name, i) => {
+    if (!cards.has(name)) cards.set(name, newCard(name));
+    const { element, heading, chart } = cards.get(name);
+    const there = byId("region-charts").children[i];
+    if (there !== element) there.before(element);
+    show(heading, headingOf(name, scene));
+    chart.draw(scene);
+  });
+  const others = all.slice(MOST_CHARTS).sort();
+  byId("any-region").hidden = others.length === 0;
+  show(
+    byId("any-region"),
+    h("option", { value: "" }, `${others.length} more…`),
+    others.map((name) => h("option", { value: name }, visible(name))),
+  );
+}

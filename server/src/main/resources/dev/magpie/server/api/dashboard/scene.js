@@ -1,0 +1,75 @@
+// Works out, from the link and what has arrived, everything that the views draw.
+
+import { Remote } from "./api.js";
+import { pointsOf, resultOf, rollupOf } from "./history.js";
+import { SPANS_MS, currentLink } from "./link.js";
+import { live, overdueMs } from "./live.js";
+
+/** From here on, misplaced events can move a figure by more than its usual bound. */
+const HEAVILY_REDATED = 0.01;
+/** A status makes the node ask every other, so it is fetched only where it is shown. */
+const STATUS_FRESH_MS = 10_000;
+const FEWEST_DRAWN = 18;
+
+const status = new Remote();
+
+/** What is wrong with a window or a range, the worst first. */
+export const marksOf = (answer) =>
+  [
+    answer.status === "partial" && "partial",
+    live.delaysMs.has(answer.window) && "delayed",
+    answer.events > 0 && answer.redated_events >= HEAVILY_REDATED * answer.events && "redated",
+  ].filter(Boolean);
+
+/** A count and its bounds per second, so that points of different lengths share one chart. */
+export function rateOf({ count, lower = count, upper = count }, { start_ms, end_ms }) {
+  const seconds = (end_ms - start_ms) / 1000;
+  return {
+    value: count / seconds,
+    lower: lower / seconds,
+    upper: upper / seconds,
+    total: { count, lower, upper },
+  };
+}
+
+function answerFor(link, charts) {
+  if (link.from !== null) {
+    return (link.view ?? "overview") === "overview"
+      ? rollupOf(link.from, link.to)
+      : resultOf(Math.min(link.to, live.latest));
+  }
+  if (link.at > live.latest) return { error: "it has not been published yet" };
+  return resultOf(link.at ?? live.latest, charts.loading);
+}
+
+export function currentScene() {
+  const link = currentLink();
+  const scene = {
+    link,
+    view: link.view ?? "overview",
+    isLive: link.at === null && link.from === null,
+  };
+  if (
+    !live.lost &&
+    live.settings &&
+    (link.view === "nodes" || overdueMs() || live.latest === null)
+  ) {
+    scene.status = status.get("v1/status", STATUS_FRESH_MS);
+  }
+  if (live.latest === null) return scene;
+
+  const { layout } = live.settings;
+  const span = link.span ?? (layout.window_ms < 5_000 ? "5m" : "15m");
+  const to = link.to ?? link.end ?? link.at ?? live.latest;
+  const range = { from: link.from ?? to - Math.ceil(SPANS_MS[span] / layout.window_ms) + 1, to };
+  const charts =
+    scene.view === "overview"
+      ? pointsOf({ ...range, to: Math.min(to, live.latest) })
+      : { points: [] };
+  const { value: answer, previous, error } = answerFor(link, charts);
+  // Unless a span was asked for, a young cluster's history is stretched to fill the charts.
+  const oldest =
+    link.span || link.from !== null || charts.loading ? 0 : (charts.points[0]?.from ?? 0);
+  const drawn = { from: Math.max(range.from, Math.min(oldest, to - FEWEST_DRAWN + 1)), to };
+  return { ...scene, layout, span, range, drawn, charts, answer, previous, error };
+}
