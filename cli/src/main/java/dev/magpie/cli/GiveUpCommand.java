@@ -1,9 +1,6 @@
 package dev.magpie.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,7 +37,7 @@ final class GiveUpCommand implements Callable<Integer> {
     if (!yes) {
       throw new IllegalArgumentException(RISK + "\nNothing was done. To accept this, add --yes.");
     }
-    String path = "/v1/nodes/" + URLEncoder.encode(node, UTF_8) + "/give-up";
+    String path = DrainCommand.pathOf(node) + "/give-up";
     url.named().readOnce(api -> api.send("POST", path, new byte[0]));
     spec.commandLine().getErr().println("The cluster no longer waits for " + node + ".");
     return 0;

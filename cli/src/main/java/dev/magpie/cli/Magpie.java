@@ -30,6 +30,8 @@ import picocli.CommandLine.ScopeType;
       ReplayCommand.class,
       VerifyCommand.class,
       RegionsCommand.class,
+      DrainCommand.class,
+      RemoveCommand.class,
       GiveUpCommand.class,
       LoadCommand.class,
       BenchCommand.class,

@@ -97,9 +97,9 @@ final class StatusCommand implements Callable<Integer> {
           node.shortSegments() == 0 ? "up" : "up, " + node.shortSegments() + " segments short";
       table.add(
           node.id(),
-          node.up() ? state : "DOWN",
+          (node.up() ? state : "DOWN") + (node.draining() ? ", draining" : ""),
           node.url(),
-          node.machine(),
+          node.machine() + (node.zone() == null ? "" : " in " + node.zone()),
           String.join(",", node.roles()),
           node.up() ? String.format(Locale.ROOT, "%,.1f MB", node.storedBytes() / 1e6) : "",
           ResultView.runs(shards(status, group -> node.id().equals(group.owner()))));

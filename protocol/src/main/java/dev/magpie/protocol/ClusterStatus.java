@@ -34,8 +34,10 @@ public record ClusterStatus(
       String id,
       String url,
       String machine,
+      @Nullable String zone,
       List<String> roles,
       boolean up,
+      boolean draining,
       long cpuMs,
       long storedBytes,
       int shortSegments) {}

@@ -32,6 +32,11 @@ public final class Refusal extends RuntimeException {
     return new Refusal(INVALID, field, field + " " + fault);
   }
 
+  /** The cluster's state does not allow it. */
+  public static Refusal conflict(String detail) {
+    return new Refusal(409, null, detail);
+  }
+
   public static Refusal overloaded(String detail) {
     return new Refusal(OVERLOADED, null, detail);
   }

@@ -56,6 +56,8 @@ public interface Backend {
 
   RegionRegistry regions();
 
+  Nodes nodes();
+
   /**
    * An operator's overrule: the cluster stops waiting for this node and whatever it alone holds.
    */

@@ -59,6 +59,10 @@ final class Routes {
     add("PUT", "/v1/regions", (request, none) -> replaceRegions(request));
     add("DELETE", "/v1/regions/*", (request, region) -> retire(region));
     add("POST", "/v1/nodes/*/give-up", (request, node) -> giveUpOn(node));
+    add("PUT", "/v1/nodes/*/drain", (request, node) -> json(backend.nodes().drain(node)));
+    add("GET", "/v1/nodes/*/drain", (request, node) -> json(backend.nodes().drainStatus(node)));
+    add("DELETE", "/v1/nodes/*/drain", (request, node) -> json(backend.nodes().cancelDrain(node)));
+    add("DELETE", "/v1/nodes/*", (request, node) -> remove(node));
     addPublic("/-/healthy", (request, none) -> text("healthy"));
     addPublic("/-/ready", (request, none) -> ready());
     Dashboard dashboard = new Dashboard();
@@ -147,6 +151,10 @@ final class Routes {
 
   private CompletableFuture<Response> giveUpOn(String node) {
     return json(backend.giveUpOn(node).thenApply(done -> Map.of("given_up", node)));
+  }
+
+  private CompletableFuture<Response> remove(String node) {
+    return json(backend.nodes().remove(node).thenApply(done -> Map.of("removed", node)));
   }
 
   private CompletableFuture<Response> ready() {

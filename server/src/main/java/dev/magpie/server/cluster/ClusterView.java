@@ -15,11 +15,19 @@ import org.jspecify.annotations.Nullable;
  * @param owners by the log's name; a log that was never claimed is absent
  */
 public record ClusterView(
-    SortedMap<String, Member> members, Set<String> present, SortedMap<String, Ownership> owners) {
+    SortedMap<String, Member> members,
+    Set<String> present,
+    SortedMap<String, Ownership> owners,
+    Guidance guidance) {
   public ClusterView {
     members = Collections.unmodifiableSortedMap(new TreeMap<>(members));
     present = Set.copyOf(present);
     owners = Collections.unmodifiableSortedMap(new TreeMap<>(owners));
+  }
+
+  /** Whether the node is neither shutting down nor being drained, and so may be given more work. */
+  public boolean stays(Member node) {
+    return !node.leaving() && !guidance.isDraining(node.id());
   }
 
   public @Nullable Member ownerOf(String log) {

@@ -1,6 +1,7 @@
 package dev.magpie.server.cluster;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /**
  * The members of the cluster and the owners of its logs, as seen by one node that has joined.
@@ -24,4 +25,13 @@ public interface Directory {
 
   /** Replaces what this node says of itself. */
   CompletableFuture<Void> announce(Member self);
+
+  /**
+   * Changes the latest guidance by compare-and-set, and gives it as it then was. The change may be
+   * applied more than once, and may throw to refuse.
+   */
+  CompletableFuture<Guidance> amend(UnaryOperator<Guidance> change);
+
+  /** Strikes a node from the members. It can come back only as a new one, with an empty disk. */
+  CompletableFuture<Void> expel(String node);
 }

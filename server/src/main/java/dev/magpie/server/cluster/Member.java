@@ -1,11 +1,13 @@
 package dev.magpie.server.cluster;
 
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node, as it describes itself to the others.
  *
  * @param machine nodes that share it fail together
+ * @param zone machines that share it may fail together; absent if the node names none
  * @param url where clients reach it
  * @param peerAddress the {@code host:port} at which other nodes do
  * @param storageAddress the {@code host:port} of its storage; meaningless without that role
@@ -14,6 +16,7 @@ import java.util.Set;
 public record Member(
     String id,
     String machine,
+    @Nullable String zone,
     Set<Role> roles,
     String url,
     String peerAddress,
@@ -28,6 +31,6 @@ public record Member(
   }
 
   public Member asLeaving() {
-    return new Member(id, machine, roles, url, peerAddress, storageAddress, true);
+    return new Member(id, machine, zone, roles, url, peerAddress, storageAddress, true);
   }
 }

@@ -25,7 +25,7 @@ final class ConfigReader {
   static NodeConfig read(Table file, Path folder) {
     file.only(
         ENDPOINT_KEYS
-            + " machine roles data_dir listen insecure voters zookeeper security storage cluster");
+            + " machine zone roles data_dir listen insecure voters zookeeper security storage cluster");
     Table storage = file.table("storage").only("copies max_bytes replace_after bookkeeper");
     Table cluster =
         file.table("cluster")
@@ -41,6 +41,7 @@ final class ConfigReader {
     return new NodeConfig(
         self,
         file.has("machine") ? file.text("machine") : hostName(),
+        file.textOrNull("zone"),
         file.has("roles")
             ? Set.copyOf(file.list("roles", ConfigReader::role))
             : NodeConfig.possibleRoles(self, voters, bookkeeper),

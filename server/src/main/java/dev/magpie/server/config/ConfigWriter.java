@@ -17,6 +17,7 @@ final class ConfigWriter {
     out.line("# A Magpie node. docs/configuration.md explains each key.");
     out.endpoint(config.self());
     out.text("machine", config.machine());
+    out.text("zone", config.zone());
     out.bare(
         "roles",
         config.roles().stream()

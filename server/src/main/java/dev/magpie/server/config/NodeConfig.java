@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeConfig(
     Endpoint self,
     String machine,
+    @Nullable String zone,
     Set<Role> roles,
     Path dataDir,
     String listen,
@@ -53,6 +54,7 @@ public record NodeConfig(
     dataDir = dataDir.toAbsolutePath().normalize();
     voters = voters.stream().sorted(Comparator.comparing(Endpoint::id)).toList();
     require(!machine.isBlank(), "machine must not be empty");
+    require(zone == null || !zone.isBlank(), "zone must not be empty");
     require(!roles.isEmpty(), "roles must not be empty");
     require(
         insecure || security != null || isLoopback(listen),
@@ -88,6 +90,7 @@ public record NodeConfig(
     return new NodeConfig(
         self,
         self.id(),
+        null,
         possibleRoles(self, voters, null),
         dataDir,
         self.host(),
@@ -109,6 +112,7 @@ public record NodeConfig(
     return new NodeConfig(
         self,
         machine,
+        zone,
         roles,
         dataDir,
         listen,
@@ -163,7 +167,7 @@ public record NodeConfig(
 
   public Member member() {
     return new Member(
-        id(), machine, roles, url(), self.peerAddress(), self.storageAddress(), false);
+        id(), machine, zone, roles, url(), self.peerAddress(), self.storageAddress(), false);
   }
 
   static Set<Role> possibleRoles(

@@ -84,7 +84,7 @@ public final class Ingest {
             && owner != null
             && !owner.id().equals(context.self())
             && owner.has(Role.INGEST)
-            && !owner.leaving();
+            && context.directory().view().stays(owner);
     return owner != null && better ? owner.url() : null;
   }
 

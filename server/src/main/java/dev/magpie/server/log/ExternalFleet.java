@@ -98,7 +98,7 @@ final class ExternalFleet implements Fleet {
   public List<Site> sites() {
     return known.stream()
         .sorted()
-        .map(node -> new Site(node, node, false, !writable.contains(node)))
+        .map(node -> new Site(node, node, null, false, !writable.contains(node), false))
         .toList();
   }
 

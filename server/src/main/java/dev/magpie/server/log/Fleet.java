@@ -2,6 +2,7 @@ package dev.magpie.server.log;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The bookies that hold the logs: the cluster's own, or an external BookKeeper's. Thread-safe. */
 interface Fleet extends AutoCloseable {
@@ -10,8 +11,15 @@ interface Fleet extends AutoCloseable {
    *
    * @param local it runs in this process
    * @param leaving it is about to stop
+   * @param draining it is to hold nothing
    */
-  record Site(String node, String machine, boolean local, boolean leaving) {}
+  record Site(
+      String node,
+      String machine,
+      @Nullable String zone,
+      boolean local,
+      boolean leaving,
+      boolean draining) {}
 
   /**
    * What a bookie says of itself.
@@ -24,6 +32,11 @@ interface Fleet extends AutoCloseable {
 
   /** All that are known, up or not. */
   List<Site> sites();
+
+  /** Whether these may become members of one of this manifest's segments. */
+  default boolean admits(Manifest manifest, List<String> newcomers) {
+    return true;
+  }
 
   CompletableFuture<Report> probe(String node);
 

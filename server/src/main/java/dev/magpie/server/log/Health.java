@@ -10,11 +10,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -44,6 +44,7 @@ final class Health implements AutoCloseable {
     private volatile @Nullable Report report;
     private volatile boolean probing;
     private volatile boolean leaving;
+    private volatile boolean draining;
     private volatile boolean everHeard;
     private volatile long probedAt;
     private volatile long heardAt = System.nanoTime();
@@ -65,7 +66,11 @@ final class Health implements AutoCloseable {
     }
 
     boolean isFit() {
-      return isUp() && !isFull() && !leaving && System.nanoTime() - slowUntil >= 0;
+      return isUp() && !isFull() && !leaving && !draining && System.nanoTime() - slowUntil >= 0;
+    }
+
+    boolean isDraining() {
+      return draining;
     }
 
     boolean isAwayFor(Duration time) {
@@ -95,6 +100,7 @@ final class Health implements AutoCloseable {
   private final ScheduledExecutorService prober =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-probes", true));
   private volatile List<Site> sites = List.of();
+  private volatile boolean zoned;
   private volatile String local = "";
   private int turn;
 
@@ -131,16 +137,63 @@ final class Health implements AutoCloseable {
     return choose(copies, Optional.empty());
   }
 
-  /** Among equally fit ones, this node's own comes first, and then the preferred one. */
+  /**
+   * Zones count for more than a late answer, and for less than a real fault. Among equals, this
+   * node's own comes first, and then the preferred one.
+   */
   List<String> choose(int copies, Optional<String> preferred) {
-    Set<String> machines = new HashSet<>();
     ToIntFunction<Site> taste =
         site -> site.local() ? 0 : preferred.equals(Optional.of(site.node())) ? 1 : 2;
-    return sorted(sites, site -> 3 * of(site.node()).rank() + taste.applyAsInt(site)).stream()
-        .filter(site -> machines.add(site.machine()))
-        .limit(copies)
-        .map(Site::node)
-        .toList();
+    List<Site> left = sorted(sites, site -> 3 * of(site.node()).rank() + taste.applyAsInt(site));
+    left.removeIf(Site::draining);
+    List<Site> chosen = new ArrayList<>();
+    while (chosen.size() < copies && !left.isEmpty()) {
+      Site next =
+          left.stream()
+              .filter(site -> of(site.node()).isFit())
+              .min(Comparator.comparing(site -> sharingZone(site, chosen)))
+              .orElse(left.get(0));
+      chosen.add(next);
+      left.removeIf(site -> site.machine().equals(next.machine()));
+    }
+    return chosen.stream().map(Site::node).toList();
+  }
+
+  /**
+   * The node that should join these members of a ledger. Each ledger has its own order of heirs, so
+   * the work is shared; and nodes that differ about a third mostly still agree on the first.
+   */
+  Optional<Site> heirOf(long ledger, List<String> remaining) {
+    List<Site> kept = sites.stream().filter(site -> remaining.contains(site.node())).toList();
+    List<Site> staying = kept.stream().filter(site -> !site.draining()).toList();
+    return sites.stream()
+        .filter(site -> of(site.node()).isFit())
+        .filter(site -> kept.stream().noneMatch(other -> other.machine().equals(site.machine())))
+        .min(
+            Comparator.comparingLong((Site site) -> sharingZone(site, staying))
+                .thenComparingLong(
+                    site -> new SplittableRandom(31 * ledger + site.node().hashCode()).nextLong()));
+  }
+
+  /** Whether a fit node could take these copies to one more zone. */
+  boolean canSpread(List<String> members) {
+    if (!zoned) {
+      return false;
+    }
+    long zones = zonesOf(members);
+    return zones < members.size() && zonesOf(choose(members.size())) > zones;
+  }
+
+  private long zonesOf(List<String> members) {
+    return sites.stream()
+        .filter(site -> members.contains(site.node()) && of(site.node()).isFit())
+        .map(Site::zone)
+        .distinct()
+        .count();
+  }
+
+  private static long sharingZone(Site site, List<Site> others) {
+    return others.stream().filter(other -> Objects.equals(other.zone(), site.zone())).count();
   }
 
   /** Why a ledger with these members could not be written now, or null if it could. */
@@ -174,11 +227,13 @@ final class Health implements AutoCloseable {
     try {
       List<Site> all = fleet.sites();
       sites = all;
+      zoned = all.stream().anyMatch(site -> site.zone() != null);
       turn = (turn + IDLE_PROBES_AT_ONCE) % Math.max(1, all.size());
       for (int i = 0; i < all.size(); i++) {
         Site site = all.get(i);
         Node node = of(site.node());
         node.leaving = site.leaving();
+        node.draining = site.draining();
         if (site.local()) {
           local = site.node();
         }

@@ -128,6 +128,19 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     return own.writeOffs().set(node, Long.MAX_VALUE);
   }
 
+  /**
+   * How many segments of these logs still count on a draining node. A log that has none is barred
+   * from it in the same step, so once this is 0 it stays so for as long as the drain stands.
+   */
+  public CompletableFuture<Integer> release(String node, long drain, List<String> logs) {
+    List<CompletableFuture<Manifest>> barred =
+        logs.stream()
+            .map(log -> manifests.update(log, m -> m.segmentsOn(node) > 0 ? m : m.heeding(drain)))
+            .toList();
+    return Futures.all(barred)
+        .thenApply(all -> barred.stream().mapToInt(m -> m.join().segmentsOn(node)).sum());
+  }
+
   /** Why this node's recent takeovers have failed, in plain words. */
   public List<String> waitingFor() {
     problems.values().removeIf(problem -> Futures.millisSince(problem.at()) > PROBLEM_SHOWN_MS);
@@ -206,6 +219,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
                           log,
                           now ->
                               now.openLedger() == old.openLedger()
+                                      && fleet.admits(now, segment.members())
                                   ? now.continuedBy(segment, epoch)
                                   : now)
                       .thenApplyAsync(now -> writerOf(log, now, segment, ledger), thread);

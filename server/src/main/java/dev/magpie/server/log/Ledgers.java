@@ -45,7 +45,7 @@ final class Ledgers {
   /** Whether a new ledger would be better off than this one. */
   boolean canImprove(LedgerWriter ledger) {
     if (ledger.fitMembers() == copies) {
-      return false;
+      return health.canSpread(ledger.members());
     }
     List<Health.Node> best = health.choose(copies).stream().map(health::of).toList();
     return ledger.hasRestartedMember()

@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: ledger ids rise along the list, and the last one's never falls.
  *
  * @param epoch of the writer that took the log last
+ * @param drainsHeeded no node whose drain has this number or a lower one may become a member
  */
-record Manifest(long epoch, List<Segment> segments) {
-  static final Manifest EMPTY = new Manifest(0, List.of());
+record Manifest(long epoch, List<Segment> segments, long drainsHeeded) {
+  static final Manifest EMPTY = new Manifest(0, List.of(), 0);
 
   Manifest {
     segments = List.copyOf(segments);
@@ -97,11 +98,12 @@ record Manifest(long epoch, List<Segment> segments) {
       list.remove(list.size() - 1);
     }
     list.add(next);
-    return new Manifest(writersEpoch, list);
+    return new Manifest(writersEpoch, list, drainsHeeded);
   }
 
   Manifest trimmedBefore(long index) {
-    return new Manifest(epoch, segments.subList(Math.max(0, placeOf(index)), segments.size()));
+    return new Manifest(
+        epoch, segments.subList(Math.max(0, placeOf(index)), segments.size()), drainsHeeded);
   }
 
   /** Changes a closed segment's members, unless somebody else has changed them. */
@@ -111,6 +113,14 @@ record Manifest(long epoch, List<Segment> segments) {
     if (place >= 0 && place < list.size() - 1) {
       list.set(place, new Segment(segment.ledger(), segment.first(), members));
     }
-    return new Manifest(epoch, list);
+    return new Manifest(epoch, list, drainsHeeded);
+  }
+
+  int segmentsOn(String node) {
+    return (int) segments.stream().filter(segment -> segment.members().contains(node)).count();
+  }
+
+  Manifest heeding(long drain) {
+    return new Manifest(epoch, segments, Math.max(drainsHeeded, drain));
   }
 }

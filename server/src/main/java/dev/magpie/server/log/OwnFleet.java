@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Member;
@@ -62,10 +63,30 @@ final class OwnFleet implements Fleet {
 
   @Override
   public List<Site> sites() {
-    return directory.view().members().values().stream()
+    ClusterView view = directory.view();
+    return view.members().values().stream()
         .filter(member -> member.has(Role.STORAGE))
-        .map(m -> new Site(m.id(), m.machine(), m.id().equals(self), m.leaving()))
+        .map(
+            m ->
+                new Site(
+                    m.id(),
+                    m.machine(),
+                    m.zone(),
+                    m.id().equals(self),
+                    m.leaving(),
+                    view.guidance().isDraining(m.id())))
         .toList();
+  }
+
+  /** They may have been chosen long ago, or on a stale view, and be switched off by now. */
+  @Override
+  public boolean admits(Manifest manifest, List<String> newcomers) {
+    ClusterView view = directory.view();
+    Map<String, Long> drains = view.guidance().drains();
+    return view.guidance().drainsBegun() >= manifest.drainsHeeded()
+        && view.members().keySet().containsAll(newcomers)
+        && newcomers.stream()
+            .allMatch(node -> drains.getOrDefault(node, Long.MAX_VALUE) > manifest.drainsHeeded());
   }
 
   @Override

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -278,54 +277,56 @@ final class Repair implements AutoCloseable {
     return entries.size();
   }
 
-  /** Takes the place of members that are gone: copy first, manifest second. Gives those left. */
+  /**
+   * Takes the place of members that are gone or draining: copy first, manifest second. Gives those
+   * left.
+   */
   private List<Closed> adopt(List<Closed> closed, WriteOffs.Listing writeOffs) {
     Map<Closed, List<String>> newMembers = new LinkedHashMap<>();
     for (Closed orphan : closed) {
-      Segment segment = orphan.segment();
-      List<String> members = new ArrayList<>(segment.members());
-      Optional<String> gone = members.stream().filter(n -> isGone(n, writeOffs)).findFirst();
-      gone.ifPresent(members::remove);
-      if (gone.isEmpty() || isMine(segment) || !isHeir(segment.ledger(), members)) {
-        if (!isMine(segment)) {
-          setbacks.remove(segment.ledger());
-        }
+      if (isMine(orphan.segment())) {
         continue;
       }
-      members.add(fleet.self());
-      newMembers.put(orphan, members);
+      List<String> members = new ArrayList<>(orphan.segment().members());
+      Optional<String> leaver =
+          members.stream()
+              .filter(node -> isGone(node, writeOffs))
+              .findFirst()
+              .or(
+                  () ->
+                      members.stream()
+                          .filter(node -> store.health().of(node).isDraining())
+                          .findFirst());
+      leaver.ifPresent(members::remove);
+      if (leaver.isPresent()
+          && store.health().heirOf(orphan.ledger(), members).filter(Site::local).isPresent()) {
+        members.add(fleet.self());
+        newMembers.put(orphan, members);
+      } else {
+        setbacks.remove(orphan.ledger());
+      }
     }
     complete(List.copyOf(newMembers.keySet()));
-    newMembers.forEach(
-        (orphan, members) -> {
-          if (isWhole(orphan)) {
-            await(
-                store
-                    .manifests()
-                    .update(orphan.log(), m -> m.withMembers(orphan.segment(), members)));
-          }
-        });
-    return newMembers.keySet().stream().filter(orphan -> !isWhole(orphan)).toList();
+    List<Closed> left = newMembers.keySet().stream().filter(orphan -> !isWhole(orphan)).toList();
+    left.forEach(newMembers::remove);
+    for (String log : newMembers.keySet().stream().map(Closed::log).distinct().toList()) {
+      await(store.manifests().update(log, manifest -> enter(manifest, log, newMembers)));
+    }
+    return left;
+  }
+
+  private Manifest enter(Manifest manifest, String log, Map<Closed, List<String>> newMembers) {
+    Manifest changed = manifest;
+    for (Map.Entry<Closed, List<String>> orphan : newMembers.entrySet()) {
+      if (orphan.getKey().log().equals(log)) {
+        changed = changed.withMembers(orphan.getKey().segment(), orphan.getValue());
+      }
+    }
+    return fleet.admits(manifest, List.of(fleet.self())) ? changed : manifest;
   }
 
   private boolean isGone(String node, WriteOffs.Listing writeOffs) {
     return store.health().of(node).isAwayFor(writeOffs.isGone(node) ? Duration.ZERO : replaceAfter);
-  }
-
-  /** Each ledger has its own order of heirs, so the work is shared and seldom done twice. */
-  private boolean isHeir(long ledger, List<String> remaining) {
-    List<Site> sites = store.health().sites();
-    Set<String> taken =
-        sites.stream()
-            .filter(site -> remaining.contains(site.node()))
-            .map(Site::machine)
-            .collect(Collectors.toSet());
-    List<Site> heirs =
-        sites.stream()
-            .filter(
-                site -> !taken.contains(site.machine()) && store.health().of(site.node()).isFit())
-            .toList();
-    return !heirs.isEmpty() && heirs.get(new Random(ledger).nextInt(heirs.size())).local();
   }
 
   /** Reads a little more of what it holds in each round, to find damage that no reader has met. */

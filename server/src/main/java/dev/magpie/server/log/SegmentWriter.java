@@ -194,6 +194,7 @@ final class SegmentWriter implements LogWriter {
             log,
             manifest ->
                 manifest.openLedger() == old.ledger()
+                        && context.fleet().admits(manifest, successor.segment().members())
                     ? manifest.continuedBy(successor.segment(), manifest.epoch())
                     : manifest)
         .whenCompleteAsync(

@@ -6,6 +6,7 @@ import dev.magpie.server.fold.Folder;
 import dev.magpie.server.ingest.Ingest;
 import dev.magpie.server.placement.Keeper;
 import dev.magpie.server.placement.Tenure;
+import dev.magpie.server.placement.Weigher;
 import dev.magpie.server.publish.Publisher;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.runtime.Loop;
@@ -55,6 +56,9 @@ public final class Core {
     replays = new Replays(context, control);
     Folder.serve(context, control, groups);
     Keeper.serveAsWitness(context);
+    if (ownsShards) {
+      Weigher.start(context, control, groups::eventsOf);
+    }
     keeper =
         ownsShards
             ? new Keeper(

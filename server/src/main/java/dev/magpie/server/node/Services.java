@@ -6,13 +6,16 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Backend;
+import dev.magpie.server.api.Nodes;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.cluster.store.Metadata;
 import dev.magpie.server.cluster.voter.Voter;
+import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.placement.Drains;
 import dev.magpie.server.placement.Keeper;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.runtime.Peers;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a node does for its clients. Until it has joined, that is only to say what it waits for. */
@@ -29,6 +33,17 @@ final class Services implements Backend {
   /** The parts that exist once the node has joined. */
   record Joined(Metadata metadata, Storage storage, Core core) {}
 
+  /** Asks whether the node at an address is this one, and healthy. */
+  record Checkup(String node) implements Peers.Request<Finding> {
+    @Override
+    public Class<Finding> replyType() {
+      return Finding.class;
+    }
+  }
+
+  record Finding(boolean sound) {}
+
+  private static final long CHECKUP_MS = 1000;
   private static final long GIVE_UP_TIMEOUT_S = 20;
 
   private final NodeConfig config;
@@ -49,6 +64,14 @@ final class Services implements Backend {
 
   void begin(Joined parts) {
     joined.complete(parts);
+    peers.serve(
+        Checkup.class,
+        checkup ->
+            CompletableFuture.completedFuture(
+                new Finding(
+                    checkup.node().equals(config.id())
+                        && isWell()
+                        && parts.storage().shortSegments() == 0)));
     peers.serve(
         Survey.ReportQuery.class, query -> CompletableFuture.completedFuture(report(parts)));
   }
@@ -77,7 +100,7 @@ final class Services implements Backend {
     ClusterView view = parts().metadata().directory().view();
     return view.members().values().stream()
         .filter(
-            node -> node.has(Role.INGEST) && !node.leaving() && view.present().contains(node.id()))
+            node -> node.has(Role.INGEST) && view.stays(node) && view.present().contains(node.id()))
         .map(Member::url)
         .toList();
   }
@@ -113,26 +136,64 @@ final class Services implements Backend {
   }
 
   @Override
-  public CompletableFuture<Void> giveUpOn(String node) {
-    Joined parts = partsIfJoined();
-    if (parts != null && !parts.metadata().directory().view().members().containsKey(node)) {
-      throw new Refusal(Refusal.NOT_FOUND, null, "there is no node " + node);
-    }
-    // The voters go first, since writing the node off needs a quorum.
-    return Voter.overrule(config, peers)
-        .thenCompose(reached -> joined.copy().orTimeout(GIVE_UP_TIMEOUT_S, TimeUnit.SECONDS))
-        .thenCompose(member -> member.storage().logs().declareLost(node));
+  public Nodes nodes() {
+    return new Departures(parts().core().context(), parts().storage().logs(), config);
   }
 
   @Override
+  public CompletableFuture<Void> giveUpOn(String node) {
+    // The voters go first, since writing the node off needs a quorum.
+    return refuseIfSound(node)
+        .thenCompose(unsound -> Voter.overrule(config, peers))
+        .thenCompose(reached -> joined.copy().orTimeout(GIVE_UP_TIMEOUT_S, TimeUnit.SECONDS))
+        .thenCompose(
+            member ->
+                Drains.memberOf(member.metadata().directory().view(), node).has(Role.STORAGE)
+                    ? member.storage().logs().declareLost(node)
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  /** A node that is up with all its data is not what the cluster waits for: the name is a slip. */
+  private CompletableFuture<Void> refuseIfSound(String node) {
+    Joined parts = partsIfJoined();
+    Stream<String> address =
+        parts == null
+            ? config.voters().stream()
+                .filter(other -> other.id().equals(node))
+                .map(Endpoint::peerAddress)
+            : Stream.of(Drains.memberOf(parts.metadata().directory().view(), node).peerAddress());
+    return address
+        .findAny()
+        .map(
+            at ->
+                peers
+                    .ask(at, new Checkup(node), CHECKUP_MS)
+                    .handle((its, silence) -> its != null && its.sound()))
+        .orElse(CompletableFuture.completedFuture(false))
+        .thenAccept(
+            sound -> {
+              if (sound) {
+                throw Refusal.conflict(
+                    node
+                        + " is up and healthy, so there is nothing to give up; to take it out, drain it");
+              }
+            });
+  }
+
+  /** A node that is being drained is not, so that load balancers send it nothing more. */
+  @Override
   public boolean ready() {
+    return isWell() && !parts().metadata().directory().view().guidance().isDraining(config.id());
+  }
+
+  private boolean isWell() {
     return joined.isDone() && parts().metadata().connected() && voterWaitsFor().isEmpty();
   }
 
   @Override
   public CompletableFuture<ClusterStatus> status() {
     if (joined.isDone()) {
-      return Survey.take(parts().core(), config.copies(), ready());
+      return Survey.take(parts().core(), config.copies(), isWell());
     }
     List<String> waitingFor = new ArrayList<>(voterWaitsFor());
     waitingFor.add(config.id() + " " + obstacle);

@@ -135,6 +135,7 @@ final class Survey {
   private long storageMachinesUp() {
     return view.members().values().stream()
         .filter(node -> node.has(Role.STORAGE) && reports.containsKey(node.id()))
+        .filter(node -> !view.guidance().isDraining(node.id()))
         .map(Member::machine)
         .distinct()
         .count();
@@ -146,8 +147,10 @@ final class Survey {
         node.id(),
         node.url(),
         node.machine(),
+        node.zone(),
         node.roles().stream().sorted().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
         reports.containsKey(node.id()),
+        view.guidance().isDraining(node.id()),
         report.cpuMs(),
         report.storedBytes(),
         report.shortSegments());

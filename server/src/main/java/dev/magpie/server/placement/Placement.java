@@ -7,10 +7,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
 
 /**
  * Where each log should live and who watches over it. Every node works this out for itself from its
@@ -18,6 +21,17 @@ import java.util.Optional;
  */
 public final class Placement {
   private static final int STANDBYS = 3;
+
+  /**
+   * An owner's standbys are among this many nodes, so choosing them costs the same in any cluster.
+   */
+  private static final int NEIGHBOURS = 16;
+
+  /** Mixes the machines, whose nodes often have consecutive ids. */
+  private static final Comparator<Member> RING_ORDER =
+      Comparator.comparingLong(
+              (Member node) -> new SplittableRandom(node.id().hashCode()).nextLong())
+          .thenComparing(Member::id);
 
   private final ClusterView view;
   private final List<Member> candidates;
@@ -28,7 +42,7 @@ public final class Placement {
     this.view = view;
     this.candidates = candidates(view);
     if (!candidates.isEmpty()) {
-      balance(logs);
+      targets.putAll(Balance.targets(view, candidates, logs));
       Map<Member, List<String>> held = new HashMap<>();
       for (String log : logs) {
         Member owner = view.ownerOf(log);
@@ -36,16 +50,23 @@ public final class Placement {
           held.computeIfAbsent(owner, unused -> new ArrayList<>()).add(log);
         }
       }
-      held.forEach((owner, itsLogs) -> chooseStandbys(owner, itsLogs, held));
+      List<Member> ring = candidates.stream().sorted(RING_ORDER).toList();
+      held.forEach((owner, itsLogs) -> chooseStandbys(owner, neighboursOf(owner, ring), held));
     }
   }
 
-  /** The nodes that can be given work, in order of their ids. */
+  /**
+   * The nodes that can be given work, in order of their ids; draining ones only if no other is up.
+   */
   public static List<Member> candidates(ClusterView view) {
-    return view.members().values().stream()
-        .filter(
-            node -> node.has(Role.SHARD) && !node.leaving() && view.present().contains(node.id()))
-        .toList();
+    List<Member> up =
+        view.members().values().stream()
+            .filter(
+                node ->
+                    node.has(Role.SHARD) && !node.leaving() && view.present().contains(node.id()))
+            .toList();
+    List<Member> staying = up.stream().filter(view::stays).toList();
+    return staying.isEmpty() ? up : staying;
   }
 
   /** The id of the node that is first in line for the log. */
@@ -67,45 +88,55 @@ public final class Placement {
     return standbys.getOrDefault(log, List.of());
   }
 
-  private void balance(List<String> logs) {
-    Map<Member, List<String>> held = new LinkedHashMap<>();
-    candidates.forEach(node -> held.put(node, new ArrayList<>()));
-    List<String> homeless = new ArrayList<>();
-    for (String log : logs) {
-      held.getOrDefault(view.ownerOf(log), homeless).add(log);
-    }
-    Comparator<List<String>> bySize = Comparator.comparingInt(List::size);
-    homeless.forEach(log -> Collections.min(held.values(), bySize).add(log));
-    while (true) {
-      List<String> most = Collections.max(held.values(), bySize);
-      List<String> fewest = Collections.min(held.values(), bySize);
-      if (most.size() - fewest.size() <= 1) {
-        break;
-      }
-      fewest.add(most.remove(0));
-    }
-    held.forEach((node, itsLogs) -> itsLogs.forEach(log -> targets.put(log, node)));
-  }
-
   /**
    * Each of an owner's logs has another first standby, the least loaded first, so that the replays
    * after its death are shared out. A claim that follows this order leaves the rest as they were.
    */
-  private void chooseStandbys(Member owner, List<String> itsLogs, Map<Member, List<String>> held) {
-    List<Member> others = new ArrayList<>(candidates);
-    // Equally loaded nodes are taken from the owner on, or all owners would choose the same.
-    Collections.rotate(
-        others, -(int) others.stream().filter(node -> node.id().compareTo(owner.id()) < 0).count());
-    others.remove(owner);
-    others.sort(Comparator.comparing(node -> held.getOrDefault(node, List.of()).size()));
-    for (String log : itsLogs) {
-      standbys.put(
-          log,
-          others.stream()
-              .sorted(Comparator.comparing(node -> node.machine().equals(owner.machine())))
-              .limit(STANDBYS)
-              .toList());
+  private void chooseStandbys(Member owner, List<Member> others, Map<Member, List<String>> held) {
+    others.sort(Comparator.comparing(node -> weightOf(held.getOrDefault(node, List.of()))));
+    for (String log : held.getOrDefault(owner, List.of())) {
+      List<Member> left = new ArrayList<>(others);
+      List<Member> chosen = new ArrayList<>();
+      while (chosen.size() < STANDBYS && !left.isEmpty()) {
+        Member next =
+            Collections.min(left, Comparator.comparingInt(node -> nearness(node, owner, chosen)));
+        left.remove(next);
+        chosen.add(next);
+      }
+      standbys.put(log, List.copyOf(chosen));
       Collections.rotate(others, -1);
     }
+  }
+
+  /** The nodes that follow the owner on the ring, and more until they are on enough machines. */
+  private static List<Member> neighboursOf(Member owner, List<Member> ring) {
+    int found = Collections.binarySearch(ring, owner, RING_ORDER);
+    int start = found < 0 ? -found - 1 : found;
+    List<Member> neighbours = new ArrayList<>();
+    Set<String> machines = new HashSet<>(Set.of(owner.machine()));
+    for (int i = 0;
+        i < ring.size() && (neighbours.size() < NEIGHBOURS || machines.size() <= STANDBYS);
+        i++) {
+      Member node = ring.get((start + i) % ring.size());
+      if (!node.equals(owner) && (machines.add(node.machine()) || neighbours.size() < NEIGHBOURS)) {
+        neighbours.add(node);
+      }
+    }
+    return neighbours;
+  }
+
+  private int weightOf(List<String> logs) {
+    return logs.stream().mapToInt(view.guidance()::weightOf).sum();
+  }
+
+  /** The higher, the likelier that the node fails together with the owner or an earlier standby. */
+  private static int nearness(Member node, Member owner, List<Member> earlier) {
+    if (node.machine().equals(owner.machine())) {
+      return 3;
+    }
+    if (earlier.stream().anyMatch(other -> other.machine().equals(node.machine()))) {
+      return 2;
+    }
+    return Objects.equals(node.zone(), owner.zone()) ? 1 : 0;
   }
 }

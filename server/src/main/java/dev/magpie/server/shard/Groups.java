@@ -8,6 +8,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Peers;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -38,12 +39,14 @@ public final class Groups {
   private final Context context;
   private final LongSupplier published;
   private final AtomicReferenceArray<GroupOwner> owners;
+  private final AtomicLongArray events;
 
   /** {@code published} gives the latest window that this node knows to have a result. */
   public Groups(Context context, LongSupplier published) {
     this.context = context;
     this.published = published;
     this.owners = new AtomicReferenceArray<>(context.layout().groups());
+    this.events = new AtomicLongArray(context.layout().groups());
     Peers peers = context.peers();
     peers.serve(SealedQuery.class, query -> ask(query.group(), GroupOwner::sealed));
     peers.serve(
@@ -64,7 +67,13 @@ public final class Groups {
 
   /** Saves a batch whose events all belong to the group, and says how they were dated. */
   public CompletableFuture<OpenWindows> save(int group, Batch batch) {
+    events.addAndGet(group, batch.size());
     return ask(group, owner -> owner.save(batch));
+  }
+
+  /** How many events have come here for the group, saved or not. */
+  public long eventsOf(int group) {
+    return events.get(group);
   }
 
   /** Completes once the group has sealed the window. */

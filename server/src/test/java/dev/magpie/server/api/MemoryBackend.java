@@ -7,6 +7,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.RegionRegistry;
 import java.util.List;
 import java.util.Set;
@@ -119,6 +120,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public RegionRegistry regions() {
     return this;
+  }
+
+  @Override
+  public Nodes nodes() {
+    throw Refusal.unavailable("there is only one node");
   }
 
   @Override

@@ -2,9 +2,11 @@ package dev.magpie.server.log;
 
 import static dev.magpie.server.FreePorts.freePort;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.cluster.Role;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -24,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,18 +40,27 @@ final class StorageCluster implements AutoCloseable {
     final FaultyDocuments documents = new FaultyDocuments(metadata.documents());
     final Map<String, Link> links = new HashMap<>();
     final LedgerLogStore store;
-    private final ClusterView view;
+    private final SortedMap<String, Member> members = new TreeMap<>();
+    // While it is set, this client hears of no change.
+    volatile @Nullable Guidance stale;
 
     private Client(String id) throws IOException {
-      SortedMap<String, Member> members = new TreeMap<>();
       for (Node node : nodes.values()) {
         Link link = new Link(node.port);
         links.put(node.id, link);
         members.put(
             node.id,
-            new Member(node.id, node.machine, Set.of(Role.STORAGE), "", "", link.address(), false));
+            new Member(
+                node.id,
+                node.machine,
+                zones.get(node.id),
+                Set.of(Role.STORAGE),
+                "",
+                "",
+                link.address(),
+                false));
       }
-      view = new ClusterView(members, members.keySet(), new TreeMap<String, Ownership>());
+
       store = LedgerLogStore.embedded(id, ID, this, documents, settings);
     }
 
@@ -65,7 +78,11 @@ final class StorageCluster implements AutoCloseable {
 
     @Override
     public ClusterView view() {
-      return view;
+      return new ClusterView(
+          members,
+          members.keySet(),
+          new TreeMap<String, Ownership>(),
+          Objects.requireNonNullElse(stale, guidance));
     }
 
     @Override
@@ -80,6 +97,17 @@ final class StorageCluster implements AutoCloseable {
 
     @Override
     public CompletableFuture<Void> announce(Member self) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Guidance> amend(UnaryOperator<Guidance> change) {
+      guidance = change.apply(guidance);
+      return completedFuture(guidance);
+    }
+
+    @Override
+    public CompletableFuture<Void> expel(String node) {
       throw new UnsupportedOperationException();
     }
 
@@ -174,6 +202,8 @@ final class StorageCluster implements AutoCloseable {
   private final List<Node> replaced = new ArrayList<>();
   private final List<Client> clients = new CopyOnWriteArrayList<>();
   LogSettings settings = new LogSettings(3, LogSettings.SEGMENT_BYTES, log -> Duration.ofHours(1));
+  final Map<String, String> zones = new HashMap<>();
+  volatile Guidance guidance = Guidance.NONE;
   Duration replaceAfter = Duration.ofMinutes(5);
 
   StorageCluster(Path folder) throws Exception {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.cluster.Role;
@@ -12,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +25,8 @@ class PlacementTest {
 
   private final SortedMap<String, Member> members = new TreeMap<>();
   private final SortedMap<String, Ownership> owners = new TreeMap<>();
+
+  private Guidance guidance = Guidance.NONE;
 
   @Test
   void aJoiningNodeGetsItsShareAndNothingElseMoves() {
@@ -77,10 +82,110 @@ class PlacementTest {
     }
   }
 
+  @Test
+  void aDrainingNodeGivesUpExactlyItsOwnUnlessNoOtherIsUp() {
+    join("a", "b", "c", "d", "e");
+    settle();
+    guidance = guidance.withDrainOf("a");
+
+    assertThat(settle()).isEqualTo(4);
+    assertThat(loads()).doesNotContainKey("a");
+    members.keySet().retainAll(Set.of("a"));
+    settle();
+    assertThat(loads()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void hotLogsThatShareANodePartThoughNoSingleMoveWouldHelp() {
+    join("a", "b", "c");
+    for (int i = 0; i < LOGS.size(); i++) {
+      owners.put(LOGS.get(i), new Ownership(i < 2 ? "a" : i < 10 ? "b" : "c", 1));
+    }
+    guidance = guidance.withWeights(Map.of("log-0", 50, "log-1", 50));
+
+    assertThat(settle()).isLessThanOrEqualTo(5);
+    assertThat(ownerOf("log-0")).isNotEqualTo(ownerOf("log-1"));
+    assertThat(
+            LOGS.stream()
+                .collect(groupingBy(this::ownerOf, Collectors.summingInt(guidance::weightOf)))
+                .values())
+        .containsExactlyInAnyOrder(80, 80, 90);
+  }
+
+  @Test
+  void logsLeaveAMachineWhoseManyNodesStartedFirst() {
+    IntStream.range(0, 20).forEach(i -> join("a" + i));
+    settle();
+    IntStream.range(0, 20).forEach(i -> join("b" + i, "c" + i, "d" + i));
+    settle();
+
+    assertThat(
+            LOGS.stream().collect(groupingBy(log -> ownerOf(log).charAt(0), counting())).values())
+        .hasSize(4)
+        .allMatch(logs -> logs >= 3 && logs <= 5);
+  }
+
+  @Test
+  void movesThatAreMadeInAnyOrderComeToRestWithHotLogsApart() {
+    for (int seed = 0; seed < 2000; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      members.clear();
+      IntStream.range(0, random.nextInt(2, 12))
+          .forEach(i -> join("abcd".charAt(random.nextInt(4)) + "" + i));
+      List<String> ids = List.copyOf(members.keySet());
+      for (String log : LOGS) {
+        owners.put(log, new Ownership(ids.get(random.nextInt(1 + random.nextInt(ids.size()))), 1));
+        guidance =
+            guidance.withWeights(Map.of(log, 1 + random.nextInt(random.nextInt(5) == 0 ? 80 : 19)));
+      }
+      int moves = 0;
+      for (List<String> due = misplaced(); !due.isEmpty(); due = misplaced()) {
+        String log = due.get(random.nextInt(due.size()));
+        owners.put(log, new Ownership(placement().targetOf(log).orElseThrow().id(), 1));
+        assertThat(++moves).as("moves with seed %d", seed).isLessThanOrEqualTo(2 * LOGS.size());
+      }
+      List<String> hot = LOGS.stream().filter(log -> guidance.weightOf(log) >= 20).toList();
+      assertThat(hot.stream().map(this::ownerOf).distinct())
+          .hasSize(Math.min(hot.size(), ids.size()));
+    }
+  }
+
+  @Test
+  void amongAThousandNodesStandbysAreOnThreeOtherMachinesAndNoneHasManyLogs() {
+    IntStream.range(0, 1000).forEach(i -> join((char) ('A' + i / 25) + "" + i));
+    List<String> logs = IntStream.range(0, 257).mapToObj(i -> "log-" + i).toList();
+    List<String> ids = List.copyOf(members.keySet());
+    IntStream.range(0, 257).forEach(i -> owners.put(logs.get(i), new Ownership(ids.get(i), 1)));
+    Placement placement =
+        new Placement(new ClusterView(members, members.keySet(), owners, guidance), logs);
+
+    for (String log : logs) {
+      assertThat(placement.standbysOf(log))
+          .map(Member::machine)
+          .hasSize(3)
+          .doesNotHaveDuplicates()
+          .doesNotContain(ownerOf(log).substring(0, 1));
+    }
+    assertThat(
+            logs.stream()
+                .flatMap(log -> placement.standbysOf(log).stream())
+                .collect(groupingBy(Member::id, counting()))
+                .values())
+        .allMatch(wards -> wards <= 10);
+  }
+
+  private List<String> misplaced() {
+    Placement placement = placement();
+    return LOGS.stream()
+        .filter(log -> !placement.targetOf(log).orElseThrow().id().equals(ownerOf(log)))
+        .toList();
+  }
+
   /** A node's machine is the first letter of its id. */
   private void join(String... ids) {
     for (String id : ids) {
-      members.put(id, new Member(id, id.substring(0, 1), Set.of(Role.SHARD), "", "", "", false));
+      members.put(
+          id, new Member(id, id.substring(0, 1), null, Set.of(Role.SHARD), "", "", "", false));
     }
   }
 
@@ -96,7 +201,7 @@ class PlacementTest {
   }
 
   private Placement placement() {
-    return new Placement(new ClusterView(members, members.keySet(), owners), LOGS);
+    return new Placement(new ClusterView(members, members.keySet(), owners, guidance), LOGS);
   }
 
   private String ownerOf(String log) {

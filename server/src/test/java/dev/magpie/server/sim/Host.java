@@ -30,7 +30,7 @@ final class Host {
     this.index = index;
     this.id = "n" + index;
     Set<Role> roles = ownsShards ? Set.of(Role.INGEST, Role.SHARD) : Set.of(Role.INGEST);
-    this.member = new Member(id, "machine-" + index % 4, roles, id, id, id, false);
+    this.member = new Member(id, "machine-" + index % 4, null, roles, id, id, id, false);
     this.skewMs = scheduler.between(-50, 50);
     paused = new Spell(scheduler);
     slowCpu = new Spell(scheduler);

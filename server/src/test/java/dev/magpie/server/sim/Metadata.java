@@ -1,7 +1,10 @@
 package dev.magpie.server.sim;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Ownership;
 import java.util.HashSet;
@@ -11,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The metadata store: one truth, of which each node has a view that lags. */
 final class Metadata {
@@ -26,7 +30,9 @@ final class Metadata {
   private final Set<String> present = new HashSet<>();
   private final SortedMap<String, Ownership> owners = new TreeMap<>();
   private final SortedMap<String, Client> clients = new TreeMap<>();
-  private ClusterView truth = new ClusterView(members, present, owners);
+  private Guidance guidance = Guidance.NONE;
+  private ClusterView truth = new ClusterView(members, present, owners, guidance);
+  private boolean takesDrains = true;
   private long version;
   private long claims;
 
@@ -60,8 +66,21 @@ final class Metadata {
     return client;
   }
 
+  Guidance amend(UnaryOperator<Guidance> change) {
+    Guidance next = change.apply(guidance);
+    guidance = takesDrains || next.drains().isEmpty() ? next : guidance;
+    changed();
+    return guidance;
+  }
+
+  /** Cancels all drains, also those that are still on their way, and makes the weights even. */
+  void endGuidance() {
+    takesDrains = false;
+    amend(old -> new Guidance(old.drainsBegun(), new TreeMap<>(), new TreeMap<>()));
+  }
+
   private void changed() {
-    truth = new ClusterView(members, present, owners);
+    truth = new ClusterView(members, present, owners, guidance);
     version++;
     clients.values().forEach(Client::refreshSoon);
   }
@@ -158,6 +177,18 @@ final class Metadata {
             return true;
           };
       return call(losesReply(), write).thenAccept(written -> see(truth, version));
+    }
+
+    @Override
+    public CompletableFuture<Guidance> amend(UnaryOperator<Guidance> change) {
+      // In a future, so that a refusal reaches the caller and not the scheduler.
+      return call(losesReply(), () -> completedFuture(change).thenApply(Metadata.this::amend))
+          .thenCompose(outcome -> outcome);
+    }
+
+    @Override
+    public CompletableFuture<Void> expel(String node) {
+      throw new UnsupportedOperationException("hosts stay for the whole run");
     }
 
     private boolean losesReply() {

@@ -1,8 +1,10 @@
 package dev.magpie.server.sim;
 
 import dev.magpie.server.Context;
+import dev.magpie.server.placement.Drains;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Starts the nodes and does them harm. Each run has its own few kinds of fault, and its own pace.
@@ -13,6 +15,8 @@ final class Nemesis {
     CRASH_AT_A_WRITE,
     CRASH_OF_ALL,
     CLEAN_RESTART,
+    DRAIN,
+    UNEVEN_WEIGHTS,
     PAUSE,
     SLOW_PROCESSOR,
     ISOLATION,
@@ -71,6 +75,7 @@ final class Nemesis {
     while (anyFault.isOn()) {
       dice.runFor(anyFault.leftMs());
     }
+    world.metadata.endGuidance();
   }
 
   private void strike(Fault fault, Host host, long ms) {
@@ -85,6 +90,20 @@ final class Nemesis {
       case CLEAN_RESTART -> {
         anyFault.lastFor(4100);
         world.stop(host, () -> startAfter(host, ms));
+      }
+      case DRAIN ->
+          world.calls.askAny(
+              core -> Drains.begin(core.context().directory(), host.id, 3),
+              begun -> dice.reach(Rare.DRAIN_BEGUN),
+              refusal -> {
+                if (!refusal.retryable()) {
+                  dice.reach(Rare.DRAIN_REFUSED);
+                }
+              });
+      case UNEVEN_WEIGHTS -> {
+        String log = Context.groupLog((int) dice.between(0, world.plan.layout().groups() - 1));
+        int weight = (int) dice.between(1, 60);
+        world.metadata.amend(old -> old.withWeights(Map.of(log, weight)));
       }
       case PAUSE -> host.paused.lastFor(ms);
       case SLOW_PROCESSOR -> {

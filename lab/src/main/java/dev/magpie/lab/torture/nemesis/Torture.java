@@ -146,6 +146,7 @@ public record Torture(
           new NodeConfig(
               self,
               self.id(),
+              null,
               roles,
               dataDir,
               self.host(),

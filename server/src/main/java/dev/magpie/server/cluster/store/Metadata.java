@@ -108,7 +108,10 @@ public final class Metadata implements AutoCloseable {
     return store.connected();
   }
 
-  /** Completes if a twin took this node's id while it was paused or cut off. It must then stop. */
+  /**
+   * Completes if this node was replaced or removed while it was paused or cut off. It must then
+   * stop.
+   */
   public CompletableFuture<JoinRefused> evicted() {
     return evicted;
   }
@@ -152,6 +155,9 @@ public final class Metadata implements AutoCloseable {
   }
 
   private void enter() throws JoinRefused, InterruptedException {
+    if (stamped) {
+      persist(this::ownEntry);
+    }
     persist(presence::hold);
     persist(() -> directory.announce(config.member()).get());
     stamp();
@@ -206,13 +212,23 @@ public final class Metadata implements AutoCloseable {
   }
 
   /** A twin that has come and gone has left its own address under our id. */
-  private boolean correctAddress() throws ExecutionException, InterruptedException {
-    Document stored = store.read(StoredDirectory.MEMBERS + "/" + config.id()).get();
-    if (stored.version() == Documents.ABSENT
-        || !Json.read(stored.bytes(), Member.class).url().equals(config.url())) {
+  private boolean correctAddress() throws JoinRefused, ExecutionException, InterruptedException {
+    if (!ownEntry().url().equals(config.url())) {
       directory.announce(config.member()).get();
     }
     return true;
+  }
+
+  /** For a node that has joined before. */
+  private Member ownEntry() throws JoinRefused, ExecutionException, InterruptedException {
+    Document stored = store.read(StoredDirectory.MEMBERS + "/" + config.id()).get();
+    if (stored.version() == Documents.ABSENT) {
+      throw new JoinRefused(
+          config.id()
+              + " was removed from the cluster; to join as a new node, empty "
+              + config.dataDir());
+    }
+    return Json.read(stored.bytes(), Member.class);
   }
 
   /** A full disk must not keep a node from joining, so this is tried until it works. */

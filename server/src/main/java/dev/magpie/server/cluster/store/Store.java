@@ -166,6 +166,11 @@ final class Store implements AutoCloseable {
         : transact(Op.delete(absolute(path), version), create);
   }
 
+  /** False if it was not there. */
+  CompletableFuture<Boolean> delete(String path) {
+    return transact(Op.delete(absolute(path), -1));
+  }
+
   CompletableFuture<List<String>> children(String path) {
     return call(
         (zk, result) ->

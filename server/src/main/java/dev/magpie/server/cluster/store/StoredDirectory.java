@@ -1,10 +1,13 @@
 package dev.magpie.server.cluster.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Ownership;
 import java.util.HashSet;
@@ -12,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.apache.curator.framework.recipes.cache.ChildData;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +24,16 @@ final class StoredDirectory implements Directory {
   static final String MEMBERS = "view/members";
   static final String PRESENT = "view/present";
   static final String OWNERS = "view/owners";
+  static final String GUIDANCE = "view/guidance";
 
   private final Store store;
   private final String id;
   private final SortedMap<String, Member> members = new TreeMap<>();
   private final Set<String> present = new HashSet<>();
   private final SortedMap<String, Ownership> owners = new TreeMap<>();
-  private volatile ClusterView view = new ClusterView(members, present, owners);
+  private Guidance guidance = Guidance.NONE;
+  private int guidanceVersion = Documents.ABSENT;
+  private volatile ClusterView view = new ClusterView(members, present, owners, guidance);
 
   StoredDirectory(Store store, String id) {
     this.store = store;
@@ -64,6 +71,35 @@ final class StoredDirectory implements Directory {
     return store.overwrite(MEMBERS + "/" + id, Json.toBytes(self)).thenAccept(written -> {});
   }
 
+  @Override
+  public CompletableFuture<Guidance> amend(UnaryOperator<Guidance> change) {
+    return store
+        .readLatest(GUIDANCE)
+        .thenCompose(
+            stored -> {
+              Guidance old =
+                  stored.version() == Documents.ABSENT
+                      ? Guidance.NONE
+                      : Json.read(stored.bytes(), Guidance.class);
+              noteGuidance(old, stored.version());
+              Guidance next = change.apply(old);
+              return next.equals(old)
+                  ? completedFuture(old)
+                  : store
+                      .write(GUIDANCE, Json.toBytes(next), stored.version())
+                      .thenCompose(
+                          written ->
+                              written
+                                  ? completedFuture(noteGuidance(next, stored.version() + 1))
+                                  : amend(change));
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> expel(String node) {
+    return store.delete(MEMBERS + "/" + node).thenAccept(wasThere -> {});
+  }
+
   /** Takes in one change that the cache has seen. A removed entry is null. */
   synchronized void changed(String folder, String name, @Nullable ChildData entry) {
     if (folder.endsWith(PRESENT)) {
@@ -78,6 +114,8 @@ final class StoredDirectory implements Directory {
     } else if (folder.endsWith(OWNERS) && entry != null) {
       String owner = new String(entry.getData(), UTF_8);
       noteOwner(name, new Ownership(owner, entry.getStat().getVersion() + 1L));
+    } else if ((folder + "/" + name).endsWith(GUIDANCE) && entry != null) {
+      noteGuidance(Json.read(entry.getData(), Guidance.class), entry.getStat().getVersion());
     }
     publish();
   }
@@ -88,8 +126,17 @@ final class StoredDirectory implements Directory {
     publish();
   }
 
+  private synchronized Guidance noteGuidance(Guidance news, int version) {
+    if (version > guidanceVersion) {
+      guidance = news;
+      guidanceVersion = version;
+      publish();
+    }
+    return news;
+  }
+
   private void publish() {
-    ClusterView next = new ClusterView(members, present, owners);
+    ClusterView next = new ClusterView(members, present, owners, guidance);
     if (!next.equals(view)) {
       view = next;
     }

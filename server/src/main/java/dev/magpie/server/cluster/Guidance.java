@@ -1,0 +1,57 @@
+package dev.magpie.server.cluster;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What steers placement, beside who is up. Every node watches it, so it is small and seldom
+ * changes.
+ *
+ * @param drainsBegun how many drains were ever begun, which numbers them from 1
+ * @param drains by node, the number of its drain, until that is cancelled or the node is removed
+ * @param weights by log, its load, where that differs from {@link #EVEN}
+ */
+public record Guidance(
+    long drainsBegun, SortedMap<String, Long> drains, SortedMap<String, Integer> weights) {
+  public static final Guidance NONE = new Guidance(0, new TreeMap<>(), new TreeMap<>());
+
+  /** The weight of a group with the mean load. */
+  public static final int EVEN = 10;
+
+  public Guidance {
+    drains = Collections.unmodifiableSortedMap(new TreeMap<>(drains));
+    weights = Collections.unmodifiableSortedMap(new TreeMap<>(weights));
+  }
+
+  public boolean isDraining(String node) {
+    return drains.containsKey(node);
+  }
+
+  public int weightOf(String log) {
+    return weights.getOrDefault(log, EVEN);
+  }
+
+  public Guidance withDrainOf(String node) {
+    if (isDraining(node)) {
+      return this;
+    }
+    SortedMap<String, Long> more = new TreeMap<>(drains);
+    more.put(node, drainsBegun + 1);
+    return new Guidance(drainsBegun + 1, more, weights);
+  }
+
+  public Guidance withoutDrainOf(String node) {
+    SortedMap<String, Long> fewer = new TreeMap<>(drains);
+    fewer.remove(node);
+    return new Guidance(drainsBegun, fewer, weights);
+  }
+
+  public Guidance withWeights(Map<String, Integer> changed) {
+    SortedMap<String, Integer> all = new TreeMap<>(weights);
+    all.putAll(changed);
+    all.values().removeIf(weight -> weight == EVEN);
+    return new Guidance(drainsBegun, drains, all);
+  }
+}

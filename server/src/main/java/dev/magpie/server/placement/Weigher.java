@@ -1,0 +1,162 @@
+package dev.magpie.server.placement;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the groups' weights near their shares of the events. Only the publisher's node does so, and
+ * it asks only owners, so the cost follows the groups and not the cluster. Belongs to its loop.
+ *
+ * <p>Weights are relative, so a tide that lifts all groups changes none. One is rewritten only when
+ * it has been far off, the same way, for several rounds: noise and bursts move nothing.
+ */
+public final class Weigher {
+  record Count() implements Peers.Request<Counts> {
+    @Override
+    public Class<Counts> replyType() {
+      return Counts.class;
+    }
+  }
+
+  /** By group, the events that have come to this node since it started. */
+  record Counts(long atMs, List<Long> events) {}
+
+  private record Reading(long epoch, long atMs, long events) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Weigher.class);
+  private static final long ROUND_MS = 10_000;
+  private static final long ASK_MS = 2000;
+  private static final int ROUNDS = 3;
+  private static final int LEAST_CHANGE = 4;
+  private static final double LEAST_RELATIVE_CHANGE = 0.3;
+
+  /** What a group costs with no events. It also keeps a trickle from being taken for a skew. */
+  private static final double IDLE_EVENTS_PER_S = 1000;
+
+  private final Context context;
+  private final Loop loop;
+  private final int groups;
+  private final Map<Integer, Reading> readings = new HashMap<>();
+  private final Map<Integer, Double> rates = new HashMap<>();
+  // The weights as measured in the last rounds, if each of those heard of every group.
+  private final Deque<double[]> rounds = new ArrayDeque<>();
+
+  private Weigher(Context context, Loop loop) {
+    this.context = context;
+    this.loop = loop;
+    this.groups = context.layout().groups();
+  }
+
+  /** {@code events} counts what has come to this node for a group. */
+  public static void start(Context context, Loop loop, IntToLongFunction events) {
+    Weigher weigher = new Weigher(context, loop);
+    context
+        .peers()
+        .serve(
+            Count.class,
+            count ->
+                completedFuture(
+                    new Counts(
+                        loop.nowMs(),
+                        IntStream.range(0, weigher.groups).mapToLong(events).boxed().toList())));
+    loop.repeat(ROUND_MS, weigher::askOwners);
+  }
+
+  private void askOwners() {
+    ClusterView view = context.directory().view();
+    Member publisher = view.ownerOf(Context.RESULTS_LOG);
+    if (publisher == null || !publisher.id().equals(context.self())) {
+      readings.clear();
+      rounds.clear();
+      return;
+    }
+    Map<String, CompletableFuture<Counts>> replies = new HashMap<>();
+    for (int i = 0; i < groups; i++) {
+      int group = i;
+      String log = Context.groupLog(group);
+      Member owner = view.ownerOf(log);
+      if (owner != null) {
+        loop.after(
+            replies.computeIfAbsent(
+                owner.peerAddress(), address -> context.peers().ask(address, new Count(), ASK_MS)),
+            counts ->
+                note(
+                    group,
+                    new Reading(view.epochOf(log), counts.atMs(), counts.events().get(group))),
+            silence -> {});
+      }
+    }
+    loop.schedule(ASK_MS, this::judge);
+  }
+
+  private void note(int group, Reading now) {
+    Reading last = readings.put(group, now);
+    // Another owner, or another run of the same one, has counted from another start.
+    if (last != null
+        && last.epoch() == now.epoch()
+        && last.atMs() < now.atMs()
+        && last.events() <= now.events()) {
+      rates.put(
+          group,
+          IDLE_EVENTS_PER_S + 1000.0 * (now.events() - last.events()) / (now.atMs() - last.atMs()));
+    }
+  }
+
+  private void judge() {
+    if (rates.size() < groups) {
+      rounds.clear();
+    } else {
+      double mean = rates.values().stream().mapToDouble(rate -> rate).sum() / groups;
+      rounds.addLast(
+          IntStream.range(0, groups)
+              .mapToDouble(group -> Guidance.EVEN * rates.getOrDefault(group, mean) / mean)
+              .toArray());
+    }
+    rates.clear();
+    if (rounds.size() < ROUNDS) {
+      return;
+    }
+    Map<String, Integer> changed = changedWeights();
+    rounds.removeFirst();
+    if (!changed.isEmpty()) {
+      LOG.info("The load has shifted; new weights, where {} is even: {}", Guidance.EVEN, changed);
+      rounds.clear();
+      // If this fails, the next rounds find the same.
+      context.directory().amend(guidance -> guidance.withWeights(changed));
+    }
+  }
+
+  private Map<String, Integer> changedWeights() {
+    Guidance guidance = context.directory().view().guidance();
+    Map<String, Integer> changed = new TreeMap<>();
+    for (int i = 0; i < groups; i++) {
+      int group = i;
+      int known = guidance.weightOf(Context.groupLog(group));
+      double slack = Math.max(LEAST_CHANGE, LEAST_RELATIVE_CHANGE * known);
+      DoubleSummaryStatistics seen =
+          rounds.stream().mapToDouble(round -> round[group]).summaryStatistics();
+      if (seen.getMin() > known + slack || seen.getMax() < known - slack) {
+        changed.put(Context.groupLog(group), (int) Math.max(1, Math.round(seen.getAverage())));
+      }
+    }
+    return changed;
+  }
+}
