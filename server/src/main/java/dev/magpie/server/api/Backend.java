@@ -6,6 +6,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.otlp.SpanAttributes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ public interface Backend {
 
   /** Saves a batch, through whichever nodes own its shards. Answers within a few seconds. */
   CompletableFuture<Receipt> save(Batch batch);
+
+  SpanAttributes spanAttributes();
 
   /** The URLs of the live nodes that take events, from memory. */
   List<String> ingestUrls();

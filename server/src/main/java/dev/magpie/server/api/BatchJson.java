@@ -12,6 +12,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Refusal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -105,7 +106,8 @@ final class BatchJson {
     if (json.nextToken() != null) {
       throw invalid("holds more than one JSON value");
     }
-    return Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0));
+    return Fingerprint.checkAbsent(
+        Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0)));
   }
 
   private void readEvents() throws IOException {

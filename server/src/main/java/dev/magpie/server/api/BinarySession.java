@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Frames;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
@@ -102,7 +103,7 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   private void save(byte[] frame) {
     Batch batch;
     try {
-      batch = Batch.parse(frame);
+      batch = Fingerprint.checkAbsent(Batch.parse(frame));
     } catch (Refusal refusal) {
       long sequence = Frames.sequenceOf(frame);
       if (sequence == Frames.NO_SEQUENCE) {

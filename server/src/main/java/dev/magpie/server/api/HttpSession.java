@@ -146,7 +146,8 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
         });
   }
 
-  private void sendWhole(Response response) {
+  private void sendWhole(Response answer) {
+    Response response = Traces.forExporter(head, answer);
     HttpResponse whole =
         new DefaultFullHttpResponse(
             HTTP_1_1,

@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /** Turns failures into what callers are told. */
 final class Problems {
+  static final String TYPE = "application/problem+json";
+
   private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
   private static final long LOG_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final AtomicLong NEXT_LOG_NANOS = new AtomicLong(System.nanoTime());
@@ -49,8 +51,7 @@ final class Problems {
     if (refusal.field() != null) {
       problem.put("field", refusal.field());
     }
-    Response response =
-        Response.of(refusal.status(), "application/problem+json", Json.toBytes(problem));
+    Response response = Response.of(refusal.status(), TYPE, Json.toBytes(problem));
     return refusal.retryable() ? response.with("Retry-After", "1") : response;
   }
 

@@ -46,6 +46,8 @@ final class Routes {
     Budget replays = new Budget(limits.replays());
 
     add("POST", "/v1/events", (request, none) -> save(request));
+    Traces traces = new Traces(backend, workers);
+    add("POST", Traces.PATH, (request, none) -> traces.export(request));
     add("GET", "/v1/windows/latest", (request, none) -> results.latest());
     add("GET", "/v1/windows/*", (request, w) -> results.window(Request.window("window", w)));
     add("GET", "/v1/windows", (request, none) -> results.range(request.range()));

@@ -4,6 +4,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.otlp.SpanAttributes;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -25,7 +26,8 @@ final class ConfigReader {
   static NodeConfig read(Table file, Path folder) {
     file.only(
         ENDPOINT_KEYS
-            + " machine zone roles data_dir listen insecure voters zookeeper security storage cluster");
+            + " machine zone roles data_dir listen insecure voters zookeeper security storage cluster"
+            + " otlp");
     Table storage = file.table("storage").only("copies max_bytes replace_after bookkeeper");
     Table cluster =
         file.table("cluster")
@@ -56,6 +58,7 @@ final class ConfigReader {
         storage.parsed(
             "replace_after", Durations::parseLimitMs, NodeConfig.DEFAULT_REPLACE_AFTER_MS),
         settings(cluster),
+        spanAttributes(file.table("otlp")),
         cluster.parsed(
             "results_retention", Durations::parseLimitMs, NodeConfig.DEFAULT_RESULTS_RETENTION_MS),
         cluster.number("region_limit", NodeConfig.DEFAULT_REGION_LIMIT),
@@ -120,6 +123,14 @@ final class ConfigReader {
         cluster.parsed("grace", Durations::parseMs, 500L),
         cluster.parsed("partial_after", Durations::parseLimitMs, 8_000L),
         cluster.parsed("retention", Durations::parseLimitMs, 3_600_000L));
+  }
+
+  private static SpanAttributes spanAttributes(Table otlp) {
+    otlp.only("merchant_attribute region_attribute source_attribute");
+    return new SpanAttributes(
+        otlp.text("merchant_attribute", SpanAttributes.DEFAULT.merchant()),
+        otlp.text("region_attribute", SpanAttributes.DEFAULT.region()),
+        otlp.text("source_attribute", SpanAttributes.DEFAULT.source()));
   }
 
   private static Role role(String name) {

@@ -3,6 +3,7 @@ package dev.magpie.server.config;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
+import dev.magpie.server.otlp.SpanAttributes;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class ConfigWriter {
     }
     out.storage(config);
     out.cluster(config);
+    out.otlp(config.otlp());
     for (Endpoint voter : config.voters()) {
       out.line("\n[[voters]]");
       out.endpoint(voter);
@@ -77,6 +79,13 @@ final class ConfigWriter {
     text("retention", Durations.format(settings.retentionMs()));
     text("results_retention", Durations.format(config.resultsRetentionMs()));
     bare("region_limit", config.regionLimit());
+  }
+
+  private void otlp(SpanAttributes keys) {
+    line("\n[otlp]");
+    text("merchant_attribute", keys.merchant());
+    text("region_attribute", keys.region());
+    text("source_attribute", keys.source());
   }
 
   private void endpoint(Endpoint endpoint) {

@@ -3,6 +3,7 @@ package dev.magpie.server.config;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.otlp.SpanAttributes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -38,6 +39,7 @@ public record NodeConfig(
     long maxStoredBytes,
     long replaceAfterMs,
     ClusterSettings settings,
+    SpanAttributes otlp,
     long resultsRetentionMs,
     int regionLimit,
     @Nullable SecurityFiles security) {
@@ -102,6 +104,7 @@ public record NodeConfig(
         NO_CAP,
         DEFAULT_REPLACE_AFTER_MS,
         settings,
+        SpanAttributes.DEFAULT,
         DEFAULT_RESULTS_RETENTION_MS,
         DEFAULT_REGION_LIMIT,
         null);
@@ -124,6 +127,7 @@ public record NodeConfig(
         maxStoredBytes,
         replaceAfterMs,
         settings,
+        otlp,
         resultsRetentionMs,
         regionLimit,
         files);

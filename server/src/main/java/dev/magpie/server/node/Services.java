@@ -15,6 +15,7 @@ import dev.magpie.server.cluster.store.Metadata;
 import dev.magpie.server.cluster.voter.Voter;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.placement.Drains;
 import dev.magpie.server.placement.Keeper;
 import dev.magpie.server.publish.ResultFeed;
@@ -88,6 +89,11 @@ final class Services implements Backend {
   @Override
   public CompletableFuture<Receipt> save(Batch batch) {
     return coreAs(Role.INGEST).ingest().save(batch);
+  }
+
+  @Override
+  public SpanAttributes spanAttributes() {
+    return config.otlp();
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
@@ -42,20 +43,27 @@ final class Sessions {
   private final long shrinkAfterSeals;
   private final long forgetAfterSeals;
   private final Map<Key, Session> sessions = new HashMap<>();
+  private final Fingerprints fingerprints;
   private int redatedRuns;
 
   Sessions(ClusterSettings settings) {
     layout = settings.layout();
+    fingerprints = new Fingerprints(layout.windowMs());
     shrinkAfterSeals = IDLE_MS / layout.windowMs() + 2;
     forgetAfterSeals = shrinkAfterSeals + settings.retentionMs() / layout.windowMs() + 1;
   }
 
   /**
-   * How the batch was dated when it was saved, or null if it is not saved.
+   * How the batch was dated when it was saved, or null if it is not saved. A batch that is named by
+   * its fingerprint needs no receipt, so its dating is not kept.
    *
    * @throws Refusal if it is too old to tell
    */
   @Nullable OpenWindows datingOf(BatchId id) {
+    byte[] fingerprint = Fingerprint.of(id);
+    if (fingerprint != null) {
+      return fingerprints.contains(fingerprint) ? OpenWindows.ALL : null;
+    }
     Session session = sessions.get(new Key(id));
     if (session != null && session.hasForgotten(id.sequence())) {
       throw new Refusal(
@@ -68,6 +76,10 @@ final class Sessions {
 
   /** Throws a {@link Refusal} unless there is room to remember the batch. */
   void checkRoom(Batch batch, OpenWindows open) {
+    if (Fingerprint.of(batch.id()) != null) {
+      fingerprints.checkRoom();
+      return;
+    }
     if (sessions.size() >= MAX_SESSIONS && !sessions.containsKey(new Key(batch.id()))) {
       throw Refusal.overloaded(
           "too many sessions; a sender should keep one for as long as it runs");
@@ -79,6 +91,11 @@ final class Sessions {
 
   /** Notes a new batch, and returns what {@link #datingOf} will say of it. */
   OpenWindows add(Batch batch, OpenWindows open) {
+    byte[] fingerprint = Fingerprint.of(batch.id());
+    if (fingerprint != null) {
+      fingerprints.add(fingerprint);
+      return OpenWindows.ALL;
+    }
     OpenWindows dating = open.redatesAny(batch, layout) ? open : OpenWindows.ALL;
     Session session = sessions.computeIfAbsent(new Key(batch.id()), unused -> new Session());
     redatedRuns -= session.redatedRuns();
@@ -89,6 +106,7 @@ final class Sessions {
 
   /** To be called at each seal, before its checkpoint. */
   void age() {
+    fingerprints.age();
     for (Iterator<Session> all = sessions.values().iterator(); all.hasNext(); ) {
       Session session = all.next();
       long idleSeals = session.age();
@@ -104,7 +122,7 @@ final class Sessions {
 
   /** The whole table, in at least one part. Each fits an entry, and can be loaded by itself. */
   List<byte[]> checkpoint() {
-    List<byte[]> parts = new ArrayList<>();
+    List<byte[]> parts = new ArrayList<>(fingerprints.checkpoint());
     ByteSink part = new ByteSink(1024);
     for (Map.Entry<Key, Session> session : sessions.entrySet()) {
       if (part.size() >= Entry.FULL_BYTES) {
@@ -119,6 +137,10 @@ final class Sessions {
   }
 
   void load(byte[] part) {
+    if (Fingerprints.isPart(part)) {
+      fingerprints.load(part);
+      return;
+    }
     for (ByteSource in = new ByteSource(part); in.hasMore(); ) {
       Key key = new Key(in.text(), in.text());
       Session session = Session.readFrom(in);

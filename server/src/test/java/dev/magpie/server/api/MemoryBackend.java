@@ -9,6 +9,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.otlp.SpanAttributes;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -63,6 +64,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
     CompletableFuture<Receipt> receipt = saver.apply(batch);
     received.add(batch);
     return receipt;
+  }
+
+  @Override
+  public SpanAttributes spanAttributes() {
+    return SpanAttributes.DEFAULT;
   }
 
   @Override

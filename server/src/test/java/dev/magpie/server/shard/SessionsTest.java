@@ -8,12 +8,15 @@ import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +105,51 @@ class SessionsTest {
     assertRefused(() -> sessions.checkRoom(batch("new", 0, 0, 10), OPEN), Refusal.OVERLOADED);
     sessions.checkRoom(batch("s7", 1, 0, 10), OPEN);
     assertThat(sessions.datingOf(id("s0", 0))).isNotNull();
+  }
+
+  @Test
+  void aFingerprintIsRememberedForSixMinutesAndTakesNoSession() {
+    Random random = new Random(11);
+    List<Batch> early = Stream.generate(() -> export(random)).limit(3000).toList();
+    early.forEach(batch -> sessions.add(batch, OPEN));
+    sessions.add(batch("s", 6, 0, 10), OPEN);
+    reload();
+    age(3);
+    Batch late = export(random);
+    sessions.add(late, OPEN);
+    age(4);
+
+    assertThat(early).allMatch(batch -> sessions.datingOf(batch.id()) != null);
+    assertThat(Stream.generate(() -> export(random)).limit(3000))
+        .allMatch(batch -> sessions.datingOf(batch.id()) == null);
+    age(1);
+    assertThat(early).allMatch(batch -> sessions.datingOf(batch.id()) == null);
+    assertThat(sessions.datingOf(late.id())).isNotNull();
+    assertThat(sessions.datingOf(id("s", 6))).isNotNull();
+  }
+
+  @Test
+  void aFullTableOfFingerprintsRefusesExportsAloneUntilItAges() {
+    Random random = new Random(12);
+    Batch first = export(random);
+    sessions.add(first, OPEN);
+    for (int i = 1; i < Fingerprints.MAX; i++) {
+      sessions.add(export(random), OPEN);
+    }
+    assertThat(sessions.checkpoint()).allMatch(part -> part.length < 2 * Entry.FULL_BYTES);
+    reload();
+
+    assertRefused(() -> sessions.checkRoom(export(random), OPEN), Refusal.OVERLOADED);
+    assertThat(sessions.datingOf(first.id())).isNotNull();
+    sessions.checkRoom(batch("new", 0, 0, 10), OPEN);
+    age(8);
+    sessions.checkRoom(export(random), OPEN);
+  }
+
+  private static Batch export(Random random) {
+    byte[] digest = new byte[Fingerprint.BYTES];
+    random.nextBytes(digest);
+    return Batch.of(Fingerprint.toId("api-1", digest), List.of(new Event(0, "m", "r", 1)));
   }
 
   private void age(int seals) {

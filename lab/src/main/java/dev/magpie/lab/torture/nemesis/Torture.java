@@ -13,6 +13,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.otlp.SpanAttributes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -158,6 +159,7 @@ public record Torture(
               NodeConfig.NO_CAP,
               REPLACE_AFTER_MS,
               settings,
+              SpanAttributes.DEFAULT,
               NodeConfig.DEFAULT_RESULTS_RETENTION_MS,
               NodeConfig.DEFAULT_REGION_LIMIT,
               null);

@@ -1,0 +1,81 @@
+package dev.magpie.server.api;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.otlp.Encoding;
+import dev.magpie.server.otlp.Export;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** OpenTelemetry's OTLP/HTTP, for traces. */
+record Traces(Backend backend, Executor workers) {
+  static final String PATH = "/v1/traces";
+
+  private static final Pattern TARGET = Pattern.compile("(https?://[^/]*)?" + PATH + "(\\?.*)?");
+
+  /**
+   * Succeeds only when every batch is durable or refused for good. Otherwise the exporter sends all
+   * again, and what was saved the first time is recognised.
+   */
+  CompletableFuture<Response> export(Request request) {
+    Encoding encoding = encodingOf(request.headers());
+    if (encoding == null) {
+      throw new Refusal(
+          415, "Content-Type", "Content-Type must be application/x-protobuf or application/json");
+    }
+    return supplyAsync(
+            () -> Export.read(encoding, request.content(), backend.spanAttributes()), workers)
+        .thenCompose(export -> saveAll(export).thenApply(saved -> success(encoding, export)));
+  }
+
+  private CompletableFuture<Void> saveAll(Export export) {
+    return CompletableFuture.allOf(
+        export.batches().stream()
+            .map(batch -> save(batch, export))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> save(Batch batch, Export export) {
+    return backend
+        .save(batch)
+        .exceptionally(
+            failure -> {
+              Refusal refusal = Problems.refusalOf(failure);
+              if (refusal.status() != Refusal.INVALID) {
+                throw refusal;
+              }
+              export.reject(batch.size(), refusal.detail());
+              return null;
+            });
+  }
+
+  private static Response success(Encoding encoding, Export export) {
+    byte[] body = encoding.success(export.rejected(), export.reason());
+    return Response.of(200, encoding.contentType(), body);
+  }
+
+  /** An exporter is told of any problem in OTLP's form. Other answers stay as they are. */
+  static Response forExporter(HttpRequest head, Response response) {
+    if (!Problems.TYPE.equals(response.headers().get("Content-Type"))
+        || !TARGET.matcher(head.uri()).matches()) {
+      return response;
+    }
+    Encoding encoding = requireNonNullElse(encodingOf(head.headers()), Encoding.JSON);
+    String detail = Json.read(response.bytes(), JsonNode.class).path("detail").asText();
+    return new Response(response.status(), response.headers(), encoding.failure(detail), null)
+        .with("Content-Type", encoding.contentType());
+  }
+
+  private static @Nullable Encoding encodingOf(HttpHeaders headers) {
+    return Encoding.of(headers.get("Content-Type", ""));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.magpie.server.otlp;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** OTLP's binary encoding. */
+final class ProtobufDecoder implements Decoder {
+  private final CodedInputStream in;
+  private final int size;
+  private boolean begun;
+
+  ProtobufDecoder(byte[] body) {
+    in = CodedInputStream.newInstance(body);
+    in.enableAliasing(true);
+    size = body.length;
+  }
+
+  @Override
+  public void message(List<Field> wanted, Visitor visitor) throws IOException {
+    // Only the outermost message has no length before it.
+    int outerLimit = in.pushLimit(begun ? in.readRawVarint32() : size);
+    begun = true;
+    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+      Field field = withTag(wanted, tag);
+      if (field != null) {
+        visitor.visit(field);
+      } else if (!in.skipField(tag)) {
+        throw new IOException("a group ends that never began");
+      }
+    }
+    in.popLimit(outerLimit);
+  }
+
+  private static @Nullable Field withTag(List<Field> fields, int tag) {
+    for (Field field : fields) {
+      if (field.tag == tag) {
+        return field;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public String text() throws IOException {
+    ByteString bytes = in.readBytes();
+    return bytes.isValidUtf8() ? bytes.toStringUtf8() : "";
+  }
+
+  @Override
+  public long number() throws IOException {
+    return WireFormat.getTagWireType(in.getLastTag()) == WireFormat.WIRETYPE_FIXED64
+        ? in.readFixed64()
+        : in.readInt64();
+  }
+
+  @Override
+  public byte[] id() throws IOException {
+    return in.readByteArray();
+  }
+}

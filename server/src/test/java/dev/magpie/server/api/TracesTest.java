@@ -1,0 +1,306 @@
+package dev.magpie.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.otlp.Encoding;
+import dev.magpie.server.otlp.Export;
+import dev.magpie.server.otlp.SpanAttributes;
+import io.opentelemetry.proto.collector.trace.v1.ExportTracePartialSuccess;
+import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
+import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceResponse;
+import io.opentelemetry.proto.common.v1.AnyValue;
+import io.opentelemetry.proto.common.v1.KeyValue;
+import io.opentelemetry.proto.resource.v1.Resource;
+import io.opentelemetry.proto.trace.v1.ResourceSpans;
+import io.opentelemetry.proto.trace.v1.ScopeSpans;
+import io.opentelemetry.proto.trace.v1.Span;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Binary requests are written, and answers read, by OpenTelemetry's own generated classes. */
+class TracesTest extends ServedApi {
+  private static final String PROTOBUF = "application/x-protobuf";
+  private static final String JSON = "application/json";
+  private static final long START_NANOS = 1_799_000_000_123_456_789L;
+  private static final byte[] ONE_SPAN = export(resource("api-1", "eu", span(1, "acct")));
+  private static final String ONE_SPAN_JSON =
+      """
+      {"future": [{"x": 1}], "resourceSpans": [{
+        "scopeSpans": [{"scope": null, "spans": [{
+          "traceId": "4A4A4A4A4A4A4A4A4a4a4a4a4a4a4a4a", "spanId": "3030303030303031", "kind": 2,
+          "startTimeUnixNano": "1799000000123456789", "endTimeUnixNano": 1799000000131722788,
+          "attributes": [{"value": {"stringValue": "acct"}, "key": "merchant.id"}]}]}],
+        "resource": {"attributes": [
+          {"key": "service.instance.id", "value": {"stringValue": "api-1"}},
+          {"key": "cloud.region", "value": {"stringValue": "eu"}}]}}]}""";
+
+  @Test
+  void bothEncodingsGiveTheSameBatchUnderTheSameName() throws Exception {
+    HttpResponse<byte[]> binary = post(PROTOBUF, gzip(ONE_SPAN), "gzip");
+    HttpResponse<byte[]> json = post(JSON + "; charset=utf-8", ONE_SPAN_JSON.getBytes(UTF_8));
+
+    assertThat(bodyOf(binary, 200, PROTOBUF)).isEmpty();
+    assertThat(bodyOf(json, 200, JSON)).asString(UTF_8).isEqualTo("{}");
+    Batch batch = backend.received.remove();
+    assertThat(batch.id().source()).isEqualTo("api-1");
+    assertThat(batch.events()).containsExactly(new Event(1_799_000_000_131L, "acct", "eu", 8265));
+    assertThat(backend.received.remove().bytes()).isEqualTo(batch.bytes());
+  }
+
+  @Test
+  void anyOtherSpanOrSourceGivesAnotherName() {
+    List<BatchId> ids =
+        List.of(
+                ONE_SPAN,
+                export(resource("api-2", "eu", span(1, "acct"))),
+                export(resource("api-1", "us", span(1, "acct"))),
+                export(resource("api-1", "eu", span(2, "acct"))),
+                export(resource("api-1", "eu", span(1, "other"))),
+                export(resource("api-1", "eu", span(1, "acct").clearTraceId())),
+                export(resource("api-1", "eu", span(1, "acct"), span(1, "acct"))),
+                export(
+                    resource("api-1", "eu", span(1, "acct").setStartTimeUnixNano(START_NANOS - 1))))
+            .stream()
+            .map(body -> read(body).batches().get(0).id())
+            .toList();
+
+    assertThat(ids).extracting(BatchId::session).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aLargeExportIsSplitAndEqualPartsAreNotTakenForRetries() {
+    Span.Builder[] spans =
+        Collections.nCopies(60_000, span(1, "m".repeat(128))).toArray(Span.Builder[]::new);
+    List<Batch> batches = read(export(resource("api-1", "eu", spans))).batches();
+
+    assertThat(batches.stream().mapToInt(Batch::size).sum()).isEqualTo(60_000);
+    assertThat(batches).extracting(Batch::id).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void exportsWithoutASourceAreSpread() {
+    assertThat(
+            IntStream.range(0, 200)
+                .mapToObj(i -> read(export(resource("", "eu", span(i, "acct")))).batches().get(0))
+                .map(batch -> batch.id().source())
+                .distinct())
+        .hasSizeGreaterThan(100);
+  }
+
+  @Test
+  void unusableServerSpansAreCountedAndTheRestIsSaved() throws Exception {
+    KeyValue.Builder numbered = attribute("merchant.id", "");
+    numbered.getValueBuilder().setIntValue(42);
+    backend.saver =
+        batch ->
+            batch.regions().contains("mars")
+                ? failedFuture(Refusal.invalid("region", "is not on the list"))
+                : completedFuture(new Receipt(batch.size(), List.of()));
+    byte[] body =
+        export(
+            resource(
+                "api-1",
+                "eu",
+                span(1, "acct").clearAttributes(),
+                span(2, "acct").addAttributes(attribute("cloud.region", "us")),
+                span(3, "x".repeat(129)),
+                span(4, "acct").setEndTimeUnixNano(START_NANOS - 1),
+                span(5, "acct").setKind(Span.SpanKind.SPAN_KIND_CLIENT),
+                span(6, "acct").setAttributes(0, numbered)),
+            resource("api-2", "mars", span(7, "acct"), span(8, "acct")));
+
+    ExportTracePartialSuccess partial =
+        ExportTraceServiceResponse.parseFrom(bodyOf(post(PROTOBUF, body), 200, PROTOBUF))
+            .getPartialSuccess();
+
+    assertThat(partial.getRejectedSpans()).isEqualTo(5);
+    assertThat(partial.getErrorMessage()).contains("merchant.id is missing");
+    assertThat(backend.received.remove().events())
+        .extracting(event -> event.merchant() + " " + event.region())
+        .containsExactly("acct us", "42 eu");
+  }
+
+  @Test
+  void aNameThatIsNotUtf8IsRejected() throws Exception {
+    byte[] body = ONE_SPAN_JSON.getBytes(UTF_8);
+    body[ONE_SPAN_JSON.indexOf("acct")] = (byte) 0xFF;
+
+    JsonNode answer = Json.MAPPER.readTree(bodyOf(post(JSON, body), 200, JSON));
+
+    assertThat(answer.at("/partialSuccess/rejectedSpans").textValue()).isEqualTo("1");
+    assertThat(backend.received).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {429, 503})
+  void oneUnknownOutcomeMakesTheExporterRetry(int status) throws Exception {
+    backend.saver =
+        batch ->
+            switch (batch.id().source()) {
+              case "api-1" -> failedFuture(Refusal.invalid("region", "is not on the list"));
+              case "api-2" -> failedFuture(new Refusal(status, null, "not now"));
+              default -> completedFuture(new Receipt(batch.size(), List.of()));
+            };
+    Span.Builder span = span(1, "acct");
+    HttpResponse<byte[]> answer =
+        post(
+            PROTOBUF,
+            export(
+                resource("api-1", "eu", span),
+                resource("api-2", "eu", span),
+                resource("api-3", "eu", span)));
+
+    assertThat(messageOf(answer, status)).isEqualTo("not now");
+    assertThat(answer.headers().firstValue("Retry-After")).hasValue("1");
+  }
+
+  @Test
+  void refusalsHaveTheFormThatExportersRead() throws Exception {
+    byte[] bomb = gzip(new byte[Request.MAX_BODY_BYTES + 1]);
+    Span.Builder tiny = Span.newBuilder().setKind(Span.SpanKind.SPAN_KIND_SERVER);
+    byte[] crowd =
+        export(
+            resource("a", "eu", Collections.nCopies(100_001, tiny).toArray(Span.Builder[]::new)));
+
+    assertThat(messageOf(post(PROTOBUF, Arrays.copyOf(ONE_SPAN, 50)), 400))
+        .contains("not an export");
+    assertThat(messageOf(post(PROTOBUF, ONE_SPAN, "gzip"), 400)).contains("gzip");
+    assertThat(messageOf(post(PROTOBUF, bomb, "gzip"), 413)).contains("bytes");
+    assertThat(messageOf(post(PROTOBUF, crowd), 413)).contains("server spans");
+    assertThat(bodyOf(post("text/plain", ONE_SPAN), 415, JSON)).asString(UTF_8).contains("message");
+    byte[] named = ONE_SPAN_JSON.replace("\"kind\": 2", "\"kind\": \"SERVER\"").getBytes(UTF_8);
+    assertThat(bodyOf(post(JSON, named), 400, JSON)).asString(UTF_8).contains("spans/0/kind");
+    assertThat(backend.received).isEmpty();
+  }
+
+  @Test
+  void anEmptyExportSucceeds() throws Exception {
+    bodyOf(post(PROTOBUF, new byte[0]), 200, PROTOBUF);
+    bodyOf(post(JSON, "{}".getBytes(UTF_8)), 200, JSON);
+  }
+
+  @Test
+  void aClientCannotPassItsBatchOffAsAnExport() throws Exception {
+    String session = read(ONE_SPAN).batches().get(0).id().session();
+    String batch = batchJson(0, 1).replace("\"s\"", '"' + session + '"');
+
+    assertThat(problem(400, call("POST", "/v1/events", batch)).path("field").asText())
+        .isEqualTo("session");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damagedBodiesAreReadOrRefused(Encoding encoding) {
+    Random random = new Random(5);
+    byte[] whole = encoding == Encoding.JSON ? ONE_SPAN_JSON.getBytes(UTF_8) : ONE_SPAN;
+    for (int i = 0; i < 30_000; i++) {
+      byte[] body =
+          Arrays.copyOf(whole, i % 5 == 0 ? 1 + random.nextInt(whole.length) : whole.length);
+      for (int flips = random.nextInt(4); flips >= 0; flips--) {
+        body[random.nextInt(body.length)] = (byte) random.nextInt();
+      }
+      try {
+        Export export = Export.read(encoding, body, SpanAttributes.DEFAULT);
+        assertThat(export.batches()).hasSizeLessThan(2);
+      } catch (Refusal refusal) {
+        assertThat(refusal.status()).isEqualTo(400);
+      }
+    }
+  }
+
+  private static Export read(byte[] body) {
+    return Export.read(Encoding.PROTOBUF, body, SpanAttributes.DEFAULT);
+  }
+
+  private HttpResponse<byte[]> post(String type, byte[] body) throws Exception {
+    return post(type, body, "identity");
+  }
+
+  private HttpResponse<byte[]> post(String type, byte[] body, String coding) throws Exception {
+    return HTTP.send(
+        at("/v1/traces")
+            .headers("Content-Type", type, "Content-Encoding", coding)
+            .POST(BodyPublishers.ofByteArray(body))
+            .build(),
+        BodyHandlers.ofByteArray());
+  }
+
+  private static byte[] bodyOf(HttpResponse<byte[]> answer, int status, String type) {
+    assertThat(answer.statusCode()).as(new String(answer.body(), UTF_8)).isEqualTo(status);
+    assertThat(answer.headers().firstValue("Content-Type")).hasValue(type);
+    return answer.body();
+  }
+
+  /** The second field of a {@code google.rpc.Status}. */
+  private static String messageOf(HttpResponse<byte[]> answer, int status) throws Exception {
+    UnknownFieldSet fields = UnknownFieldSet.parseFrom(bodyOf(answer, status, PROTOBUF));
+    return fields.getField(2).getLengthDelimitedList().get(0).toStringUtf8();
+  }
+
+  private static byte[] gzip(byte[] bytes) throws Exception {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(packed)) {
+      out.write(bytes);
+    }
+    return packed.toByteArray();
+  }
+
+  private static byte[] export(ResourceSpans... resources) {
+    return ExportTraceServiceRequest.newBuilder()
+        .addAllResourceSpans(List.of(resources))
+        .build()
+        .toByteArray();
+  }
+
+  private static ResourceSpans resource(String source, String region, Span.Builder... spans) {
+    ScopeSpans.Builder scope = ScopeSpans.newBuilder();
+    Arrays.stream(spans).forEach(scope::addSpans);
+    return ResourceSpans.newBuilder()
+        .setResource(
+            Resource.newBuilder()
+                .addAttributes(attribute("service.instance.id", source))
+                .addAttributes(attribute("cloud.region", region)))
+        .addScopeSpans(scope)
+        .build();
+  }
+
+  private static Span.Builder span(int id, String merchant) {
+    return Span.newBuilder()
+        .setTraceId(ByteString.copyFromUtf8("J".repeat(16)))
+        .setSpanId(ByteString.copyFromUtf8("%08d".formatted(id)))
+        .setName("POST /charges")
+        .setKind(Span.SpanKind.SPAN_KIND_SERVER)
+        .setStartTimeUnixNano(START_NANOS)
+        .setEndTimeUnixNano(START_NANOS + 8_265_999)
+        .addAttributes(attribute("merchant.id", merchant));
+  }
+
+  private static KeyValue.Builder attribute(String key, String value) {
+    return KeyValue.newBuilder().setKey(key).setValue(AnyValue.newBuilder().setStringValue(value));
+  }
+}
