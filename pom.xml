@@ -277,6 +277,13 @@
         <google-java-format.version>1.30.0</google-java-format.version>
       </properties>
     </profile>
+    <!-- For scripts/peer. -->
+    <profile>
+      <id>peer</id>
+      <modules>
+        <module>peer</module>
+      </modules>
+    </profile>
     <!-- For scripts/fuzz. -->
     <profile>
       <id>fuzz</id>

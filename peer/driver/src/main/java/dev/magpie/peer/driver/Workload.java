@@ -1,0 +1,67 @@
+package dev.magpie.peer.driver;
+
+import dev.magpie.lab.traffic.Mix;
+import dev.magpie.lab.traffic.Traffic;
+import picocli.CommandLine.Option;
+
+/**
+ * Fixes every event of a run, its time too, so that the checker can make them all again. The rate
+ * rises evenly at first, so that no side starts with a backlog from its cold code.
+ */
+final class Workload {
+  static final int TICK_MS = 10;
+
+  private static final double RAMP_MS = 20_000;
+
+  @Option(names = "--rate", required = true, description = "Events a second, of all parts.")
+  long rate;
+
+  @Option(names = "--sources", required = true)
+  int sources;
+
+  @Option(names = "--seed", required = true)
+  long seed;
+
+  @Option(names = "--from", required = true, description = "A window's start, in ms since 1970.")
+  long fromMs;
+
+  @Option(names = "--to", required = true, description = "When the events end.")
+  long toMs;
+
+  /** Takes one source's events, in order of time. */
+  interface Recorder {
+    void record(long timeMs, String merchant, String region, long latencyUs);
+  }
+
+  Traffic traffic() {
+    return new Traffic(Mix.REFERENCE.withSources(sources), seed);
+  }
+
+  /** One source's events. Each tick must be asked for once, in order. */
+  final class Source {
+    private final int index;
+    private final Traffic.Generator draws;
+    private final double perTick;
+    private double owed;
+
+    Source(Traffic traffic, int index) {
+      this.index = index;
+      draws = traffic.generator(index);
+      perTick = rate * traffic.sourceShare(index) * TICK_MS / 1000;
+      owed = (double) index / sources;
+    }
+
+    /** Returns how many events there were. */
+    int play(long tickMs, Recorder recorder) {
+      owed += perTick * Math.min(1, (tickMs - fromMs) / RAMP_MS);
+      int due = (int) owed;
+      owed -= due;
+      for (int i = 0; i < due; i++) {
+        draws.next(index);
+        long timeMs = tickMs + (long) i * TICK_MS / due;
+        recorder.record(timeMs, draws.merchant(), draws.region(), draws.latencyUs());
+      }
+      return due;
+    }
+  }
+}

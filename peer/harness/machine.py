@@ -1,0 +1,123 @@
+"""One server's or loader's share of a plan. Started again after a power cut, it rejoins the run."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+
+import plan as plans
+import sides
+
+TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+# Loaders wait this long, so that the servers are listening.
+LOADER_DELAY_S = 10
+
+
+def follow(plan, role, index, data, out):
+    for run in plans.runs_of(plan):
+        if time.time() < run.load_to:
+            plans.sleep_until(run.begin)
+            Machine(plan, run, role, index, data, out).work()
+
+
+class Machine:
+    def __init__(self, plan, run, role, index, data, out):
+        self.run, self.role, self.index = run, role, index
+        self.folder = data / f"{run.name}-{role}{index}"
+        self.out = out / run.name / f"{role}{index}"
+        self.folder.mkdir(parents=True, exist_ok=True)
+        self.out.mkdir(parents=True, exist_ok=True)
+        self.side = sides.of(plan, run, self.folder)
+        self.commands = {}
+        self.processes = {}
+        self.log_sizes = {}
+        self.down_until = 0
+
+    def work(self):
+        threading.Thread(target=self.start_all, daemon=True).start()
+        try:
+            with open(self.out / "meter.jsonl", "a", buffering=1) as meter:
+                while time.time() < self.run.end:
+                    plans.sleep_until(int(time.time()) + 1)
+                    print(json.dumps(self.sample()), file=meter)
+                    self.revive()
+        finally:
+            self.down_until = float("inf")
+            self.stop()
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+    def start_all(self):
+        if self.role == "loader":
+            plans.sleep_until(self.run.begin + LOADER_DELAY_S)
+        for name, command in getattr(self.side, self.role)(self.index):
+            self.commands[name] = command
+            self.start(name)
+        for fault in self.run.faults:
+            mine = (self.role, self.index) == ("server", fault["server"])
+            if mine and fault["kind"] in plans.LOCAL_FAULTS and time.time() < fault["at"]:
+                self.suffer(fault)
+
+    def start(self, name):
+        if time.time() < self.down_until:
+            return
+        with open(self.out / f"{name}.out", "a") as out, open(self.out / f"{name}.log", "a") as log:
+            self.processes[name] = subprocess.Popen(self.commands[name], stdout=out, stderr=log)
+
+    def revive(self):
+        """As a service manager would."""
+        for name, process in list(self.processes.items()):
+            if self.role == "server" and process.poll() is not None:
+                self.start(name)
+
+    def suffer(self, fault):
+        plans.sleep_until(fault["at"])
+        self.down_until = fault["at"] + fault["seconds"]
+        self.send(signal.SIGKILL if fault["kind"] == "kill" else signal.SIGSTOP)
+        plans.sleep_until(self.down_until)
+        self.send(signal.SIGCONT)
+
+    def send(self, number):
+        for process in list(self.processes.values()):
+            process.send_signal(number)
+
+    def stop(self):
+        self.send(signal.SIGKILL)
+        for process in self.processes.values():
+            process.wait()
+
+    def sample(self):
+        processes = {}
+        for name, process in list(self.processes.items()):
+            if process.poll() is None:
+                processes[name] = usage(process.pid)
+        return {"time": time.time(), "processes": processes, "stored": self.stored(), "busy": busy_seconds()}
+
+    def stored(self):
+        """All that was ever written to Kafka's segments or BookKeeper's entry logs, which both end in .log."""
+        for folder, _, names in os.walk(self.folder / "data"):
+            for path in (os.path.join(folder, name) for name in names if name.endswith(".log")):
+                try:
+                    self.log_sizes[path] = os.path.getsize(path)
+                except FileNotFoundError:
+                    pass
+        return sum(self.log_sizes.values())
+
+
+def usage(pid):
+    with open(f"/proc/{pid}/stat") as stat:
+        fields = stat.read().rpartition(")")[2].split()
+    return {
+        "pid": pid,
+        "cpu": (int(fields[11]) + int(fields[12])) / TICKS_PER_S,
+        "mb": int(fields[21]) * os.sysconf("SC_PAGE_SIZE") >> 20,
+    }
+
+
+def busy_seconds():
+    """The whole machine's, with the kernel's own threads and every other program."""
+    with open("/proc/stat") as stat:
+        user, nice, system, _, _, irq, soft_irq = map(int, stat.readline().split()[1:8])
+    return (user + nice + system + irq + soft_irq) / TICKS_PER_S

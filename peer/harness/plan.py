@@ -1,0 +1,90 @@
+"""A series of runs with fixed times, so that machines can follow it without talking to each other."""
+
+import random
+import time
+from types import SimpleNamespace
+
+WINDOW_S = 10
+# After the load ends: the last acks, and then stopping everything.
+ACKS_S = 4
+STOP_S = 3
+# A fault falls after a window has ended, and before its result can be out.
+FAULT_OFFSETS_S = (0.0, 0.4)
+LOCAL_FAULTS = ("kill", "pause")
+
+
+def make(args):
+    """Takes the variants in turn, again and again, with a new seed for each round."""
+    draw = random.SystemRandom()
+    runs = []
+    begin = time.time() + args.delay
+    for _ in range(args.rounds):
+        seed = draw.randrange(1 << 30)
+        for variant in args.variants:
+            run = _run(args, variant, seed, begin)
+            run["name"] = f"{int(begin)}-{len(runs)}"
+            runs.append(run)
+            begin = run["end"] + STOP_S
+    return {
+        "servers": args.servers,
+        "loaders": args.loaders,
+        "port": args.port,
+        "magpies": dict(pair.split("=", 1) for pair in args.magpie),
+        "runs": runs,
+    }
+
+
+def _run(args, variant, seed, begin):
+    name, *changes = variant.split(",")
+    changes = dict(change.split("=", 1) for change in changes)
+    own = lambda key: int(float(changes.pop(key, getattr(args, key))))
+    load_from = _whole(begin + own("startup"))
+    measure_from = load_from + _whole(own("warmup"))
+    faults = _faults(args, measure_from, random.Random(seed))
+    duration = own("duration")
+    measure_to = measure_from + _whole(len(faults) * args.fault_gap or duration)
+    # An event-time window closes only when later events come.
+    load_to = measure_to + 2
+    return {
+        "variant": variant,
+        "side": name,
+        "seed": seed,
+        "rate": own("rate"),
+        "sources": own("sources"),
+        "partitions": own("partitions"),
+        "parallelism": own("parallelism"),
+        "changes": changes,
+        "faults": faults,
+        "begin": begin,
+        "load_from": load_from,
+        "measure_from": measure_from,
+        "measure_to": measure_to,
+        "load_to": load_to,
+        "end": load_to + ACKS_S,
+    }
+
+
+def _faults(args, start, draw):
+    """Never the last server: it has Flink's job manager, which has no standby here."""
+    targets = len(args.servers) - 1
+    return [
+        {
+            "kind": kind,
+            "server": (i + i // targets) % targets,
+            "at": start + WINDOW_S + i * args.fault_gap + round(draw.uniform(*FAULT_OFFSETS_S), 2),
+            "seconds": args.fault_length,
+        }
+        for i, kind in enumerate(args.faults)
+    ]
+
+
+def _whole(seconds):
+    return int(-(-seconds // WINDOW_S) * WINDOW_S)
+
+
+def runs_of(plan):
+    return [SimpleNamespace(**run) for run in plan["runs"]]
+
+
+def sleep_until(moment):
+    time.sleep(max(0, moment - time.time()))

@@ -1,0 +1,101 @@
+"""Turns what the machines wrote into one record for each run."""
+
+import json
+import subprocess
+from collections import Counter
+
+import plan as plans
+import sides
+
+# A run keeps up if every event is acknowledged, and neither acks nor results fall further behind than this.
+SUSTAINED_ACK_MS = 1000
+SUSTAINED_FRESHNESS_MS = 3000
+
+
+def record(plan, run, outs):
+    """outs are the machines' output folders, or one that holds all of theirs."""
+    folders = sorted(folder for out in outs for folder in (out / run.name).glob("*/"))
+    senders = [_lines(folder / "senders.out") for folder in folders if folder.name.startswith("loader")]
+    sent = [lines[0] for lines in senders if lines]
+    acks = sum((Counter({int(ms): n for ms, n in part["ack_ms"].items()}) for part in sent), Counter())
+    windows = _windows(run, folders)
+    first = run.measure_from // plans.WINDOW_S
+    measured = [window for window in windows if window["window"] >= first]
+    result = {
+        **{key: getattr(run, key) for key in ("name", "variant", "side", "seed", "rate", "sources")},
+        "all_acked": len(sent) == len(plan["loaders"]) and all(part["all_acked"] for part in sent),
+        "ack_ms": [_percentile(acks, 0.5), _percentile(acks, 0.99)],
+        "sender_lag_ms": max((part["lag_ms"] for part in sent), default=None),
+        **_costs(run, folders, sum(part["acked"] for part in sent)),
+        "first_measured": first,
+        "missing_windows": run.measure_to // plans.WINDOW_S - first - len(measured),
+        "faults": [{**fault, "freshness_ms": _after(fault, run, windows)} for fault in run.faults],
+        "windows": windows,
+    }
+    result["sustained"] = (
+        result["all_acked"]
+        and not result["missing_windows"]
+        and result["ack_ms"][1] <= SUSTAINED_ACK_MS
+        and all(window["freshness_ms"] <= SUSTAINED_FRESHNESS_MS for window in measured)
+    )
+    return result
+
+
+def _lines(path):
+    return [json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")] if path.exists() else []
+
+
+def _percentile(counts, q):
+    left = q * sum(counts.values())
+    for value in sorted(counts):
+        left -= counts[value]
+        if left <= 0:
+            return value
+    return None
+
+
+def _windows(run, folders):
+    for arrivals in (folder / "reader.out" for folder in folders):
+        if arrivals.exists():
+            check = sides.driver(["-Xmx3g"], "check", *sides.workload(run), arrivals)
+            rows = map(json.loads, subprocess.check_output(check).splitlines())
+            return [_rounded({**row.pop("judgement"), **row}) for row in rows]
+    return []
+
+
+def _rounded(row):
+    return {key: round(value, 5) if isinstance(value, float) else value for key, value in row.items()}
+
+
+def _after(fault, run, windows):
+    """The worst from this fault to the next, since a side may also stall when the machine returns."""
+    until = min((other["at"] for other in run.faults if other["at"] > fault["at"]), default=run.measure_to + plans.WINDOW_S)
+    wanted = range(int(fault["at"]) // plans.WINDOW_S - 1, int(until) // plans.WINDOW_S - 1)
+    seen = [window["freshness_ms"] for window in windows if window["window"] in wanted]
+    return max(seen) if len(seen) == len(wanted) else None
+
+
+def _costs(run, folders, events):
+    cores, memory, busy, stored, restarts = Counter(), Counter(), Counter(), 0, 0
+    for folder in folders:
+        samples = _lines(folder / "meter.jsonl")
+        role = folder.name.rstrip("0123456789")
+        inside = [s for s in samples if run.measure_from <= s["time"] < run.measure_to + 0.9]
+        seconds = inside[-1]["time"] - inside[0]["time"]
+        for before, after in zip(inside, inside[1:]):
+            for name, now in after["processes"].items():
+                then = before["processes"].get(name)
+                same = then is not None and then["pid"] == now["pid"]
+                cores[name] += (now["cpu"] - (then["cpu"] if same else 0)) / seconds
+                restarts += not same
+        busy[role] += (inside[-1]["busy"] - inside[0]["busy"]) / seconds
+        memory[role] = max(memory[role], *(sum(p["mb"] for p in s["processes"].values()) for s in inside))
+        stored += samples[-1]["stored"]
+    cores.pop("reader", None)
+    return {
+        "cores": {name: round(value, 3) for name, value in cores.items()},
+        "machine_cores": {role: round(value, 2) for role, value in busy.items()},
+        "peak_mb": dict(memory),
+        "restarts": restarts,
+        "stored_bytes_per_copy": round(stored / 3 / events, 1) if events else None,
+    }

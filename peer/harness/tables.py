@@ -1,0 +1,102 @@
+"""Markdown tables from the runs' records."""
+
+from statistics import median
+
+
+def cpu_per_million(run, *names):
+    """CPU seconds for a million events, of these processes or of all."""
+    return sum(cores for name, cores in run["cores"].items() if not names or name in names) * 1e6 / run["rate"]
+
+
+def measured(run):
+    return [window for window in run["windows"] if window["window"] >= run["first_measured"]]
+
+
+def by_variant(runs):
+    groups = {}
+    for run in runs:
+        groups.setdefault(run["variant"], []).append(run)
+    return groups
+
+
+def everything(runs):
+    healthy = [run for run in runs if not run["faults"]]
+    faulty = [run for run in runs if run["faults"]]
+    tables = [costs(healthy), accuracy(healthy)] if healthy else []
+    return "\n\n".join(tables + ([faults(faulty), fault_totals(faulty)] if faulty else []))
+
+
+def costs(runs):
+    head = "Variant|Seed|Kept up|CPU-s a million: senders|storage|Flink|all|Ack p50 / p99, ms"
+    return _table(head + "|Freshness median / worst, ms|Bytes an event and copy|Server MB", map(_cost_row, runs))
+
+
+def _cost_row(run):
+    fresh = [window["freshness_ms"] for window in measured(run)]
+    parts = (("senders",), ("node", "broker"), ("flink", "jobmanager"), ())
+    return [
+        run["variant"],
+        run["seed"],
+        "yes" if run["sustained"] else "**no**",
+        *(f"{cpu_per_million(run, *names):.2f}" for names in parts),
+        "{} / {}".format(*run["ack_ms"]),
+        f"{median(fresh):.0f} / {max(fresh)}" if fresh else "none",
+        run["stored_bytes_per_copy"],
+        run["peak_mb"]["server"],
+    ]
+
+
+def accuracy(runs):
+    """Of the windows that hold just their own events, so that the error is the summaries' alone."""
+    rows = []
+    for variant, group in by_variant(runs).items():
+        windows = [window for run in group for window in measured(run)]
+        whole = [window for window in windows if not window["absent"] and not window["redated"]]
+        worst = lambda key: f"{100 * max(window[key] for window in whole):.2f}%" if whole else "none"
+        rows.append(
+            [
+                variant,
+                f"{len(whole)} of {len(windows)}",
+                _broken(group),
+                min((window["top_found"] for window in whole), default="none"),
+                *map(worst, ("count_width", "count_error", "latency_width", "latency_error")),
+            ]
+        )
+    head = "Variant|Whole windows|Claims broken|Of the top 100|Widest count|Its worst error"
+    return _table(head + "|Widest percentile|Its worst error", rows)
+
+
+def faults(runs):
+    kinds = list(dict.fromkeys(fault["kind"] for run in runs for fault in run["faults"]))
+    seconds = lambda fault: "none" if fault["freshness_ms"] is None else f"{fault['freshness_ms'] / 1000:.1f}"
+    of_kind = lambda run, kind: ", ".join(seconds(fault) for fault in run["faults"] if fault["kind"] == kind)
+    rows = ([run["variant"], run["seed"], *(of_kind(run, kind) for kind in kinds)] for run in runs)
+    return _table("|".join(["Freshness, s", "Seed", *kinds]), rows)
+
+
+def fault_totals(runs):
+    rows = []
+    for run in runs:
+        total = lambda key: sum(window[key] for window in measured(run))
+        rows.append(
+            [
+                run["variant"],
+                "yes" if run["all_acked"] else "**no**",
+                f"{100 * total('absent') / max(1, total('events')):.3f}%",
+                f"{total('absent') - total('redated'):,}",
+                total("partial"),
+                total("rewrites"),
+                _broken([run]),
+            ]
+        )
+    return _table("Variant|All acknowledged|Not in their own window|In no window|Partial|Rewritten|Claims broken", rows)
+
+
+def _broken(runs):
+    windows = [window for run in runs for window in run["windows"]]
+    return f"{sum(window['broken'] for window in windows)} of {sum(window['bounds'] for window in windows):,}"
+
+
+def _table(head, rows):
+    cells = [head.split("|"), ["---"] * (head.count("|") + 1), *rows]
+    return "\n".join("| " + " | ".join(map(str, row)) + " |" for row in cells)
