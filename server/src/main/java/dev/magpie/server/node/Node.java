@@ -16,6 +16,7 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.NettyPeers;
 import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.security.ApiSecurity;
+import dev.magpie.server.security.InnerPorts;
 import dev.magpie.server.shard.Packing;
 import dev.magpie.server.time.ClusterClock;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -68,6 +69,7 @@ public final class Node implements AutoCloseable {
           own(
               new NettyPeers(
                   peerLoops, listenOn(config.ports().peer()), config.self().peerAddress()));
+      InnerPorts.confirm();
       lockDataDir();
       clock = new ClusterClock(control, peers, wall, this::timeReferences);
       Voter voter = config.has(Role.VOTER) ? own(Voter.start(config, peers)) : null;
@@ -86,6 +88,7 @@ public final class Node implements AutoCloseable {
   public static Node start(NodeConfig config, InstantSource wall) throws IOException {
     Context.foldSettings(config.settings()); // Checks the trees' names before they are stored.
     Packing.loadLibrary();
+    InnerPorts.guard(config);
     return new Node(config, wall);
   }
 

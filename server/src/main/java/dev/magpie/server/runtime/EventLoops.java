@@ -2,6 +2,7 @@ package dev.magpie.server.runtime;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.magpie.server.security.InnerPorts;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -60,6 +61,7 @@ public final class EventLoops implements AutoCloseable {
     return new Bootstrap()
         .group(loop)
         .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+        .attr(InnerPorts.TO_NODE, true)
         .handler(initializer(setUp));
   }
 

@@ -1,9 +1,8 @@
 package dev.magpie.server.security;
 
 import dev.magpie.server.config.SecurityFiles;
-import io.netty.handler.ssl.OpenSslSessionContext;
-import io.netty.handler.ssl.OpenSslSessionTicketKey;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.util.List;
 
@@ -21,16 +20,8 @@ public record ApiSecurity(SslContext tls, Tokens tokens) implements AutoCloseabl
           "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384");
 
   public static ApiSecurity open(SecurityFiles files) throws IOException {
-    SslContext tls =
-        Identity.read(files.apiCertificate(), files.apiKey())
-            .asServer()
-            .protocols("TLSv1.3", "TLSv1.2")
-            .ciphers(CIPHERS)
-            .build();
-    if (tls.sessionContext() instanceof OpenSslSessionContext sessions) {
-      // Turns resumption on, with keys that the library makes and replaces by itself.
-      sessions.setTicketKeys(new OpenSslSessionTicketKey[0]);
-    }
+    SslContextBuilder server = Identity.read(files.apiCertificate(), files.apiKey()).asServer();
+    SslContext tls = Identity.resumable(server.protocols("TLSv1.3", "TLSv1.2").ciphers(CIPHERS));
     return new ApiSecurity(tls, new Tokens(files.tokens()));
   }
 

@@ -2,6 +2,9 @@ package dev.magpie.server.security;
 
 import dev.magpie.protocol.Pem;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.OpenSslSessionTicketKey;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
@@ -14,6 +17,7 @@ import java.security.interfaces.ECKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +51,15 @@ record Identity(List<X509Certificate> chain, PrivateKey key) {
 
   SslContextBuilder asServer() {
     return SslContextBuilder.forServer(key, chain).sslProvider(ENGINE);
+  }
+
+  static SslContext resumable(SslContextBuilder server) throws SSLException {
+    SslContext context = server.build();
+    if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
+      // Turns tickets on, with keys that the library makes and replaces by itself.
+      sessions.setTicketKeys(new OpenSslSessionTicketKey[0]);
+    }
+    return context;
   }
 
   private boolean keyFits() {

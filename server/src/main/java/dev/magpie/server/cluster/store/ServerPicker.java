@@ -3,8 +3,10 @@ package dev.magpie.server.cluster.store;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.server.security.NodeTls;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.Collection;
@@ -14,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.apache.zookeeper.client.HostProvider;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a ZooKeeper client only to a server that has just said that it has a quorum. Left to itself
@@ -27,7 +30,8 @@ final class ServerPicker implements HostProvider {
   private static final long GIVE_UP_MS = 2000;
 
   // The client fails to connect to this at once, fails what it has queued, and asks again.
-  private static final InetSocketAddress NOWHERE = InetSocketAddress.createUnresolved("none", 0);
+  private static final InetSocketAddress NOWHERE =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   private static final Executor PROBERS =
       Executors.newCachedThreadPool(task -> Store.daemon("metadata-probe", task));
@@ -39,12 +43,14 @@ final class ServerPicker implements HostProvider {
   }
 
   private final List<InetSocketAddress> servers;
+  private final @Nullable NodeTls tls;
   private volatile CompletableFuture<InetSocketAddress> choice = new CompletableFuture<>();
   private volatile boolean connected;
   private volatile boolean closed;
 
   /** The first is preferred. */
-  ServerPicker(List<InetSocketAddress> servers) {
+  ServerPicker(List<InetSocketAddress> servers, @Nullable NodeTls tls) {
+    this.tls = tls;
     this.servers = List.copyOf(servers);
   }
 
@@ -124,12 +130,20 @@ final class ServerPicker implements HostProvider {
   }
 
   /** Every ZooKeeper allows {@code srvr}, and answers it without its disk or its leader. */
-  private static Health probe(InetSocketAddress server, int timeoutMs) {
+  private Health probe(InetSocketAddress server, int timeoutMs) {
     try (Socket socket = new Socket()) {
       socket.connect(server.isUnresolved() ? resolve(server) : server, timeoutMs);
       socket.setSoTimeout(timeoutMs);
-      socket.getOutputStream().write("srvr".getBytes(US_ASCII));
-      String answer = new String(socket.getInputStream().readNBytes(4096), US_ASCII);
+      socket.setTcpNoDelay(true);
+      // Closing the socket below is enough, and cannot wait for a silent server.
+      Socket link =
+          tls == null
+              ? socket
+              : tls.forSockets()
+                  .getSocketFactory()
+                  .createSocket(socket, server.getHostString(), server.getPort(), true);
+      link.getOutputStream().write("srvr".getBytes(US_ASCII));
+      String answer = new String(link.getInputStream().readNBytes(4096), US_ASCII);
       return answer.isEmpty() || answer.contains("not currently serving")
           ? Health.NO_QUORUM
           : Health.SERVING;

@@ -7,6 +7,8 @@ import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.security.InnerPorts;
+import dev.magpie.server.security.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
@@ -54,6 +57,7 @@ final class Store implements AutoCloseable {
   private record Session(ZooKeeper zk, ServerPicker picker) {}
 
   private final List<InetSocketAddress> servers = new ArrayList<>();
+  private final @Nullable NodeTls tls;
   private final String root;
   private final CuratorFramework curator;
   private final ScheduledExecutorService watchdog =
@@ -62,6 +66,7 @@ final class Store implements AutoCloseable {
 
   Store(NodeConfig config) {
     String external = config.zookeeper();
+    tls = external == null ? InnerPorts.tls() : null;
     if (external == null) {
       List<Endpoint> voters = new ArrayList<>(config.voters());
       Collections.shuffle(voters);
@@ -260,8 +265,13 @@ final class Store implements AutoCloseable {
   }
 
   private ZooKeeper open(String names, Watcher watcher) throws IOException {
-    ServerPicker picker = new ServerPicker(servers);
+    ServerPicker picker = new ServerPicker(servers, tls);
     ZKClientConfig settings = new ZKClientConfig();
+    if (tls != null) {
+      // Not ZooKeeper's own TLS: InnerPorts gives ours to every channel of Netty.
+      settings.setProperty(
+          ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
+    }
     // Without a login file SASL does nothing but look up the server's name, which can hang.
     if (System.getProperty("java.security.auth.login.config") == null) {
       settings.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");

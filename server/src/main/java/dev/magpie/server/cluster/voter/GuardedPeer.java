@@ -13,12 +13,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.StateSummary;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
@@ -118,7 +120,8 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   void open(NodeConfig config) throws IOException {
-    NIOServerCnxnFactory clients = new NIOServerCnxnFactory();
+    ServerCnxnFactory clients =
+        config.security() == null ? new NIOServerCnxnFactory() : VoterTls.turnOn(this);
     setCnxnFactory(clients);
     // No limit for one address: a machine may hold any number of nodes.
     clients.configure(bound(config, config.ports().metadata()), 0, 1024, false);
@@ -226,6 +229,11 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   @Override
+  public QuorumCnxManager createCnxnManager() {
+    return isSslQuorum() ? VoterTls.elections(this) : super.createCnxnManager();
+  }
+
+  @Override
   protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
     return new GuardedLeader(new LeaderZooKeeperServer(files, this, getZkDb()));
   }
@@ -249,6 +257,9 @@ final class GuardedPeer extends QuorumPeer {
     GuardedLeader(LeaderZooKeeperServer server) throws IOException {
       super(GuardedPeer.this, server);
       this.server = server;
+      if (isSslQuorum()) {
+        VoterTls.screenFollowers(this);
+      }
     }
 
     /**
