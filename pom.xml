@@ -21,6 +21,8 @@
     <module>client</module>
     <module>server</module>
     <module>lab</module>
+    <module>bridge</module>
+    <module>bridge/broker</module>
     <module>cli</module>
     <module>compare</module>
   </modules>
@@ -29,6 +31,7 @@
     <!-- The last that runs on Java 17. -->
     <google-java-format.version>1.28.0</google-java-format.version>
     <jazzer.version>0.30.0</jazzer.version>
+    <kafka.version>4.4.0</kafka.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>

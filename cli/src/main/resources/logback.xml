@@ -20,6 +20,7 @@
   -->
   <logger name="org.apache.bookkeeper" level="${MAGPIE_LIBRARY_LOG:-OFF}"/>
   <logger name="org.apache.curator" level="${MAGPIE_LIBRARY_LOG:-OFF}"/>
+  <logger name="org.apache.kafka" level="${MAGPIE_LIBRARY_LOG:-OFF}"/>
   <logger name="org.apache.zookeeper" level="${MAGPIE_LIBRARY_LOG:-OFF}"/>
 
   <!-- Except for these, which alone know why a disk or a vital thread failed. -->

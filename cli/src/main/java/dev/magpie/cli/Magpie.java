@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       DrainCommand.class,
       RemoveCommand.class,
       GiveUpCommand.class,
+      BridgeCommand.class,
       LoadCommand.class,
       BenchCommand.class,
       TortureCommand.class,

@@ -36,6 +36,8 @@ class ArchitectureTest {
         .definedBy("dev.magpie.server..")
         .layer("lab")
         .definedBy("dev.magpie.lab..")
+        .layer("bridge")
+        .definedBy("dev.magpie.bridge..")
         .layer("cli")
         .definedBy("dev.magpie.cli..")
         .whereLayer("summary")
@@ -84,6 +86,11 @@ class ArchitectureTest {
   void zooKeeperStaysInsideTheCluster() {
     onlyInside("org.apache.curator..", "dev.magpie.server.cluster..");
     onlyInside("org.apache.zookeeper..", "dev.magpie.server.cluster..");
+  }
+
+  @Test
+  void kafkaStaysInsideTheBridge() {
+    onlyInside("org.apache.kafka..", "dev.magpie.bridge..");
   }
 
   /** A checker that shared code with the summaries could share their mistakes. */

@@ -27,6 +27,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -232,6 +234,17 @@ final class Rig implements AutoCloseable {
               }
               return rows;
             });
+  }
+
+  /** Every event that is saved by now, from this window on. */
+  List<Row> replaySince(long first) throws Exception {
+    long last = now() + 1;
+    awaitPublished(last);
+    List<Row> rows = new ArrayList<>();
+    for (long window = first; window <= last; window++) {
+      replayOf(window).forEach((row, times) -> rows.addAll(Collections.nCopies(times, row)));
+    }
+    return rows;
   }
 
   /** Keeps the nodes' logs under target/node-logs, named by the test, and removes all else. */

@@ -1,0 +1,72 @@
+package dev.magpie.bridge;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.RangeAssignor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a bridge is told. docs/kafka.md describes each value.
+ *
+ * @param sinceMs where a partition begins that the group has never read; null for its start
+ * @param properties for Kafka's clients
+ */
+public record BridgeSettings(
+    String topic,
+    String group,
+    @Nullable Long sinceMs,
+    @Nullable String deadLetterTopic,
+    InDoubt inDoubt,
+    EventFormat format,
+    Map<String, String> properties) {
+  /** What to do with a batch of which the cluster can no longer say whether it is saved. */
+  public enum InDoubt {
+    STOP,
+    SKIP,
+    RESEND
+  }
+
+  /** The promise rests on these. The assignor revokes all partitions at every rebalance. */
+  private static final Map<String, String> FIXED =
+      Map.of(
+          "enable.auto.commit", "false",
+          "auto.offset.reset", "none",
+          "isolation.level", "read_committed",
+          "group.protocol", "classic",
+          "partition.assignment.strategy", RangeAssignor.class.getName());
+
+  /** Events are late within a second, so a dead bridge and a fetch get less time than usual. */
+  private static final Map<String, String> DEFAULTS =
+      Map.of(
+          "allow.auto.create.topics", "false",
+          "session.timeout.ms", "10000",
+          "heartbeat.interval.ms", "1000",
+          "fetch.max.wait.ms", "50",
+          "max.poll.records", Integer.toString(Lane.BATCH_RECORDS));
+
+  public BridgeSettings {
+    properties = Map.copyOf(properties);
+    for (Map.Entry<String, String> fixed : FIXED.entrySet()) {
+      if (!properties.getOrDefault(fixed.getKey(), fixed.getValue()).equals(fixed.getValue())) {
+        throw new IllegalArgumentException("the bridge needs the property " + fixed);
+      }
+    }
+    if (!properties.containsKey("bootstrap.servers")) {
+      throw new IllegalArgumentException("name a broker with --bootstrap-server HOST:PORT");
+    }
+    if (!properties.getOrDefault("group.id", group).equals(group)) {
+      throw new IllegalArgumentException("name the group with --group, not with group.id");
+    }
+    if (topic.equals(deadLetterTopic)) {
+      throw new IllegalArgumentException("--dead-letter-topic must differ from --topic");
+    }
+  }
+
+  Map<String, Object> forConsumer() {
+    Map<String, Object> all = new HashMap<>(DEFAULTS);
+    all.putAll(properties);
+    all.putAll(FIXED);
+    all.put("group.id", group);
+    return all;
+  }
+}

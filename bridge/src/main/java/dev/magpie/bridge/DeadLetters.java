@@ -1,0 +1,99 @@
+package dev.magpie.bridge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Where bad records are reported, and copied if a topic is named. Thread-safe. */
+final class DeadLetters implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DeadLetters.class);
+
+  record Letter(ConsumerRecord<byte[], byte[]> record, String reason) {
+    String origin() {
+      return record.topic() + "-" + record.partition() + "@" + record.offset();
+    }
+  }
+
+  private final @Nullable String topic;
+  private final @Nullable Producer<byte[], byte[]> producer;
+
+  DeadLetters(BridgeSettings settings) {
+    topic = settings.deadLetterTopic();
+    producer =
+        topic == null
+            ? null
+            : new KafkaProducer<>(
+                new HashMap<String, Object>(settings.properties()),
+                new ByteArraySerializer(),
+                new ByteArraySerializer());
+  }
+
+  /** Returns once Kafka holds the copies. A batch that is sent again is copied again. */
+  void setAside(List<Letter> letters) throws InterruptedException {
+    if (letters.isEmpty()) {
+      return;
+    }
+    Letter first = letters.get(0);
+    LOG.warn("Setting aside {} records; in {}, {}", letters.size(), first.origin(), first.reason);
+    if (producer == null) {
+      return;
+    }
+    List<Future<RecordMetadata>> copies =
+        letters.stream().map(letter -> producer.send(copyOf(letter, true))).toList();
+    try {
+      for (int i = 0; i < copies.size(); i++) {
+        if (isTooLarge(copies.get(i))) {
+          // One huge record must not stop the feed. Its origin is enough to find it.
+          producer.send(copyOf(letters.get(i), false)).get();
+        }
+      }
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("cannot write to " + topic + ": " + e.getCause(), e);
+    }
+  }
+
+  private static boolean isTooLarge(Future<RecordMetadata> copy)
+      throws ExecutionException, InterruptedException {
+    try {
+      copy.get();
+      return false;
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RecordTooLargeException) {
+        return true;
+      }
+      throw e;
+    }
+  }
+
+  private ProducerRecord<byte[], byte[]> copyOf(Letter letter, boolean whole) {
+    ConsumerRecord<byte[], byte[]> record = letter.record;
+    ProducerRecord<byte[], byte[]> copy =
+        whole
+            ? new ProducerRecord<>(topic, null, record.key(), record.value(), record.headers())
+            : new ProducerRecord<>(topic, null);
+    copy.headers().add("magpie.origin", letter.origin().getBytes(UTF_8));
+    copy.headers().add("magpie.reason", letter.reason.getBytes(UTF_8));
+    return copy;
+  }
+
+  @Override
+  public void close() {
+    if (producer != null) {
+      producer.close(Duration.ZERO);
+    }
+  }
+}

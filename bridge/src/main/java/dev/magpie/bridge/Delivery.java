@@ -1,0 +1,129 @@
+package dev.magpie.bridge;
+
+import dev.magpie.bridge.DeadLetters.Letter;
+import dev.magpie.lab.http.ClusterApi;
+import dev.magpie.lab.http.NodeApi;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Settles a committed plan with the cluster. Thread-safe.
+ *
+ * <p>Two tries of a plan can differ only by lacking records: those that Kafka has since compacted
+ * away, and those of a refused region. A group saves one try, so a record that is in all tries is
+ * saved exactly once, and any other at most once.
+ */
+record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters) {
+  private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
+
+  /** A silent session is known for 15 minutes and the retention. A minute is left for clocks. */
+  private static final long SESSION_KNOWN_MS = 14 * 60_000;
+
+  private static final long PAUSE_MS = 200;
+  private static final int TRIES_PER_WARNING = 50;
+  private static final int MAX_TOPIC_CHARS = 100;
+
+  private record Body(String source, String session, long sequence, List<Event> events) {}
+
+  private record Parsed(ConsumerRecord<byte[], byte[]> record, Event event) {}
+
+  /** Tries until the outcome is known. Empty if the cluster can no longer tell. */
+  Optional<Counts> deliver(
+      TopicPartition partition, Mark plan, List<ConsumerRecord<byte[], byte[]>> records)
+      throws InterruptedException {
+    List<Parsed> good = new ArrayList<>();
+    List<Letter> bad = new ArrayList<>();
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      try {
+        good.add(new Parsed(record, format.read(record.value())));
+      } catch (Refusal refusal) {
+        bad.add(new Letter(record, refusal.detail()));
+      }
+    }
+    while (!good.isEmpty()) {
+      List<Event> events = good.stream().map(Parsed::event).toList();
+      try {
+        save(new Body(sourceOf(partition), plan.session(), plan.sequence(), events), plan);
+        break;
+      } catch (Refusal refusal) {
+        if (refusal.status() == Refusal.TOO_OLD) {
+          return Optional.empty();
+        }
+        String region = regionBlamedBy(refusal, events);
+        good.stream()
+            .filter(parsed -> parsed.event.region().equals(region))
+            .forEach(parsed -> bad.add(new Letter(parsed.record, refusal.detail())));
+        good.removeIf(parsed -> parsed.event.region().equals(region));
+      }
+    }
+    deadLetters.setAside(bad);
+    return Optional.of(new Counts(good.size(), bad.size(), 0));
+  }
+
+  private void save(Body body, Mark plan) throws InterruptedException {
+    byte[] json = Json.toBytes(body);
+    for (long tries = 0; ; tries++) {
+      try {
+        cluster.readOnce(
+            node -> {
+              checkStillKnown(plan, node);
+              return node.send("POST", "/v1/events", json);
+            });
+        return;
+      } catch (IOException unknown) {
+        if (tries % TRIES_PER_WARNING == 0) {
+          LOG.warn("{} waits for the cluster: {}", body.source, unknown.getMessage());
+        }
+        Thread.sleep(PAUSE_MS);
+      }
+    }
+  }
+
+  /** A cluster that has forgotten the session would not say 409, but save the batch again. */
+  private static void checkStillKnown(Mark plan, NodeApi node) throws IOException {
+    long beyondMs = System.currentTimeMillis() - plan.plannedMs() - SESSION_KNOWN_MS;
+    if (beyondMs > 0 && beyondMs > retentionMs(node)) {
+      throw new Refusal(Refusal.TOO_OLD, null, "the cluster may have forgotten the session");
+    }
+  }
+
+  /** Zero if this bridge may not ask. */
+  private static long retentionMs(NodeApi node) throws IOException {
+    try {
+      return node.settings().retentionMs();
+    } catch (Refusal refusal) {
+      if (refusal.retryable()) {
+        throw refusal;
+      }
+      return 0;
+    }
+  }
+
+  /** Any other refusal, such as that of a token, is no record's fault, and ends the bridge. */
+  private static String regionBlamedBy(Refusal refusal, List<Event> events) {
+    return events.stream()
+        .map(Event::region)
+        .distinct()
+        .filter(region -> refusal.detail().startsWith("region '" + region + "' is "))
+        .max(Comparator.comparingInt(String::length))
+        .orElseThrow(() -> refusal);
+  }
+
+  /** It need not be unique, since the session is. */
+  private static String sourceOf(TopicPartition partition) {
+    String topic = partition.topic();
+    return "kafka:%s:%s"
+        .formatted(
+            topic.substring(0, Math.min(MAX_TOPIC_CHARS, topic.length())), partition.partition());
+  }
+}

@@ -1,0 +1,124 @@
+package dev.magpie.bridge;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
+
+import dev.magpie.lab.http.ClusterApi;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a bridge: one {@link Membership} after another, until it is stopped. */
+public final class KafkaBridge {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaBridge.class);
+  private static final Duration FIRST_PATIENCE = Duration.ofSeconds(30);
+  private static final long REPORT_NANOS = SECONDS.toNanos(10);
+  private static final long DRAIN_NANOS = SECONDS.toNanos(10);
+  private static final long REJOIN_PAUSE_MS = 500;
+
+  /** Hears the counts of the whole group, now and then. */
+  public interface Reporter {
+    void report(Counts counts);
+  }
+
+  private final BridgeSettings settings;
+  private volatile boolean stopping;
+
+  public KafkaBridge(BridgeSettings settings) {
+    this.settings = settings;
+  }
+
+  /** What the whole group has committed so far. It does not join the group. */
+  public Counts counts() {
+    try (Consumer<byte[], byte[]> consumer = newConsumer()) {
+      return countsOf(consumer, settings.topic(), FIRST_PATIENCE);
+    } catch (TimeoutException silent) {
+      throw new IllegalStateException(
+          "no answer from Kafka at " + settings.properties().get("bootstrap.servers"), silent);
+    }
+  }
+
+  /** Returns after {@link #stop}, and throws if the bridge needs an operator. */
+  public void run(ClusterApi cluster, Reporter reporter) throws InterruptedException {
+    reporter.report(counts());
+    ExecutorService senders = Executors.newCachedThreadPool();
+    try (DeadLetters deadLetters = new DeadLetters(settings)) {
+      Delivery delivery = new Delivery(cluster, settings.format(), deadLetters);
+      while (!stopping) {
+        try (Membership member = new Membership(newConsumer(), settings, delivery, senders)) {
+          serve(member, reporter);
+        } catch (RetriableException passing) {
+          LOG.warn("Joining the group afresh: {}", passing.getMessage());
+          Thread.sleep(REJOIN_PAUSE_MS);
+        } catch (OffsetOutOfRangeException gone) {
+          throw new IllegalStateException(
+              "Kafka no longer has the records at "
+                  + gone.offsetOutOfRangePartitions()
+                  + ". To go on without them, stop all bridges and reset those offsets of the group "
+                  + settings.group(),
+              gone);
+        }
+      }
+    } finally {
+      senders.shutdownNow();
+    }
+  }
+
+  /** Makes {@link #run} settle what is under way, and return. Thread-safe. */
+  public void stop() {
+    stopping = true;
+  }
+
+  private void serve(Membership member, Reporter reporter) throws InterruptedException {
+    long reportedNanos = System.nanoTime();
+    while (!stopping) {
+      member.step(true);
+      if (System.nanoTime() - reportedNanos > REPORT_NANOS) {
+        reporter.report(member.counts());
+        reportedNanos = System.nanoTime();
+      }
+    }
+    long stoppedNanos = System.nanoTime();
+    while (!member.isAtRest() && System.nanoTime() - stoppedNanos < DRAIN_NANOS) {
+      member.step(false);
+    }
+    reporter.report(member.counts());
+  }
+
+  static Counts countsOf(Consumer<?, ?> consumer, String topic, Duration patience) {
+    Set<TopicPartition> partitions =
+        consumer.partitionsFor(topic, patience).stream()
+            .map(info -> new TopicPartition(topic, info.partition()))
+            .collect(toSet());
+    if (partitions.isEmpty()) {
+      throw new IllegalArgumentException("Kafka has no topic named " + topic);
+    }
+    return consumer.committed(partitions, patience).values().stream()
+        .filter(Objects::nonNull)
+        .map(committed -> Mark.of(committed).counts())
+        .reduce(Counts.NONE, Counts::plus);
+  }
+
+  private Consumer<byte[], byte[]> newConsumer() {
+    try {
+      return new KafkaConsumer<>(
+          settings.forConsumer(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    } catch (KafkaException e) {
+      Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
+      throw new IllegalArgumentException(
+          "Kafka's client does not start: " + reason.getMessage(), e);
+    }
+  }
+}

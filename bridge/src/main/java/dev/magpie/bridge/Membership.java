@@ -1,0 +1,218 @@
+package dev.magpie.bridge;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One spell as a member of the consumer group. Kafka takes commits only from the current members,
+ * and nothing is sent without a commit, so a member that was replaced can only repeat a batch.
+ *
+ * <p>A commit with an unknown outcome ends the spell: it could land late and undo later ones,
+ * unless its member is gone by then. For the same reason commits are asynchronous, the only kind
+ * that Kafka's client does not retry by itself. Not thread-safe.
+ */
+final class Membership implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final Duration BUSY_POLL = Duration.ofMillis(2);
+  private static final Duration IDLE_POLL = Duration.ofMillis(100);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  private record Commit(List<Lane> lanes, @Nullable Exception failure) {}
+
+  private final Consumer<byte[], byte[]> consumer;
+  private final BridgeSettings settings;
+  private final Delivery delivery;
+  private final ExecutorService senders;
+  private final Map<TopicPartition, Lane> lanes = new HashMap<>();
+  private final Map<Lane, Future<Optional<Counts>>> sending = new HashMap<>();
+  private final Queue<Commit> answeredCommits = new ArrayDeque<>();
+  private final Set<TopicPartition> unopened = new HashSet<>();
+
+  Membership(
+      Consumer<byte[], byte[]> consumer,
+      BridgeSettings settings,
+      Delivery delivery,
+      ExecutorService senders) {
+    this.consumer = consumer;
+    this.settings = settings;
+    this.delivery = delivery;
+    this.senders = senders;
+    consumer.subscribe(List.of(settings.topic()), new Assignments());
+  }
+
+  /** Does what is due, within a moment. After an exception, it may only be closed. */
+  void step(boolean mayPlan) throws InterruptedException {
+    ConsumerRecords<byte[], byte[]> records = consumer.poll(isAtRest() ? IDLE_POLL : BUSY_POLL);
+    // An offset can move without records, over the markers of transactions.
+    records
+        .nextOffsets()
+        .forEach(
+            (partition, next) ->
+                requireNonNull(lanes.get(partition))
+                    .read(records.records(partition), next.offset()));
+    openLanes();
+    sendCommitted();
+    collectOutcomes();
+    commit(mayPlan);
+    for (Lane lane : lanes.values()) {
+      if (lane.isFull()) {
+        consumer.pause(List.of(lane.partition()));
+      } else {
+        consumer.resume(List.of(lane.partition()));
+      }
+    }
+  }
+
+  boolean isAtRest() {
+    return lanes.values().stream().allMatch(Lane::isAtRest);
+  }
+
+  /** What the whole group has committed. */
+  Counts counts() {
+    return KafkaBridge.countsOf(consumer, settings.topic(), PATIENCE);
+  }
+
+  private void openLanes() {
+    if (unopened.isEmpty()) {
+      return;
+    }
+    Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(Set.copyOf(unopened));
+    for (TopicPartition partition : unopened) {
+      OffsetAndMetadata stored = committed.get(partition);
+      Mark mark = stored == null ? Mark.startingAt(firstOffsetOf(partition)) : Mark.of(stored);
+      consumer.seek(partition, mark.offset());
+      lanes.put(partition, new Lane(partition, mark, settings.inDoubt()));
+    }
+    LOG.info("Feeding {}", unopened.stream().map(TopicPartition::toString).sorted().toList());
+    unopened.clear();
+  }
+
+  private long firstOffsetOf(TopicPartition partition) {
+    Long sinceMs = settings.sinceMs();
+    if (sinceMs == null) {
+      return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+    }
+    // In this order, so that a record that comes in between is not passed over.
+    long end = requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+    OffsetAndTimestamp first = consumer.offsetsForTimes(Map.of(partition, sinceMs)).get(partition);
+    return first == null ? end : first.offset();
+  }
+
+  private void sendCommitted() {
+    for (Commit commit; (commit = answeredCommits.poll()) != null; ) {
+      Exception failure = commit.failure;
+      List<Lane> current = commit.lanes.stream().filter(this::isCurrent).toList();
+      if (failure == null) {
+        current.forEach(this::send);
+      } else if (!(failure instanceof CommitFailedException
+          || failure instanceof RebalanceInProgressException)) {
+        throw failure instanceof KafkaException known ? known : new KafkaException(failure);
+      } else if (!current.isEmpty()) {
+        // Refused for certain. The lanes wait for the rebalance, which replaces them.
+        consumer.enforceRebalance();
+      }
+    }
+  }
+
+  private boolean isCurrent(Lane lane) {
+    return lane.equals(lanes.get(lane.partition()));
+  }
+
+  private void send(Lane lane) {
+    List<ConsumerRecord<byte[], byte[]>> batch = lane.committed();
+    Mark plan = lane.mark();
+    if (batch != null) {
+      sending.put(lane, senders.submit(() -> delivery.deliver(lane.partition(), plan, batch)));
+    }
+  }
+
+  private void collectOutcomes() throws InterruptedException {
+    for (Lane lane : lanes.values()) {
+      Future<Optional<Counts>> outcome = sending.get(lane);
+      if (outcome != null && outcome.isDone()) {
+        sending.remove(lane);
+        try {
+          lane.delivered(outcome.get(), System.currentTimeMillis());
+        } catch (ExecutionException e) {
+          throw e.getCause() instanceof RuntimeException known
+              ? known
+              : new IllegalStateException(e);
+        }
+      }
+    }
+  }
+
+  private void commit(boolean mayPlan) {
+    Map<TopicPartition, OffsetAndMetadata> marks = new HashMap<>();
+    List<Lane> waiting = new ArrayList<>();
+    for (Lane lane : lanes.values()) {
+      Mark mark = lane.nextCommit(System.currentTimeMillis(), mayPlan);
+      if (mark != null) {
+        marks.put(lane.partition(), mark.toCommit());
+        waiting.add(lane);
+      }
+    }
+    if (!marks.isEmpty()) {
+      consumer.commitAsync(
+          marks, (offsets, failure) -> answeredCommits.add(new Commit(waiting, failure)));
+    }
+  }
+
+  private void dropLanes() {
+    sending.values().forEach(outcome -> outcome.cancel(true));
+    sending.clear();
+    lanes.clear();
+    unopened.clear();
+  }
+
+  @Override
+  public void close() {
+    dropLanes();
+    consumer.close(CloseOptions.timeout(PATIENCE));
+  }
+
+  /** No state outlives a rebalance: the next owner, even this bridge, begins at the mark. */
+  private final class Assignments implements ConsumerRebalanceListener {
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+      dropLanes();
+    }
+
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+      dropLanes();
+      unopened.addAll(partitions);
+      consumer.pause(partitions);
+      // Any position keeps the client from looking for one. Nothing is read before the real one.
+      partitions.forEach(partition -> consumer.seek(partition, 0));
+    }
+  }
+}

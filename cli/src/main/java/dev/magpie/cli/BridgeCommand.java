@@ -1,0 +1,186 @@
+package dev.magpie.cli;
+
+import dev.magpie.bridge.BridgeSettings;
+import dev.magpie.bridge.BridgeSettings.InDoubt;
+import dev.magpie.bridge.Counts;
+import dev.magpie.bridge.EventFormat;
+import dev.magpie.bridge.KafkaBridge;
+import dev.magpie.lab.http.ClusterApi;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "bridge",
+    description = "Feeds events in from another system.",
+    subcommands = BridgeCommand.Kafka.class)
+final class BridgeCommand {
+  @Command(
+      name = "kafka",
+      description = {
+        "Feeds a Kafka topic of JSON events in, exactly once.",
+        "Run several with one group to share the partitions. Prints the group's counts as JSON"
+            + " whenever they have changed, at most every 10 s."
+      })
+  @SuppressWarnings("NullAway.Init")
+  static final class Kafka implements Callable<Integer> {
+    private static final long STOP_LIMIT_S = 25;
+
+    @Spec private CommandSpec spec;
+
+    @Mixin private UrlOption cluster;
+
+    @Option(names = "--bootstrap-server", paramLabel = "HOST:PORT", description = "Any brokers.")
+    private @Nullable String brokers;
+
+    @Option(names = "--topic", required = true, paramLabel = "T", description = "What to read.")
+    private String topic;
+
+    @Option(
+        names = "--group",
+        paramLabel = "G",
+        description = "The consumer group, which holds the bridge's state (magpie-T).")
+    private @Nullable String group;
+
+    @Option(
+        names = "--since",
+        paramLabel = "TIME",
+        description =
+            "Where a new group begins: now, or a time like 2030-01-31T09:00:00Z (the topic's start).")
+    private @Nullable String since;
+
+    @Option(
+        names = "--field",
+        paramLabel = "NAME=PATH",
+        description = "Where a field lies in a record, as in merchant=/payment/account.")
+    private Map<String, String> fields = new HashMap<>();
+
+    @Option(
+        names = "--dead-letter-topic",
+        paramLabel = "T",
+        description =
+            "Gets a copy of each bad record. Without it, they are only counted and logged.")
+    private @Nullable String deadLetterTopic;
+
+    @Option(
+        names = "--in-doubt",
+        paramLabel = "ACTION",
+        description =
+            "If the cluster cannot tell whether a batch is saved: stop, skip or resend (stop).")
+    private String inDoubt = "stop";
+
+    @Option(
+        names = "--properties",
+        paramLabel = "FILE",
+        description = "Properties for Kafka's client, such as those of TLS and SASL.")
+    private @Nullable Path propertiesFile;
+
+    @Option(names = "--property", paramLabel = "KEY=VALUE", description = "One such property.")
+    private Map<String, String> properties = new HashMap<>();
+
+    @Option(names = "--counts", description = "Only prints the group's counts.")
+    private boolean onlyCounts;
+
+    private @Nullable Counts printed;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      KafkaBridge bridge =
+          new KafkaBridge(
+              new BridgeSettings(
+                  topic,
+                  group == null ? "magpie-" + topic : group,
+                  since == null ? null : parseTimeMs(since),
+                  deadLetterTopic,
+                  parseAction(inDoubt),
+                  new EventFormat(fields),
+                  kafkaProperties()));
+      if (onlyCounts) {
+        print(bridge.counts());
+        return 0;
+      }
+      // Each partition uses a connection, and the JDK would keep only five of them open.
+      System.getProperties().putIfAbsent("http.maxConnections", "256");
+      CompletableFuture<Boolean> ended = new CompletableFuture<>();
+      Runnable stop =
+          () -> {
+            bridge.stop();
+            ended.completeOnTimeout(false, STOP_LIMIT_S, TimeUnit.SECONDS).join();
+          };
+      Runtime.getRuntime().addShutdownHook(new Thread(stop));
+      try {
+        bridge.run(nodes(), this::print);
+      } finally {
+        ended.complete(true);
+      }
+      return 0;
+    }
+
+    /** A token that may only send cannot ask for the other nodes, and the cluster may be down. */
+    private ClusterApi nodes() {
+      try {
+        return cluster.discover();
+      } catch (IOException | Refusal e) {
+        return cluster.named();
+      }
+    }
+
+    private void print(Counts counts) {
+      if (!counts.equals(printed)) {
+        printed = counts;
+        spec.commandLine().getOut().println(Json.MAPPER.valueToTree(counts).toString());
+      }
+    }
+
+    private Map<String, String> kafkaProperties() throws IOException {
+      Map<String, String> all = new HashMap<>();
+      if (propertiesFile != null) {
+        Properties file = new Properties();
+        try (Reader in = Files.newBufferedReader(propertiesFile)) {
+          file.load(in);
+        }
+        file.forEach((key, value) -> all.put(key.toString(), value.toString()));
+      }
+      all.putAll(properties);
+      if (brokers != null) {
+        all.put("bootstrap.servers", brokers);
+      }
+      return all;
+    }
+
+    private static long parseTimeMs(String text) {
+      try {
+        return text.equals("now") ? System.currentTimeMillis() : Instant.parse(text).toEpochMilli();
+      } catch (DateTimeParseException e) {
+        throw new IllegalArgumentException(
+            "--since takes now, or a time like 2030-01-31T09:00:00Z", e);
+      }
+    }
+
+    private static InDoubt parseAction(String text) {
+      try {
+        return InDoubt.valueOf(text.toUpperCase(Locale.ROOT));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("--in-doubt takes stop, skip or resend", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,376 @@
+package dev.magpie.cli.e2e;
+
+import static dev.magpie.cli.e2e.Eventually.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.magpie.bridge.Counts;
+import dev.magpie.cli.e2e.LossyProxy.Fate;
+import dev.magpie.lab.csv.EventCsv.Row;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Json;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real bridges between a real broker and a cluster. Each event is unique, and a replay judges. */
+@EndToEnd
+@SuppressWarnings("NullAway.Init")
+class KafkaBridgeIT {
+  private static final String TOPIC = "requests";
+  private static final String GROUP = "magpie-requests";
+  private static final TopicPartition FIRST = new TopicPartition(TOPIC, 0);
+  private static final String MARK_PREFIX = "magpie1 ";
+  private static final List<String> BAD =
+      List.of("", "{", "[]", "{\"time_ms\":\"1\"}", jsonOf(new Event(1, "m", "mars", 1)));
+
+  @TempDir private Path folder;
+  private Rig rig;
+  private Broker broker;
+  private LossyProxy proxy;
+  private Path logs;
+  private long firstWindow;
+  private final List<Process> bridges = new ArrayList<>();
+  private final List<Event> expected = new ArrayList<>();
+  private long serial;
+  private int badRecords;
+
+  @BeforeEach
+  void start(TestInfo test) throws Exception {
+    Path kept = Files.createDirectories(Path.of("target", "kafka-logs"));
+    logs = Files.createTempDirectory(kept, test.getTestMethod().orElseThrow().getName());
+    // At this spread a batch is split, so it can be saved in part.
+    rig = new Rig(3, 4);
+    broker = new Broker(folder, logs.resolve("broker.log"));
+    proxy = new LossyProxy(rig.cluster.nodes());
+    rig.cluster.start();
+    firstWindow = rig.now() - 1;
+    byte[] regions = Json.toBytes(Map.of("regions", List.of("eu", "us"), "fixed", true));
+    eventually(() -> rig.node(1).api().send("PUT", "/v1/regions", regions));
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    bridges.forEach(Process::destroyForcibly);
+    try (Rig cluster = rig;
+        Broker kafka = broker) {
+      proxy.close();
+    }
+  }
+
+  @Test
+  void eachCommittedRecordIsSavedOnceThroughKillsAPauseAndRebalances() throws Exception {
+    broker.createTopic(TOPIC, 4, Map.of());
+    broker.createTopic("bad", 1, Map.of());
+    Object[] options = {"--dead-letter-topic", "bad"};
+    AtomicBoolean producing = new AtomicBoolean(true);
+    CompletableFuture<Void> traffic =
+        CompletableFuture.runAsync(() -> transact(producing), task -> new Thread(task).start());
+    try {
+      withholdAnAnswerAndSignal(() -> bridge(options), "KILL");
+      Process bridge = withholdAnAnswerAndSignal(() -> bridge(options), "STOP");
+      Process second = bridge(options);
+      awaitProgress();
+      signal(bridge, "CONT");
+      awaitMembers(2);
+
+      Random random = new Random();
+      for (int round = 0; round < 2; round++) {
+        Process next = bridge(options);
+        awaitMembers(3);
+        awaitProgress();
+        Thread.sleep(random.nextInt(100));
+        second.destroyForcibly().waitFor();
+        second = next;
+        awaitMembers(2);
+      }
+      rig.node(2).kill();
+      awaitProgress();
+      rig.cluster.start();
+      producing.set(false);
+      traffic.join();
+
+      // The bridges must outlive their broker.
+      broker.crashAndRestart();
+      produce("after", 200);
+      awaitCounts(new Counts(expected.size(), badRecords, 0));
+      assertThat(List.of(bridge, second)).allMatch(Process::isAlive);
+    } finally {
+      producing.set(false);
+    }
+
+    assertSavedOnce();
+    assertThat(
+            broker.read("bad").stream()
+                .map(copy -> new String(copy.headers().lastHeader("magpie.origin").value(), UTF_8))
+                .collect(toSet()))
+        .hasSize(badRecords);
+    assertThat(Json.read(Cli.ok(arguments("--counts")).out().getBytes(UTF_8), Counts.class))
+        .isEqualTo(new Counts(expected.size(), badRecords, 0));
+  }
+
+  @Test
+  void aBatchThatIsCompactedBeforeItsRetryNeitherRepeatsNorHidesRecords() throws Exception {
+    broker.createTopic(
+        TOPIC,
+        1,
+        Map.of("cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
+    produce("old", 100);
+    withholdAnAnswerAndSignal(() -> bridge(), "KILL");
+    assertThat(mark().path("end").asLong()).isEqualTo(100);
+
+    produce("old", 50);
+    eventually(
+        () -> {
+          produce("roll" + serial, 1);
+          assertThat(broker.read(TOPIC).get(0).offset()).isEqualTo(50);
+        });
+    Process bridge = bridge();
+
+    // The retry lacks 50 records, so the count does too. They were saved by the first try.
+    awaitCounts(new Counts(expected.size() - 50, 0, 0));
+    assertSavedOnce();
+    bridge.destroy();
+    bridge.waitFor();
+    assertThat(mark().path("end")).isEqualTo(mark().path("offset"));
+  }
+
+  @Test
+  void aBatchInDoubtStopsTheBridgeUntilAnOperatorDecides() throws Exception {
+    broker.createTopic(TOPIC, 1, Map.of());
+    produce("before", 30);
+    expected.clear();
+    Process bridge = bridge("--since", "now");
+    eventually(() -> assertThat(mark().path("offset").asLong()).isEqualTo(30));
+    produce("a", 20);
+    awaitCounts(new Counts(20, 0, 0));
+    bridge.destroy();
+    bridge.waitFor();
+
+    // Far later batches of the same session make the cluster answer 409 to the next one.
+    List<Event> later = Stream.generate(this::nextEvent).limit(200).toList();
+    BatchId id = new BatchId("kafka:requests:0", mark().path("session").asText(), 5000);
+    rig.save(rig.node(1), id, later);
+    expected.addAll(later);
+    produce("b", 10);
+    assertStopsInDoubt("offsets 50 to 59 of requests-0");
+    withholdAnAnswerAndSignal(() -> bridge("--in-doubt", "resend"), "KILL");
+
+    // So old a plan would get no 409: the cluster may have forgotten its session altogether.
+    rig.cluster.stop();
+    for (int i = 1; i <= 3; i++) {
+      Rig.edit(rig.node(i), toml -> toml.replaceFirst("(?m)^retention = .*", "retention = \"1h\""));
+    }
+    rig.cluster.start();
+    ObjectNode old =
+        ((ObjectNode) mark()).put("planned_ms", System.currentTimeMillis() - 7_200_000);
+    awaitMembers(0);
+    broker
+        .admin
+        .alterConsumerGroupOffsets(
+            GROUP, Map.of(FIRST, new OffsetAndMetadata(50, MARK_PREFIX + old)))
+        .all()
+        .get();
+    assertStopsInDoubt("offsets 50 to 59 of requests-0");
+    bridge("--in-doubt", "skip");
+    produce("c", 5);
+
+    awaitCounts(new Counts(25, 0, 10));
+    assertSavedOnce();
+  }
+
+  /** Commits and aborts transactions of uneven size, with bad records among the good. */
+  private void transact(AtomicBoolean producing) {
+    Random random = new Random(7);
+    try (Producer<String, String> producer =
+        broker.producer(Map.of("transactional.id", "shop", "compression.type", "lz4"))) {
+      producer.initTransactions();
+      while (producing.get()) {
+        boolean commit = random.nextInt(4) > 0;
+        producer.beginTransaction();
+        for (int left = 1 + random.nextInt(1 << random.nextInt(8)); left > 0; left--) {
+          Event event = nextEvent();
+          boolean bad = random.nextInt(100) == 0;
+          String value = bad ? BAD.get(random.nextInt(BAD.size())) : jsonOf(event);
+          producer.send(new ProducerRecord<>(TOPIC, event.merchant(), value));
+          if (commit && bad) {
+            badRecords++;
+          } else if (commit) {
+            expected.add(event);
+          }
+        }
+        producer.flush();
+        if (commit) {
+          producer.commitTransaction();
+        } else {
+          producer.abortTransaction();
+        }
+      }
+    }
+  }
+
+  /** Writes the records at once, with keys that count from zero. */
+  private void produce(String keyPrefix, int count) {
+    try (Producer<String, String> producer =
+        broker.producer(Map.of("linger.ms", 60_000, "batch.size", 1 << 20))) {
+      IntStream.range(0, count)
+          .forEach(
+              i -> {
+                Event event = nextEvent();
+                producer.send(new ProducerRecord<>(TOPIC, keyPrefix + i, jsonOf(event)));
+                expected.add(event);
+              });
+    }
+  }
+
+  private Event nextEvent() {
+    serial++;
+    String merchant = "acct_" + (serial % 5 == 0 ? 0 : serial % 97);
+    return new Event(System.currentTimeMillis(), merchant, serial % 3 == 0 ? "us" : "eu", serial);
+  }
+
+  private static String jsonOf(Event event) {
+    return new String(Json.toBytes(event), UTF_8);
+  }
+
+  private Object[] arguments(Object... options) {
+    Stream<Object> usual =
+        Stream.of(
+            "bridge",
+            "kafka",
+            "--url",
+            proxy.url(),
+            "--bootstrap-server",
+            broker.address(),
+            "--topic",
+            TOPIC,
+            "--property",
+            "session.timeout.ms=3000",
+            "--property",
+            "heartbeat.interval.ms=200");
+    return Stream.concat(usual, Stream.of(options)).toArray();
+  }
+
+  private Process bridge(Object... options) throws IOException {
+    Process bridge =
+        Cli.command(
+                List.of("-Xmx256m", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"),
+                arguments(options))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.to(logs.resolve("bridge-" + bridges.size() + ".log").toFile()))
+            .start();
+    bridges.add(bridge);
+    return bridge;
+  }
+
+  /** Hits the bridge at the worst moment: its batch is saved, and it does not know. */
+  private Process withholdAnAnswerAndSignal(Callable<Process> victim, String signal)
+      throws Exception {
+    int before = proxy.unanswered.size();
+    proxy.fate = () -> Fate.WITHHOLD;
+    Process bridge = victim.call();
+    eventually(() -> assertThat(proxy.unanswered).hasSizeGreaterThan(before));
+    signal(bridge, signal);
+    proxy.fate = () -> Fate.PASS;
+    return bridge;
+  }
+
+  private static void signal(Process process, String name) throws Exception {
+    String command = "kill -s " + name + " " + process.pid();
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+  }
+
+  private void assertStopsInDoubt(String records) throws Exception {
+    Cli run = Cli.run(arguments());
+    assertThat(run.exit()).as(run.err()).isOne();
+    assertThat(run.err()).contains(records, "--in-doubt");
+  }
+
+  private void assertSavedOnce() throws Exception {
+    List<Event> saved =
+        rig.replaySince(firstWindow).stream()
+            .map(Row::event)
+            .sorted(Comparator.comparingLong(Event::latencyUs))
+            .toList();
+    expected.sort(Comparator.comparingLong(Event::latencyUs));
+    assertThat(saved.size()).isEqualTo(expected.size());
+    assertThat(saved).isEqualTo(expected);
+  }
+
+  private void awaitMembers(int count) throws Exception {
+    eventually(
+        () -> {
+          ConsumerGroupDescription group =
+              requireNonNull(
+                  broker.admin.describeConsumerGroups(List.of(GROUP)).all().get().get(GROUP));
+          assertThat(group.groupState()).isIn(GroupState.STABLE, GroupState.EMPTY);
+          assertThat(group.members()).hasSize(count);
+        });
+  }
+
+  private void awaitProgress() throws Exception {
+    long before = counts().saved();
+    eventually(() -> assertThat(counts().saved()).isGreaterThan(before + 500));
+  }
+
+  private void awaitCounts(Counts counts) throws Exception {
+    eventually(() -> assertThat(counts()).isEqualTo(counts));
+  }
+
+  private Counts counts() throws Exception {
+    long[] sums = new long[3];
+    for (JsonNode mark : marks()) {
+      sums[0] += mark.at("/counts/saved").asLong();
+      sums[1] += mark.at("/counts/set_aside").asLong();
+      sums[2] += mark.at("/counts/skipped_in_doubt").asLong();
+    }
+    return new Counts(sums[0], sums[1], sums[2]);
+  }
+
+  private JsonNode mark() throws Exception {
+    List<JsonNode> marks = marks();
+    assertThat(marks).hasSize(1);
+    return marks.get(0);
+  }
+
+  private List<JsonNode> marks() throws Exception {
+    List<JsonNode> marks = new ArrayList<>();
+    for (OffsetAndMetadata committed :
+        broker
+            .admin
+            .listConsumerGroupOffsets(GROUP)
+            .partitionsToOffsetAndMetadata()
+            .get()
+            .values()) {
+      marks.add(Json.MAPPER.readTree(committed.metadata().substring(MARK_PREFIX.length())));
+    }
+    return marks;
+  }
+}

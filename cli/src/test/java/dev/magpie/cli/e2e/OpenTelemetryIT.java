@@ -1,0 +1,170 @@
+package dev.magpie.cli.e2e;
+
+import static dev.magpie.cli.e2e.Eventually.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.magpie.cli.e2e.LossyProxy.Fate;
+import dev.magpie.lab.csv.EventCsv.Row;
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Json;
+import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.api.trace.Tracer;
+import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
+import io.opentelemetry.sdk.resources.Resource;
+import io.opentelemetry.sdk.trace.SdkTracerProvider;
+import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The real SDKs export to a cluster. The first answer to each export is lost, so the SDK retries
+ * through another node. All is sent a third time after every node was killed.
+ */
+@EndToEnd
+class OpenTelemetryIT {
+  private static final Path NODE_SDK = Path.of("src/test/node-sdk");
+  private static final Duration PATIENCE = Duration.ofMillis(Eventually.LIMIT_MS);
+  private static final int EXPORTS = 3;
+
+  private interface Service {
+    void export(String url, String source, List<List<Event>> exports) throws Exception;
+  }
+
+  @Test
+  void theJavaSdkIsCountedOnce() throws Exception {
+    check(16, javaSdk("none"), javaSdk("gzip"));
+  }
+
+  @Test
+  void theNodeSdkIsCountedOnce() throws Exception {
+    assumeTrue(Files.isDirectory(NODE_SDK.resolve("node_modules")), "scripts/test installs it");
+    check(4, nodeSdk("json"), nodeSdk("protobuf"));
+  }
+
+  private static void check(int spread, Service... services) throws Exception {
+    try (Rig rig = new Rig(3, spread);
+        LossyProxy proxy = new LossyProxy(rig.cluster.nodes())) {
+      for (LocalNode node : rig.cluster.nodes()) {
+        Rig.edit(node, toml -> toml.replace("merchant.id", "payment.account"));
+      }
+      rig.cluster.start();
+      rig.awaitWhole();
+      long first = rig.now() - 1;
+      AtomicInteger answers = new AtomicInteger();
+      proxy.fate = () -> answers.getAndIncrement() % 2 == 0 ? Fate.RESET : Fate.PASS;
+
+      Random random = new Random(spread);
+      List<Row> sent = new ArrayList<>();
+      for (int i = 0; i < services.length; i++) {
+        String source = "api-" + i;
+        List<List<Event>> exports = Stream.generate(() -> events(random)).limit(EXPORTS).toList();
+        services[i].export(proxy.url() + "/v1/traces", source, exports);
+        exports.forEach(events -> events.forEach(event -> sent.add(new Row(source, event))));
+      }
+      assertThat(proxy.unanswered).hasSizeGreaterThanOrEqualTo(EXPORTS * services.length);
+      assertThat(answers).as("each export was retried").hasValue(2 * proxy.unanswered.size());
+
+      for (LocalNode node : rig.cluster.nodes()) {
+        node.kill();
+      }
+      rig.cluster.start();
+      for (byte[] request : proxy.unanswered) {
+        eventually(() -> assertThat(statusLineOf(rig.node(2), request)).isEqualTo("HTTP/1.1 200"));
+      }
+
+      assertThat(rig.replaySince(first)).containsExactlyInAnyOrderElementsOf(sent);
+    }
+  }
+
+  private static List<Event> events(Random random) {
+    return Stream.generate(
+            () ->
+                new Event(
+                    System.currentTimeMillis(),
+                    "café-" + random.nextInt(1 + random.nextInt(40)),
+                    "region-" + random.nextInt(3),
+                    random.nextInt(1 << random.nextInt(24))))
+        .limit(50 + random.nextInt(150))
+        .toList();
+  }
+
+  private static String statusLineOf(LocalNode node, byte[] request) throws Exception {
+    try (Socket socket = new Socket(node.url().getHost(), node.url().getPort())) {
+      socket.getOutputStream().write(request);
+      return new String(socket.getInputStream().readNBytes(12), UTF_8);
+    }
+  }
+
+  private static Service javaSdk(String compression) {
+    return (url, source, exports) -> {
+      OtlpHttpSpanExporter exporter =
+          OtlpHttpSpanExporter.builder()
+              .setEndpoint(url)
+              .setCompression(compression)
+              .setTimeout(PATIENCE)
+              .build();
+      try (SdkTracerProvider provider =
+          SdkTracerProvider.builder()
+              .setResource(Resource.builder().put("service.instance.id", source).build())
+              .addSpanProcessor(
+                  BatchSpanProcessor.builder(exporter).setExporterTimeout(PATIENCE).build())
+              .build()) {
+        for (List<Event> events : exports) {
+          events.forEach(event -> trace(provider.get("checkout"), event));
+          assertThat(provider.forceFlush().join(PATIENCE.toMillis(), MILLISECONDS).isSuccess())
+              .isTrue();
+        }
+      }
+    };
+  }
+
+  private static void trace(Tracer tracer, Event event) {
+    long endUs = event.timeMs() * 1000;
+    for (SpanKind kind : List.of(SpanKind.SERVER, SpanKind.CLIENT)) {
+      tracer
+          .spanBuilder("charge")
+          .setSpanKind(kind)
+          .setAttribute("payment.account", event.merchant())
+          .setAttribute("cloud.region", event.region())
+          .setStartTimestamp(endUs - event.latencyUs(), MICROSECONDS)
+          .startSpan()
+          .end(endUs, MICROSECONDS);
+    }
+  }
+
+  private static Service nodeSdk(String encoding) {
+    return (url, source, exports) -> {
+      Process process =
+          new ProcessBuilder("node", "service.js", url, encoding, source)
+              .directory(NODE_SDK.toFile())
+              .redirectErrorStream(true)
+              .start();
+      try {
+        try (OutputStream input = process.getOutputStream()) {
+          for (List<Event> events : exports) {
+            input.write(Json.toBytes(events));
+            input.write('\n');
+          }
+        }
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+      } finally {
+        process.destroyForcibly();
+      }
+    };
+  }
+}
