@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.dynatrace.hash4j</groupId>
+      <artifactId>hash4j</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.magpie</groupId>
       <artifactId>magpie-summary</artifactId>
     </dependency>

@@ -17,7 +17,7 @@ import java.util.List;
  * Numbers and names are written by {@link ByteSink}. A time step is signed, and counts from the
  * event before, or from zero.
  */
-public final class Batch {
+public final class Batch implements BatchHead {
   public static final int MAX_BYTES = 2 << 20;
   public static final int MAX_EVENTS = 50_000;
   static final int VERSION = 1;
@@ -65,6 +65,16 @@ public final class Batch {
     return batch;
   }
 
+  /**
+   * Without the limit on size. A batch that is made again from its events may list its regions in
+   * another order, and so be a little larger than it was when it was taken.
+   */
+  public static Batch parseSaved(byte[] bytes) {
+    Batch batch = new Batch(bytes);
+    batch.checkEvents();
+    return batch;
+  }
+
   public static Refusal tooLarge() {
     return new Refusal(
         Refusal.TOO_LARGE,
@@ -99,11 +109,12 @@ public final class Batch {
     return bytes;
   }
 
+  @Override
   public BatchId id() {
     return id;
   }
 
-  /** The sender will never again ask about a lower sequence of this session. */
+  @Override
   public long settledBelow() {
     return settledBelow;
   }
@@ -112,14 +123,17 @@ public final class Batch {
     return regions;
   }
 
+  @Override
   public int size() {
     return size;
   }
 
+  @Override
   public long earliestMs() {
     return earliestMs;
   }
 
+  @Override
   public long latestMs() {
     return latestMs;
   }

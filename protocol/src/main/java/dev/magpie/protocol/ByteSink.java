@@ -18,6 +18,20 @@ public final class ByteSink {
   /** Seven bits a byte, lowest first; a set top bit says that more follow. */
   public ByteSink unsigned(long value) {
     reserve(MAX_VARINT_BYTES);
+    if (value >>> 28 != 0) {
+      return byteByByte(value);
+    }
+    // Lengths are as good as random, so up to four bytes are written without a branch.
+    int bits = (int) value;
+    int spread =
+        (bits & 0x7F) | (bits << 1 & 0x7F00) | (bits << 2 & 0x7F0000) | (bits >>> 21 << 24);
+    int followers = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(spread | 1)) >>> 3;
+    Words.set(bytes, size, spread | (Words.TOP_BITS & ((1L << (8 * followers)) - 1)));
+    size += followers + 1;
+    return this;
+  }
+
+  private ByteSink byteByByte(long value) {
     for (; (value & ~0x7FL) != 0; value >>>= 7) {
       bytes[size++] = (byte) (value | 0x80);
     }
@@ -48,6 +62,11 @@ public final class ByteSink {
 
   public ByteSink raw(ByteSink other) {
     return raw(other.bytes, 0, other.size);
+  }
+
+  /** Whether the bytes in {@code [from, to)} equal those of the other array. */
+  public boolean holds(int from, int to, byte[] other, int offset, int length) {
+    return Arrays.equals(bytes, from, to, other, offset, offset + length);
   }
 
   public int size() {

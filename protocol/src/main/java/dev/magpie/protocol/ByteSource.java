@@ -19,6 +19,21 @@ public final class ByteSource {
   }
 
   public long unsigned() {
+    if (position < bytes.length && bytes[position] >= 0) {
+      return bytes[position++];
+    }
+    // A latency's length is as good as random, so up to four bytes are read without a branch.
+    long word = position <= bytes.length - Long.BYTES ? Words.get(bytes, position) : -1;
+    int ends = (int) (~word & Words.TOP_BITS);
+    if (ends == 0) {
+      return byteByByte();
+    }
+    position += (Integer.numberOfTrailingZeros(ends) + 1) >>> 3;
+    int own = (int) word & (ends ^ (ends - 1));
+    return (own & 0x7F) | (own >>> 1 & 0x3F80) | (own >>> 2 & 0x1FC000) | (own >>> 3 & 0xFE00000);
+  }
+
+  private long byteByByte() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE && position < bytes.length; shift += 7) {
       byte next = bytes[position++];
@@ -72,7 +87,7 @@ public final class ByteSource {
   }
 
   /** Passes over a length that {@link #count} gave, and returns where it began. */
-  int skip(int length) {
+  public int skip(int length) {
     position += length;
     return position - length;
   }

@@ -34,11 +34,7 @@ public final class Names {
     if (length < 1 || length > MAX_BYTES) {
       return false;
     }
-    int highBits = 0;
-    for (int i = offset; i < offset + length; i++) {
-      highBits |= bytes[i];
-    }
-    return highBits >= 0 || isUtf8(bytes, offset, length);
+    return Words.isAscii(bytes, offset, length) || isUtf8(bytes, offset, length);
   }
 
   private static boolean isUtf8(byte[] bytes, int offset, int length) {

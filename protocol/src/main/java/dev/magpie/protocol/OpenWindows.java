@@ -23,7 +23,7 @@ public record OpenWindows(long oldest, long newest) {
     return oldest <= window && window <= newest;
   }
 
-  public boolean redatesAny(Batch batch, Layout layout) {
+  public boolean redatesAny(BatchHead batch, Layout layout) {
     return !contains(layout.windowOf(batch.earliestMs()))
         || !contains(layout.windowOf(batch.latestMs()));
   }

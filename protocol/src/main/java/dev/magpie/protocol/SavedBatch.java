@@ -16,6 +16,6 @@ public record SavedBatch(OpenWindows open, Batch batch) {
 
   public static SavedBatch parse(byte[] bytes) {
     ByteSource in = new ByteSource(bytes);
-    return new SavedBatch(new OpenWindows(in.signed(), in.signed()), Batch.parse(in.sized()));
+    return new SavedBatch(new OpenWindows(in.signed(), in.signed()), Batch.parseSaved(in.sized()));
   }
 }

@@ -28,6 +28,11 @@ public final class ShardRecorder {
     private Region(ShardRecorder owner) {
       this.owner = owner;
     }
+
+    /** Records half of an event. See {@link #addCount}. */
+    public void addLatency(long micros) {
+      latencies.add(micros);
+    }
   }
 
   private final FoldSettings settings;
@@ -72,7 +77,15 @@ public final class ShardRecorder {
     region.latencies.add(latencyMicros);
   }
 
-  /** The same, for callers that can spare an allocation and a lookup for each event. */
+  /**
+   * Counts events whose latencies are given to {@link Region#addLatency}, for callers that have
+   * grouped them by merchant. A recorder whose two halves differ in number cannot be sealed.
+   */
+  public void addCount(byte[] merchant, int offset, int length, int events) {
+    counters.add(merchant, offset, length, events);
+  }
+
+  /** One event, for callers that can spare an allocation and a lookup for each event. */
   public void add(String merchant, String region, long latencyMicros) {
     byte[] name = merchant.getBytes(UTF_8);
     add(name, 0, name.length, region(region), latencyMicros);

@@ -17,7 +17,7 @@ import java.util.List;
  * @param open the windows that take this entry's events
  * @param reached no event up to here lies in a later window; at least {@code open.oldest()}
  * @param checkpoint where the latest checkpoint begins that is whole by the end of this entry
- * @param items batches, or one part of a checkpoint
+ * @param items the {@link Columns} of some batches, or one part of a checkpoint
  */
 record Entry(Kind kind, OpenWindows open, long reached, long checkpoint, List<byte[]> items) {
   /** The order is part of the format. */
@@ -30,41 +30,51 @@ record Entry(Kind kind, OpenWindows open, long reached, long checkpoint, List<by
   /** An entry is closed at this size, which leaves room below the log's limit for a large batch. */
   static final int FULL_BYTES = 1 << 20;
 
-  // The versions of the format. In the second, the items' size and compressed form follow the head.
+  // The versions of the format. The first two hold whole batches, and are only read. In the second,
+  // all items are packed together; in the third, each is packed by itself if that makes it smaller.
   private static final int PLAIN = 1;
   private static final int PACKED = 2;
+  private static final int COLUMNS = 3;
 
   /** Less than this is not worth the compressor's start. */
-  private static final int MIN_PACKED_BYTES = 1024;
-
-  byte[] toBytes() {
-    ByteSink sink = new ByteSink(16 + itemBytes() + 4 * items.size());
-    items.forEach(sink::sized);
-    byte[] plain = sink.toBytes();
-    byte[] packed = plain.length < MIN_PACKED_BYTES ? plain : Packing.pack(plain);
-    return packed.length < plain.length
-        ? head(PACKED, packed).unsigned(plain.length).sized(packed).toBytes()
-        : head(PLAIN, plain).raw(plain, 0, plain.length).toBytes();
-  }
+  private static final int MIN_PACKED_BYTES = 256;
 
   @SuppressWarnings("EnumOrdinal")
-  private ByteSink head(int version, byte[] body) {
-    ByteSink out = new ByteSink(64 + body.length).unsigned(version).unsigned(kind.ordinal());
-    return out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
+  byte[] toBytes() {
+    List<byte[]> stored = items.stream().map(Entry::pack).toList();
+    ByteSink out = new ByteSink(128 + sizeOf(stored)).unsigned(COLUMNS).unsigned(kind.ordinal());
+    out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
+    for (int i = 0; i < items.size(); i++) {
+      out.unsigned(items.get(i).length).sized(stored.get(i));
+    }
+    return out.toBytes();
+  }
+
+  private static byte[] pack(byte[] plain) {
+    byte[] packed = plain.length < MIN_PACKED_BYTES ? plain : Packing.pack(plain);
+    return packed.length < plain.length ? packed : plain;
   }
 
   static Entry parse(byte[] bytes) {
     ByteSource in = new ByteSource(bytes);
     Entry head = readHead(in);
     if (bytes[0] == PACKED) {
-      long plainSize = in.unsigned();
-      in = new ByteSource(Packing.unpack(in.sized(), plainSize));
+      in = new ByteSource(unpack(in));
     }
     List<byte[]> items = new ArrayList<>();
     while (in.hasMore()) {
-      items.add(in.sized());
+      items.add(bytes[0] == COLUMNS ? unpack(in) : in.sized());
+    }
+    if (bytes[0] != COLUMNS && head.kind == Kind.BATCHES) {
+      items = Columns.encode(items.stream().map(Batch::parse).toList());
     }
     return new Entry(head.kind, head.open, head.reached, head.checkpoint, items);
+  }
+
+  private static byte[] unpack(ByteSource in) {
+    long plainSize = in.unsigned();
+    byte[] stored = in.sized();
+    return stored.length == plainSize ? stored : Packing.unpack(stored, plainSize);
   }
 
   /** The entry without its items, which spares unpacking them. */
@@ -75,7 +85,7 @@ record Entry(Kind kind, OpenWindows open, long reached, long checkpoint, List<by
   @SuppressWarnings("EnumOrdinal")
   private static Entry readHead(ByteSource in) {
     long version = in.unsigned();
-    if (version != PLAIN && version != PACKED) {
+    if (version < PLAIN || version > COLUMNS) {
       throw new IllegalStateException("a log entry was written by a newer version of Magpie");
     }
     Kind kind = Kind.values()[(int) in.unsigned()];
@@ -84,10 +94,15 @@ record Entry(Kind kind, OpenWindows open, long reached, long checkpoint, List<by
   }
 
   int itemBytes() {
+    return sizeOf(items);
+  }
+
+  private static int sizeOf(List<byte[]> items) {
     return items.stream().mapToInt(item -> item.length).sum();
   }
 
-  List<Batch> batches() {
-    return kind == Kind.BATCHES ? items.stream().map(Batch::parse).toList() : List.of();
+  /** The entry's batches, of which a part of a checkpoint has none. */
+  Columns columns() {
+    return new Columns(kind == Kind.BATCHES ? items : Columns.encode(List.of()));
   }
 }

@@ -248,9 +248,7 @@ final class GroupOwner {
 
     private void append(List<Batch> batches, OpenWindows open) {
       Entry entry = state.entryOf(batches, open);
-      tenure.append(
-          entry.toBytes(),
-          () -> batches.forEach(batch -> state.summarise(batch, entry, open.oldest())));
+      tenure.append(entry.toBytes(), () -> state.summarise(entry.columns(), entry, open.oldest()));
     }
 
     private void sealBelow(long window) {

@@ -1,6 +1,7 @@
 package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.Context;
 import dev.magpie.server.placement.Tenure;
@@ -83,12 +84,13 @@ final class GroupState {
         sessions.load(entry.items().get(0));
         checkpointLoaded = entry.kind() == Entry.Kind.CHECKPOINT_END;
       }
-      for (Batch batch : entry.batches()) {
+      Columns columns = entry.columns();
+      for (BatchHead batch : columns.heads()) {
         if (checkpointLoaded) {
           sessions.add(batch, entry.open());
         }
-        summarise(batch, entry, oldestOpen);
       }
+      summarise(columns, entry, oldestOpen);
     }
   }
 
@@ -110,8 +112,7 @@ final class GroupState {
     for (Batch batch : batches) {
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
-    return new Entry(
-        Entry.Kind.BATCHES, open, reached, checkpoint, batches.stream().map(Batch::bytes).toList());
+    return new Entry(Entry.Kind.BATCHES, open, reached, checkpoint, Columns.encode(batches));
   }
 
   /**
@@ -137,12 +138,12 @@ final class GroupState {
     return entries;
   }
 
-  /** Adds a batch of a durable entry to its windows, from the given one on. */
-  void summarise(Batch batch, Entry entry, long fromWindow) {
+  /** Adds the batches of a durable entry to their windows, from the given one on. */
+  void summarise(Columns columns, Entry entry, long fromWindow) {
     for (long window = Math.max(fromWindow, entry.open().oldest());
         window <= entry.reached();
         window++) {
-      recorders.computeIfAbsent(window, this::newRecorder).add(batch, entry.open());
+      recorders.computeIfAbsent(window, this::newRecorder).add(columns, entry.open());
     }
   }
 

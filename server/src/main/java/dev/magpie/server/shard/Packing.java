@@ -1,6 +1,8 @@
 package dev.magpie.server.shard;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import dev.magpie.server.log.LogStore;
@@ -14,6 +16,12 @@ import java.nio.ByteBuffer;
  */
 public final class Packing {
   private static final int LEVEL = 1;
+
+  // Setting one up costs as much as packing a small column.
+  private static final ThreadLocal<ZstdCompressCtx> PACKER =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL));
+  private static final ThreadLocal<ZstdDecompressCtx> UNPACKER =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   private Packing() {}
 
@@ -29,12 +37,9 @@ public final class Packing {
     ByteBuf memory = PooledByteBufAllocator.DEFAULT.directBuffer(plain.length + room);
     try {
       ByteBuffer both = memory.writeBytes(plain).nioBuffer(0, plain.length + room);
-      long size =
-          Zstd.compressDirectByteBuffer(both, plain.length, room, both, 0, plain.length, LEVEL);
-      if (Zstd.isError(size)) {
-        throw new IllegalStateException("cannot pack a log entry: " + Zstd.getErrorName(size));
-      }
-      return copyOf(both, plain.length, (int) size);
+      int size =
+          PACKER.get().compressDirectByteBuffer(both, plain.length, room, both, 0, plain.length);
+      return copyOf(both, plain.length, size);
     } finally {
       memory.release();
     }
@@ -50,7 +55,7 @@ public final class Packing {
     ByteBuf memory = PooledByteBufAllocator.DEFAULT.directBuffer(size + room);
     try {
       ByteBuffer both = memory.writeBytes(packed).nioBuffer(0, size + room);
-      if (Zstd.decompressDirectByteBuffer(both, size, room, both, 0, size) != room) {
+      if (UNPACKER.get().decompressDirectByteBuffer(both, size, room, both, 0, size) != room) {
         throw damaged();
       }
       return copyOf(both, size, room);

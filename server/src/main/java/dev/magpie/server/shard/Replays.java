@@ -64,7 +64,10 @@ public final class Replays {
             entries -> {
               List<SavedBatch> batches = new ArrayList<>();
               for (Entry entry : entries) {
-                entry.batches().forEach(batch -> batches.add(new SavedBatch(entry.open(), batch)));
+                entry
+                    .columns()
+                    .batches()
+                    .forEach(batch -> batches.add(new SavedBatch(entry.open(), batch)));
               }
               return batches.isEmpty() && !entries.isEmpty()
                   ? nextBatches(scan)

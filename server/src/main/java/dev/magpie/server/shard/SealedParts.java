@@ -117,7 +117,7 @@ final class SealedParts {
     Consumer<Entry> record =
         entry -> {
           reached.accumulateAndGet(entry.reached(), Math::max);
-          entry.batches().forEach(batch -> recorder.add(batch, entry.open()));
+          recorder.add(entry.columns(), entry.open());
         };
     return log.scanWindows(window, window, end)
         .thenCompose(

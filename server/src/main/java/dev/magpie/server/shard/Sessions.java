@@ -1,6 +1,7 @@
 package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
@@ -90,7 +91,7 @@ final class Sessions {
   }
 
   /** Notes a new batch, and returns what {@link #datingOf} will say of it. */
-  OpenWindows add(Batch batch, OpenWindows open) {
+  OpenWindows add(BatchHead batch, OpenWindows open) {
     byte[] fingerprint = Fingerprint.of(batch.id());
     if (fingerprint != null) {
       fingerprints.add(fingerprint);

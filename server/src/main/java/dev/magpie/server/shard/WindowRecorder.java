@@ -18,7 +18,7 @@ final class WindowRecorder {
   private final long window;
   private final int firstShard;
   private final ShardRecorder[] shards;
-  // For each region, its handle in each shard that has seen it: one lookup a batch, not an event.
+  // For each region, its handle in each shard that has seen it: one lookup an entry, not an event.
   private final Map<String, ShardRecorder.Region[]> regions = new HashMap<>();
   private long redated;
 
@@ -44,41 +44,97 @@ final class WindowRecorder {
     return last;
   }
 
-  /** Records those of the batch's events that count in this window. */
-  void add(Batch batch, OpenWindows open) {
-    if (!open.contains(window)) {
+  /** Records those of an entry's events that count in this window. */
+  void add(Columns columns, OpenWindows open) {
+    if (!open.contains(window)
+        || columns.heads().stream().noneMatch(head -> mayCount(head, open))) {
       return;
     }
     long startMs = layout.startOf(window);
     long endMs = layout.endOf(window);
-    boolean takesStrays = window == open.oldest() && open.redatesAny(batch, layout);
-    if (!takesStrays && (batch.latestMs() < startMs || batch.earliestMs() >= endMs)) {
-      return;
-    }
-    byte[] bytes = batch.bytes();
-    int rowStart = layout.rowStartOf(batch.id().source()) - firstShard;
-    ShardRecorder.Region[][] handles = new ShardRecorder.Region[batch.regions().size()][];
-    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
-      if (event.timeMs() < startMs || event.timeMs() >= endMs) {
-        if (!takesStrays || open.contains(layout.windowOf(event.timeMs()))) {
-          continue;
+    Tally tally = new Tally(columns);
+    Columns.Cursor event = columns.cursor();
+    for (Columns.Head head : columns.heads()) {
+      int rowStart = layout.rowStartOf(head.id().source()) - firstShard;
+      for (event.enter(head); event.next(); ) {
+        if (event.timeMs < startMs || event.timeMs >= endMs) {
+          if (open.place(layout.windowOf(event.timeMs)) != window) {
+            continue;
+          }
+          redated++;
         }
-        redated++;
+        tally.add(rowStart, event);
       }
-      int offset = event.merchantOffset();
-      int length = event.merchantLength();
-      int shard = rowStart + layout.columnOf(bytes, offset, length);
-      ShardRecorder.Region[] region = handles[event.regionIndex()];
-      if (region == null) {
-        region =
+    }
+    tally.finish();
+  }
+
+  private boolean mayCount(Columns.Head head, OpenWindows open) {
+    return (head.earliestMs() < layout.endOf(window) && head.latestMs() >= layout.startOf(window))
+        || (window == open.oldest() && open.redatesAny(head, layout));
+  }
+
+  /** Adds up an entry's events by merchant, so that a counter table is searched once for each. */
+  private final class Tally {
+    private final Columns columns;
+    private final ShardRecorder.Region[][] handles;
+    // By merchant: its column, and how many of its events wait to be counted, in which shard.
+    private final int[] columnOf;
+    private final int[] waiting;
+    private final int[] waitingFor;
+
+    Tally(Columns columns) {
+      this.columns = columns;
+      handles = new ShardRecorder.Region[columns.regions().size()][];
+      columnOf = new int[columns.merchantCount()];
+      for (int i = 0; i < columnOf.length; i++) {
+        columnOf[i] = layout.columnOf(columns.names(), columns.offsetOf(i), columns.lengthOf(i));
+      }
+      waiting = new int[columnOf.length];
+      waitingFor = new int[columnOf.length];
+    }
+
+    void add(int rowStart, Columns.Cursor event) {
+      int merchant = event.merchant;
+      int shard = rowStart + columnOf[merchant];
+      // Only in a group of several rows. The product spares all others a branch that is random.
+      if ((long) (waitingFor[merchant] - shard) * waiting[merchant] != 0) {
+        count(merchant);
+      }
+      waitingFor[merchant] = shard;
+      waiting[merchant]++;
+      handle(event.region, shard).addLatency(event.latencyUs);
+    }
+
+    void finish() {
+      for (int merchant = 0; merchant < waiting.length; merchant++) {
+        if (waiting[merchant] > 0) {
+          count(merchant);
+        }
+      }
+    }
+
+    private void count(int merchant) {
+      shards[waitingFor[merchant]].addCount(
+          columns.names(),
+          columns.offsetOf(merchant),
+          columns.lengthOf(merchant),
+          waiting[merchant]);
+      waiting[merchant] = 0;
+    }
+
+    private ShardRecorder.Region handle(int region, int shard) {
+      ShardRecorder.Region[] byShard = handles[region];
+      if (byShard == null) {
+        byShard =
             regions.computeIfAbsent(
-                event.region(), name -> new ShardRecorder.Region[shards.length]);
-        handles[event.regionIndex()] = region;
+                columns.regions().get(region), name -> new ShardRecorder.Region[shards.length]);
+        handles[region] = byShard;
       }
-      if (region[shard] == null) {
-        region[shard] = shards[shard].region(event.region());
+      if (byShard[shard] == null) {
+        byShard[shard] = shards[shard].region(columns.regions().get(region));
       }
-      shards[shard].add(bytes, offset, length, region[shard], event.latencyUs());
+      return byShard[shard];
     }
   }
 

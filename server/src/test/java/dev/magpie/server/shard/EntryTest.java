@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.OpenWindows;
 import java.util.Arrays;
 import java.util.List;
@@ -25,14 +29,25 @@ class EntryTest {
     byte[] noise = new byte[3 << 20];
     new Random(1).nextBytes(noise);
     Entry entry = entryOf(noise);
-    assertThat(entry.toBytes()).hasSize(noise.length + 10);
+    assertThat(entry.toBytes()).hasSize(noise.length + 14);
     assertSame(Entry.parse(entry.toBytes()), entry);
   }
 
   @Test
   void theFirstVersionIsStillRead() {
-    byte[] stored = {1, 0, 14, 16, 16, 6, 2, 42, 43};
+    byte[] stored = {1, 2, 14, 16, 16, 6, 2, 42, 43};
     assertSame(Entry.parse(stored), entryOf(new byte[] {42, 43}));
+  }
+
+  @Test
+  void wholeBatchesOfTheSecondVersionAreStillRead() {
+    Batch batch = Batch.of(new BatchId("s", "t", 4), List.of(new Event(70_001, "m", "r", 9)));
+    byte[] plain = new ByteSink(0).sized(batch.bytes()).sized(batch.bytes()).toBytes();
+    ByteSink stored = new ByteSink(0).raw(new byte[] {2, 0, 14, 16, 16, 6}, 0, 6);
+    stored.unsigned(plain.length).sized(Packing.pack(plain));
+    assertThat(Entry.parse(stored.toBytes()).columns().batches())
+        .map(Batch::bytes)
+        .containsExactly(batch.bytes(), batch.bytes());
   }
 
   @Test
@@ -51,7 +66,7 @@ class EntryTest {
   }
 
   private static Entry entryOf(byte[]... items) {
-    return new Entry(Entry.Kind.BATCHES, new OpenWindows(7, 8), 8, 3, List.of(items));
+    return new Entry(Entry.Kind.CHECKPOINT_END, new OpenWindows(7, 8), 8, 3, List.of(items));
   }
 
   private static void assertSame(Entry actual, Entry expected) {

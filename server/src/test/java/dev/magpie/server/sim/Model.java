@@ -1,7 +1,6 @@
 package dev.magpie.server.sim;
 
 import com.github.luben.zstd.Zstd;
-import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
@@ -44,6 +43,8 @@ final class Model {
       return result.window() + " after " + lateMs + " ms, without " + result.missingShards();
     }
   }
+
+  private record Piece(BatchId id, List<Event> events) {}
 
   private static final class Group {
     long sealedBelow = Long.MIN_VALUE;
@@ -160,26 +161,70 @@ final class Model {
     group.sealedBelow = oldest;
     group.inCheckpoint = kind == 1;
     long lastWindow = UNSAVED;
-    ByteSource items = version == 1 ? in : unpack(in, kind == 0);
-    while (kind == 0 && items.hasMore()) {
-      lastWindow = Math.max(lastWindow, save(number, Batch.parse(items.sized()), oldest, newest));
+    scheduler.check(version == 3, Promise.SAVED_ONCE, () -> "an entry of version " + version);
+    List<ByteSource> items = new ArrayList<>();
+    while (in.hasMore()) {
+      items.add(unpack(in, kind == 0));
+    }
+    if (kind == 0) {
+      for (Piece piece : piecesIn(items)) {
+        lastWindow = Math.max(lastWindow, save(number, piece, oldest, newest));
+      }
     }
     group.lastWindows.add(lastWindow);
   }
 
   private ByteSource unpack(ByteSource in, boolean batches) {
-    scheduler.reach(batches ? Rare.PACKED_BATCHES : Rare.PACKED_CHECKPOINT);
     int size = (int) in.unsigned();
-    byte[] items = Zstd.decompress(in.sized(), size);
+    byte[] stored = in.sized();
+    if (stored.length != size) {
+      scheduler.reach(batches ? Rare.PACKED_BATCHES : Rare.PACKED_CHECKPOINT);
+    }
+    byte[] item = stored.length == size ? stored : Zstd.decompress(stored, size);
     scheduler.check(
-        items.length == size && size <= LogStore.MAX_ENTRY_BYTES && !in.hasMore(),
+        item.length == size && size <= LogStore.MAX_ENTRY_BYTES,
         Promise.SAVED_ONCE,
-        () -> "an entry of " + size + " bytes, unpacked to " + items.length + ", is unreadable");
-    return new ByteSource(items);
+        () -> "an item of " + size + " bytes, unpacked to " + item.length + ", is unreadable");
+    return new ByteSource(item);
+  }
+
+  private List<Piece> piecesIn(List<ByteSource> columns) {
+    List<String> regions = new ArrayList<>();
+    while (columns.get(1).hasMore()) {
+      regions.add(columns.get(1).text());
+    }
+    columns.get(2).unsigned(); // The number of merchants.
+    List<String> merchants = new ArrayList<>();
+    List<Piece> pieces = new ArrayList<>();
+    long earliestMs = 0;
+    for (ByteSource heads = columns.get(0); heads.hasMore(); ) {
+      BatchId id = new BatchId(heads.text(), heads.text(), heads.unsigned());
+      heads.unsigned(); // What is settled.
+      long size = heads.unsigned();
+      earliestMs += heads.signed();
+      heads.unsigned(); // The latest time.
+      List<Event> events = new ArrayList<>();
+      for (long timeMs = earliestMs; events.size() < size; ) {
+        int number = (int) columns.get(3).unsigned();
+        if (number == 0) {
+          merchants.add(columns.get(2).text());
+          number = merchants.size();
+        }
+        String region = regions.get((int) columns.get(4).unsigned());
+        timeMs += columns.get(5).signed();
+        events.add(new Event(timeMs, merchants.get(number - 1), region, columns.get(6).unsigned()));
+      }
+      pieces.add(new Piece(id, events));
+    }
+    scheduler.check(
+        columns.stream().noneMatch(ByteSource::hasMore),
+        Promise.SAVED_ONCE,
+        () -> "an entry holds more than its batches");
+    return pieces;
   }
 
   /** Returns the last window that gets an event. */
-  private long save(int group, Batch piece, long oldest, long newest) {
+  private long save(int group, Piece piece, long oldest, long newest) {
     BatchId id = piece.id();
     Sent batch = sent.getOrDefault(id, new Sent(id, List.of(), new long[0]));
     List<Event> expected = new ArrayList<>();

@@ -60,10 +60,18 @@ public final class CounterTable {
 
   /** Counts one event. The key has 1 to 128 bytes, and is copied if it is new. */
   public void add(byte[] key, int offset, int length) {
-    if (!store.increment(key, offset, length)) {
-      addAbsent(key, offset, length);
+    add(key, offset, length, 1);
+  }
+
+  /** Has the effect of counting this many events of the key, one after the other. */
+  public void add(byte[] key, int offset, int length, int events) {
+    if (events < 1) {
+      throw new IllegalArgumentException("cannot count " + events + " events");
     }
-    total++;
+    if (!store.increment(key, offset, length, events)) {
+      addAbsent(key, offset, length, events);
+    }
+    total += events;
   }
 
   public long total() {
@@ -110,16 +118,17 @@ public final class CounterTable {
     return floors.highest() == 0;
   }
 
-  private void addAbsent(byte[] key, int offset, int length) {
+  private void addAbsent(byte[] key, int offset, int length, int events) {
     long floor = floors.highest();
-    if (!isExact() && floors.absorb(KeyHash.PUBLIC.of(key, offset, length))) {
+    int left = isExact() ? events : floors.absorb(KeyHash.PUBLIC.of(key, offset, length), events);
+    if (left == 0) {
       return;
     }
     while (!store.hasRoomFor(length)) {
       evictLighterHalf();
     }
     int entry = store.append(key, offset, length);
-    store.setCount(entry, floor + 1);
+    store.setCount(entry, floor + left);
     if (!isExact()) {
       missed[entry] = floor;
     }

@@ -34,17 +34,16 @@ final class Floors {
   }
 
   /**
-   * Notes one event of an absent key, if that needs no higher floor. Only after a {@link #raise}.
+   * Notes as many events of an absent key as need no higher floor. Only after a {@link #raise}.
    *
-   * @return whether it did
+   * @return how many are left
    */
-  boolean absorb(int hash) {
+  int absorb(int hash, int events) {
     int cell = cell(hash);
-    if ((cells[cell] & 0xFF) >= Math.min(highest, FULL)) {
-      return false;
-    }
-    cells[cell]++;
-    return true;
+    int count = cells[cell] & 0xFF;
+    int absorbed = Math.min(events, (int) Math.min(highest, FULL) - count);
+    cells[cell] = (byte) (count + absorbed);
+    return events - absorbed;
   }
 
   long highest() {

@@ -38,18 +38,18 @@ final class KeyStore {
   }
 
   /**
-   * Adds one to the key's count if it is here.
+   * Adds to the key's count if it is here.
    *
    * @return whether it is
    */
-  boolean increment(byte[] key, int offset, int length) {
+  boolean increment(byte[] key, int offset, int length, long events) {
     int hash = KeyHash.SECRET.of(key, offset, length);
     int mask = index.length - 1;
     for (int probe = hash; index[probe & mask] != 0; probe++) {
       int slot = index[probe & mask];
       int entry = (slot & ENTRY_MASK) - 1;
       if (((slot ^ hash) & ~ENTRY_MASK) == 0 && holds(entry, key, offset, length)) {
-        entries[entry * STRIDE] += 1 << LENGTH_BITS;
+        entries[entry * STRIDE] += events << LENGTH_BITS;
         return true;
       }
     }

@@ -28,7 +28,7 @@ public final class MisraGriesTable {
 
   /** Counts one event. The key has 1 to 128 bytes. */
   public void add(byte[] key, int offset, int length) {
-    if (!store.increment(key, offset, length)) {
+    if (!store.increment(key, offset, length, 1)) {
       if (store.hasRoomFor(length)) {
         store.setCount(store.append(key, offset, length), 1);
       } else {

@@ -3,6 +3,7 @@ package dev.magpie.summary.counter;
 import static dev.magpie.summary.counter.Fixtures.add;
 import static dev.magpie.summary.counter.Fixtures.bytes;
 import static dev.magpie.summary.counter.Fixtures.lines;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
@@ -25,6 +27,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CounterTableTest {
   private static final int ALL = Integer.MAX_VALUE;
+
+  @Test
+  void manyEventsAtOnceAreTheSameAsOneAfterTheOther() {
+    Random random = new Random(11);
+    CounterTable atOnce = new CounterTable(64);
+    CounterTable singly = new CounterTable(64);
+    for (int i = 0; i < 20_000; i++) {
+      byte[] key = ("k" + random.nextInt(1 << random.nextInt(12))).getBytes(UTF_8);
+      int events = 1 + random.nextInt(1 << random.nextInt(1 + i / 2000));
+      atOnce.add(key, 0, key.length, events);
+      for (int event = 0; event < events; event++) {
+        singly.add(key, 0, key.length);
+      }
+      if (i % 500 == 0) {
+        assertThat(atOnce).usingRecursiveComparison().isEqualTo(singly);
+      }
+    }
+  }
 
   @Test
   void isExactUntilFullAndThenEvictsItsLighterHalf() {

@@ -1,0 +1,15 @@
+package dev.magpie.protocol;
+
+/** What can be known of a batch without reading its events. */
+public interface BatchHead {
+  BatchId id();
+
+  /** The sender will never again ask about a lower sequence of this session. */
+  long settledBelow();
+
+  int size();
+
+  long earliestMs();
+
+  long latestMs();
+}
