@@ -20,7 +20,13 @@ record Cli(int exit, String out, String err) {
 
   /** Reads both pipes to their ends, so it fails if the command leaves a process holding one. */
   static Cli run(Object... arguments) throws Exception {
-    Process process = command(List.of(), arguments).start();
+    return finish(command(List.of(), arguments));
+  }
+
+  /** Any program, given no input. */
+  static Cli finish(ProcessBuilder program) throws Exception {
+    Process process = program.start();
+    process.getOutputStream().close();
     try {
       Future<String> out = drain(process.getInputStream());
       String err = drain(process.getErrorStream()).get(LIMIT_S, TimeUnit.SECONDS);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.client.ClientStats;
 import dev.magpie.client.MagpieClient;
 import dev.magpie.client.Outcome;
+import dev.magpie.lab.http.Keyring;
 import dev.magpie.lab.traffic.Mix;
 import dev.magpie.lab.traffic.Traffic;
 import dev.magpie.server.cluster.Role;
@@ -34,7 +35,7 @@ final class Senders implements AutoCloseable {
     List<String> urls = rig.awake(Role.INGEST).stream().map(node -> node.url().toString()).toList();
     for (int source = 0; source < SOURCES; source++) {
       clients.add(
-          MagpieClient.builder(traffic.sourceName(source), urls)
+          Keyring.client(traffic.sourceName(source), urls)
               .listener(
                   (batch, outcome) -> {
                     if (outcome instanceof Outcome.Saved saved) {

@@ -14,7 +14,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.ssl.SslContext;
-import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what one connection may do. Without tokens to check, that is everything. */
@@ -47,35 +46,14 @@ final class Gate {
 
   void admit(HttpHeaders headers, Scope scope) {
     if (tokens != null) {
-      admit(tokenIn(headers.get("Authorization", ""), scope), scope);
+      String[] words = headers.get("Authorization", "").split(" +", 2);
+      admit(words.length == 2 && words[0].equalsIgnoreCase("Bearer") ? words[1] : null, scope);
     }
   }
 
   /** Whether the token by which the caller last got in no longer allows that. */
   boolean isRevoked() {
     return pass != null && !pass.isValid();
-  }
-
-  /** A browser asks its user for a password when it sees Basic, and has no way to send Bearer. */
-  static String challengeTo(HttpHeaders headers) {
-    return (headers.contains("Sec-Fetch-Site") ? "Basic" : "Bearer") + " realm=\"Magpie\"";
-  }
-
-  private static @Nullable String tokenIn(String authorization, Scope scope) {
-    String[] words = authorization.strip().split(" +", 2);
-    if (words.length == 2 && words[0].equalsIgnoreCase("Bearer")) {
-      return words[1];
-    }
-    // Only to read, because a browser also sends it with requests that other pages make.
-    if (words.length == 2 && words[0].equalsIgnoreCase("Basic") && scope == Scope.READ) {
-      try {
-        String userAndPassword = new String(Base64.getDecoder().decode(words[1]), UTF_8);
-        return userAndPassword.substring(userAndPassword.indexOf(':') + 1);
-      } catch (IllegalArgumentException notBase64) {
-        return null;
-      }
-    }
-    return null;
   }
 
   /** Gives way to TLS, and tells a caller that tries plain HTTP what is wrong. */

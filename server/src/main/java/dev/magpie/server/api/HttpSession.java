@@ -221,7 +221,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
     start.headers().set("Cache-Control", "no-store").set("X-Content-Type-Options", "nosniff");
     response.headers().forEach(start.headers()::set);
     if (response.status() == Refusal.UNAUTHORIZED) {
-      start.headers().set("WWW-Authenticate", Gate.challengeTo(head.headers()));
+      start.headers().set("WWW-Authenticate", "Bearer realm=\"Magpie\"");
     }
     if (lastRequest || !head.protocolVersion().isKeepAliveDefault()) {
       start.headers().set("Connection", lastRequest ? "close" : "keep-alive");

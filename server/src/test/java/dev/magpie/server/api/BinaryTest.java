@@ -125,12 +125,12 @@ class BinaryTest extends ServedApi {
     return socket;
   }
 
-  private static Socket say(Socket socket, byte[] bytes) throws IOException {
+  static Socket say(Socket socket, byte[] bytes) throws IOException {
     socket.getOutputStream().write(bytes);
     return socket;
   }
 
-  private static Reply read(Socket socket) throws IOException {
+  static Reply read(Socket socket) throws IOException {
     DataInputStream in = new DataInputStream(socket.getInputStream());
     return Reply.parse(in.readNBytes(in.readInt()));
   }
@@ -143,18 +143,18 @@ class BinaryTest extends ServedApi {
     return refused;
   }
 
-  private static void assertEnds(Socket socket, int status) throws IOException {
+  static void assertEnds(Socket socket, int status) throws IOException {
     assertRefused(socket, Frames.NO_SEQUENCE, status);
     assertThat(readToEnd(socket)).isEmpty();
     socket.close();
   }
 
-  private static byte[] batch(long sequence, int events) {
+  static byte[] batch(long sequence, int events) {
     Event event = new Event(sequence, "m", "r", 1);
     return Batch.of(new BatchId("a", "s", sequence), Collections.nCopies(events, event)).bytes();
   }
 
-  private static byte[] frame(byte[] payload) {
+  static byte[] frame(byte[] payload) {
     return ByteBuffer.allocate(4 + payload.length).putInt(payload.length).put(payload).array();
   }
 }

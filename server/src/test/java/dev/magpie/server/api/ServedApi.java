@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.runtime.EventLoops;
+import dev.magpie.server.security.ApiSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 
@@ -36,9 +38,10 @@ abstract class ServedApi {
   final MemoryBackend backend = new MemoryBackend();
   private final EventLoops loops = new EventLoops();
   private final List<Socket> sockets = new ArrayList<>();
+  @Nullable ApiSecurity security;
   ApiServer server = start(loops, backend, ROOMY);
 
-  private static ApiServer start(EventLoops loops, Backend backend, Limits limits) {
+  private ApiServer start(EventLoops loops, Backend backend, Limits limits) {
     while (true) {
       int port = ThreadLocalRandom.current().nextInt(10_000, 32_000);
       try {
@@ -46,7 +49,7 @@ abstract class ServedApi {
             loops,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
             backend,
-            null,
+            security,
             limits);
       } catch (IOException e) {
         if (!(e.getCause() instanceof BindException) && !e.toString().contains("bind(")) {

@@ -61,6 +61,17 @@ class NodeConfigTest {
     assertThat(NodeConfig.parse(config.toToml(), FOLDER)).isEqualTo(config);
   }
 
+  @Test
+  void aSecuredNodeMayListenAnywhere() {
+    NodeConfig config =
+        parse(
+            "host = '10.0.0.1'; [security]; ca = 'ca.pem'; certificate = 'n1.pem'; key = 'n1.key'; tokens = 'tokens.toml'");
+
+    assertThat(config.security()).isEqualTo(SecurityFiles.in(FOLDER, "n1"));
+    assertThat(config.member().url()).isEqualTo("https://10.0.0.1:7401");
+    assertThat(NodeConfig.parse(config.toToml(), FOLDER)).isEqualTo(config);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -80,6 +91,8 @@ class NodeConfigTest {
           roles = ['api']                   | must have the role voter
           listen = '0.0.0.0'                | set insecure = true
           host = '10.0.0.1'                 | set insecure = true
+          security.ca = 'ca.pem'            | security.certificate is missing
+          zookeeper = 'a:1/x'; security = {ca='a', certificate='b', key='c', tokens='d'} | does not cover
           host = 'a:7401'                   | without a port
           zookeeper = 'a:2181'              | a root path
           storage.copies = 2                | storage.copies must be 3

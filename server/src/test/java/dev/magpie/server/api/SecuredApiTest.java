@@ -1,0 +1,220 @@
+package dev.magpie.server.api;
+
+import static dev.magpie.server.api.BinaryTest.assertEnds;
+import static dev.magpie.server.api.BinaryTest.batch;
+import static dev.magpie.server.api.BinaryTest.frame;
+import static dev.magpie.server.api.BinaryTest.read;
+import static dev.magpie.server.api.BinaryTest.say;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.magpie.protocol.Frames;
+import dev.magpie.protocol.Pem;
+import dev.magpie.protocol.Reply;
+import dev.magpie.server.security.ApiSecurity;
+import dev.magpie.server.security.Scope;
+import dev.magpie.server.security.Secrets;
+import dev.magpie.server.security.TokenFile;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.zip.GZIPOutputStream;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@SuppressWarnings("NullAway.Init")
+class SecuredApiTest extends ServedApi {
+  private static final Limits QUICK = new Limits(1000, 64, 64 << 20, 4000, LONG_MS, LONG_MS);
+
+  @TempDir private Path dir;
+  private Secrets secrets;
+  private ApiSecurity guard;
+  private SSLContext trusting;
+  private String adminOnly;
+
+  @BeforeEach
+  void secure() throws Exception {
+    secrets = Secrets.open(dir);
+    adminOnly = TokenFile.add(secrets.tokens(), "admin-only", Set.of(Scope.ADMIN));
+    guard = ApiSecurity.open(secrets.certify("n1", List.of("127.0.0.1")));
+    security = guard;
+    restartWith(QUICK);
+    trusting = SSLContext.getInstance("TLS");
+    trusting.init(null, Pem.trust(secrets.ca()).getTrustManagers(), null);
+    backend.publish(1, 1);
+  }
+
+  @AfterEach
+  void stopFollowingTokens() {
+    guard.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET /v1/windows/1, read",
+    "HEAD /v1/windows/latest, read",
+    "GET /v1/regions, read",
+    "GET /not/yet/written, read",
+    "GET /assets/../v1/status, read",
+    "GET http://x/v1/windows/1, read",
+    "POST /v1/events, ingest",
+    "POST /v1/traces, ingest",
+    "PUT /v1/regions, admin",
+    "POST /v1/nodes/n2/give-up, admin",
+    "POST /-/healthy, admin",
+    "PATCH /not/yet/written, admin"
+  })
+  void eachRequestNeedsItsOneScope(String request, String needed) throws Exception {
+    assertThat(ask(request, "")).startsWith("HTTP/1.1 401").contains("WWW-Authenticate: Bearer");
+    assertThat(ask(request, bearer("magpie_guessed"))).startsWith("HTTP/1.1 401");
+    for (Scope scope : Scope.values()) {
+      String answer = ask(request, bearer(scope == Scope.ADMIN ? adminOnly : token(scope)));
+      if (scope == Scope.parse(needed)) {
+        assertThat(answer).startsWith("HTTP/1.1").doesNotContain("HTTP/1.1 401", "HTTP/1.1 403");
+      } else {
+        assertThat(answer).startsWith("HTTP/1.1 403");
+      }
+    }
+  }
+
+  @Test
+  void probesAndThePageArePublicButTakeNoBody() throws Exception {
+    for (String path : List.of("/-/healthy", "/-/ready", "/")) {
+      assertThat(ask("GET " + path, "")).startsWith("HTTP/1.1 200");
+    }
+    assertThat(readToEnd(sayOverTls("GET / HTTP/1.1\r\nContent-Length: 1\r\n\r\nx")))
+        .startsWith("HTTP/1.1 413");
+    assertThat(readToEnd(connectAndSay(rawGet("/-/healthy")))).endsWith("takes only https");
+  }
+
+  @Test
+  void aStrangerIsRefusedBeforeItsBodyOrItsBatch() throws Exception {
+    assertThat(readToEnd(sayOverTls(postHead(1_000_000)))).startsWith("HTTP/1.1 401");
+    assertEnds(say(say(overTls(), Frames.opening()), frame(batch(0, 1))), 401);
+    assertEnds(say(overTls(), Frames.opening("magpie_guessed")), 401);
+    assertEnds(say(overTls(), Frames.opening(token(Scope.READ))), 403);
+    assertEnds(say(overTls(), Frames.opening("x".repeat(Frames.MAX_TOKEN_BYTES + 1))), 413);
+    assertThat(backend.received).isEmpty();
+  }
+
+  @Test
+  void aTokenOpensOnlyTheRequestThatCarriesIt() throws Exception {
+    String both =
+        "GET /v1/windows/1 HTTP/1.1\r\n"
+            + bearer(token(Scope.READ))
+            + "\r\n"
+            + rawGet("/v1/windows/1");
+    assertThat(readToEnd(sayOverTls(both))).startsWith("HTTP/1.1 200").contains("HTTP/1.1 401");
+  }
+
+  @Test
+  void revokingATokenEndsItsConnectionsAndNoOthers() throws Exception {
+    Socket oldReader = stream(token(Scope.READ));
+    Socket oldSender = sender(token(Scope.INGEST));
+    Socket reader = stream(token(Scope.ADMIN));
+    Socket sender = sender(token(Scope.ADMIN));
+    TokenFile.revoke(secrets.tokens(), "read");
+    TokenFile.revoke(secrets.tokens(), "ingest");
+
+    assertThat(readToEnd(oldReader)).doesNotContain("HTTP/1.1");
+    assertEnds(oldSender, 401);
+    assertThat(ask("GET /v1/windows/1", bearer(token(Scope.READ)))).startsWith("HTTP/1.1 401");
+    backend.publish(1, 2);
+    readUntil(reader, MemoryBackend.resultOf(2));
+    assertThat(read(say(sender, frame(batch(0, 1))))).isInstanceOf(Reply.Saved.class);
+  }
+
+  @Test
+  void aFloodOfStrangersPushesOutOnlyStrangers() throws Exception {
+    restartWith(new Limits(400, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
+    Socket sender = sender(token(Scope.INGEST));
+    for (int i = 0; i < 600; i++) {
+      connect();
+      if (i % 100 == 0) {
+        assertThat(ask("GET /v1/windows/1", bearer(token(Scope.READ)))).startsWith("HTTP/1.1 200");
+      }
+    }
+    assertThat(read(say(sender, frame(batch(0, 1))))).isInstanceOf(Reply.Saved.class);
+  }
+
+  @Test
+  void aReaderThatNeverReadsIsHungUpOn() throws Exception {
+    restartWith(new Limits(10, 1, 1 << 20, 1000, LONG_MS, LONG_MS));
+    Socket deaf = overTls();
+    byte[] request =
+        ("GET /v1/windows/1 HTTP/1.1\r\n" + bearer(token(Scope.READ)) + "\r\n")
+            .repeat(100)
+            .getBytes(UTF_8);
+    assertThatIOException()
+        .isThrownBy(
+            () -> {
+              while (true) {
+                say(deaf, request);
+              }
+            });
+  }
+
+  @Test
+  void aCompressionBombIsRefused() throws Exception {
+    ByteArrayOutputStream bomb = new ByteArrayOutputStream();
+    try (GZIPOutputStream zeros = new GZIPOutputStream(bomb)) {
+      zeros.write(new byte[4 * Request.MAX_BODY_BYTES]);
+    }
+    for (String path : List.of("/v1/events", "/v1/traces")) {
+      Socket socket =
+          sayOverTls(
+              "POST "
+                  + path
+                  + " HTTP/1.1\r\nContent-Type: application/json\r\nContent-Encoding: gzip\r\nContent-Length: "
+                  + bomb.size()
+                  + "\r\n"
+                  + bearer(token(Scope.INGEST))
+                  + "\r\n");
+      assertThat(readUntil(say(socket, bomb.toByteArray()), "\r\n")).startsWith("HTTP/1.1 413");
+    }
+  }
+
+  private Socket overTls() throws IOException {
+    return trusting
+        .getSocketFactory()
+        .createSocket(connect(), "127.0.0.1", server.address().getPort(), true);
+  }
+
+  private Socket sayOverTls(String text) throws IOException {
+    return say(overTls(), text.getBytes(UTF_8));
+  }
+
+  private String ask(String request, String headers) throws IOException {
+    return readToEnd(sayOverTls(request + " HTTP/1.1\r\nConnection: close\r\n" + headers + "\r\n"));
+  }
+
+  private Socket stream(String token) throws IOException {
+    Socket socket = sayOverTls("GET /v1/stream HTTP/1.1\r\n" + bearer(token) + "\r\n");
+    readUntil(socket, MemoryBackend.resultOf(1));
+    return socket;
+  }
+
+  private Socket sender(String token) throws IOException {
+    Socket socket = say(overTls(), Frames.opening(token));
+    assertThat(read(socket)).isInstanceOf(Reply.Greeting.class);
+    return socket;
+  }
+
+  private String token(Scope scope) throws IOException {
+    return Files.readString(secrets.token(scope)).strip();
+  }
+
+  private static String bearer(String token) {
+    return "Authorization: Bearer " + token + "\r\n";
+  }
+}

@@ -1,0 +1,75 @@
+package dev.magpie.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import dev.magpie.server.config.SecurityFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class SecretsTest {
+  private static final List<String> HOSTS = List.of("10.0.0.1", "::1", "magpie.example");
+
+  @Test
+  void secretsAreTheOwnersAloneAndSurviveASecondRun(@TempDir Path dir) throws Exception {
+    Secrets secrets = Secrets.open(dir);
+    SecurityFiles first = secrets.certify("n1", HOSTS);
+    String token = Files.readString(secrets.token(Scope.READ)).strip();
+    Secrets.open(dir).certify("n2", HOSTS);
+
+    assertThatNoException().isThrownBy(() -> new NodeTls(first));
+    assertThat(secrets.token(Scope.READ)).hasContent(token);
+    assertThat(Files.readString(secrets.tokens())).doesNotContain(token);
+    for (Path file : List.of(dir.resolve("ca.key"), first.key(), secrets.token(Scope.ADMIN))) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+          .isEqualTo("rw-------");
+    }
+  }
+
+  @Test
+  void filesThatDoNotBelongTogetherStopTheNode(@TempDir Path dir) throws Exception {
+    SecurityFiles ours = Secrets.open(dir.resolve("a")).certify("n1", HOSTS);
+    SecurityFiles theirs = Secrets.open(dir.resolve("b")).certify("n1", HOSTS);
+
+    assertRefused(ours.ca(), ours.certificate(), theirs.key(), "is not the ECDSA or RSA key of");
+    assertRefused(theirs.ca(), ours.certificate(), ours.key(), "must be signed by");
+    assertRefused(ours.ca(), ours.key(), ours.key(), "is not a PEM file of certificates");
+    assertRefused(ours.ca(), ours.certificate(), ours.certificate(), "holds no private key");
+  }
+
+  @Test
+  void aSpoiltTokenFileChangesNothingUntilItIsMended(@TempDir Path dir) throws Exception {
+    Path file = dir.resolve("tokens.toml");
+    String token = TokenFile.add(file, "old", Set.of(Scope.READ));
+    try (Tokens tokens = new Tokens(file)) {
+      Tokens.Pass pass = tokens.check(token, Scope.READ);
+      Files.writeString(file, "[old]\nsha256 = 'cut sh");
+      Thread.sleep(1500);
+      assertThat(pass.isValid()).isTrue();
+
+      Path mended = dir.resolve("mended.toml");
+      String next = TokenFile.add(mended, "new", Set.of(Scope.READ));
+      Files.move(mended, file, StandardCopyOption.ATOMIC_MOVE);
+      while (pass.isValid()) {
+        Thread.sleep(20);
+      }
+      assertThat(tokens.check(next, Scope.READ).isValid()).isTrue();
+    }
+  }
+
+  private static void assertRefused(Path ca, Path certificate, Path key, String complaint) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> new NodeTls(new SecurityFiles(ca, certificate, key, ca, certificate, key)))
+        .withMessageContaining(complaint);
+  }
+}
