@@ -86,6 +86,9 @@ final class DrainCommand implements Callable<Integer> {
     return status.drained()
         ? " is drained, and may be switched off"
         : " still has %d logs and %d stored segments%s"
-            .formatted(status.logs(), status.segments(), status.voter() ? ", and a vote" : "");
+            .formatted(
+                status.logs(),
+                status.segments(),
+                status.voter() ? ", and a vote, which waits for `magpie replace-voter`" : "");
   }
 }

@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       RegionsCommand.class,
       DrainCommand.class,
       RemoveCommand.class,
+      ReplaceVoterCommand.class,
       GiveUpCommand.class,
       BridgeCommand.class,
       LoadCommand.class,

@@ -65,6 +65,7 @@ final class Routes {
     add("GET", "/v1/nodes/*/drain", (request, node) -> json(backend.nodes().drainStatus(node)));
     add("DELETE", "/v1/nodes/*/drain", (request, node) -> json(backend.nodes().cancelDrain(node)));
     add("DELETE", "/v1/nodes/*", (request, node) -> remove(node));
+    add("PUT", "/v1/voters/*", this::replaceVoter);
     addPublic("/-/healthy", (request, none) -> text("healthy"));
     addPublic("/-/ready", (request, none) -> ready());
     Dashboard dashboard = new Dashboard();
@@ -153,6 +154,14 @@ final class Routes {
 
   private CompletableFuture<Response> giveUpOn(String node) {
     return json(backend.giveUpOn(node).thenApply(done -> Map.of("given_up", node)));
+  }
+
+  private CompletableFuture<Response> replaceVoter(Request request, String leaver) {
+    String heir = request.parameter("node");
+    if (heir == null) {
+      throw Refusal.invalid("node", "is missing: name the node that is to vote instead");
+    }
+    return json(backend.nodes().replaceVoter(leaver, heir).thenApply(now -> Map.of("voters", now)));
   }
 
   private CompletableFuture<Response> remove(String node) {

@@ -1,21 +1,26 @@
 package dev.magpie.server.cluster;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * What steers placement, beside who is up. Every node watches it, so it is small and seldom
+ * What is decided about the nodes and their work. Every node watches it, so it is small and seldom
  * changes.
  *
  * @param drainsBegun how many drains were ever begun, which numbers them from 1
  * @param drains by node, the number of its drain, until that is cancelled or the node is removed
  * @param weights by log, its load, where that differs from {@link #EVEN}
+ * @param seats the voters, once they differ from those that founded the cluster
  */
 public record Guidance(
-    long drainsBegun, SortedMap<String, Long> drains, SortedMap<String, Integer> weights) {
-  public static final Guidance NONE = new Guidance(0, new TreeMap<>(), new TreeMap<>());
+    long drainsBegun,
+    SortedMap<String, Long> drains,
+    SortedMap<String, Integer> weights,
+    List<Seat> seats) {
+  public static final Guidance NONE = new Guidance(0, new TreeMap<>(), new TreeMap<>(), List.of());
 
   /** The weight of a group with the mean load. */
   public static final int EVEN = 10;
@@ -23,6 +28,7 @@ public record Guidance(
   public Guidance {
     drains = Collections.unmodifiableSortedMap(new TreeMap<>(drains));
     weights = Collections.unmodifiableSortedMap(new TreeMap<>(weights));
+    seats = List.copyOf(seats);
   }
 
   public boolean isDraining(String node) {
@@ -39,19 +45,23 @@ public record Guidance(
     }
     SortedMap<String, Long> more = new TreeMap<>(drains);
     more.put(node, drainsBegun + 1);
-    return new Guidance(drainsBegun + 1, more, weights);
+    return new Guidance(drainsBegun + 1, more, weights, seats);
   }
 
   public Guidance withoutDrainOf(String node) {
     SortedMap<String, Long> fewer = new TreeMap<>(drains);
     fewer.remove(node);
-    return new Guidance(drainsBegun, fewer, weights);
+    return new Guidance(drainsBegun, fewer, weights, seats);
   }
 
   public Guidance withWeights(Map<String, Integer> changed) {
     SortedMap<String, Integer> all = new TreeMap<>(weights);
     all.putAll(changed);
     all.values().removeIf(weight -> weight == EVEN);
-    return new Guidance(drainsBegun, drains, all);
+    return new Guidance(drainsBegun, drains, all, seats);
+  }
+
+  public Guidance withSeats(List<Seat> now) {
+    return new Guidance(drainsBegun, drains, weights, now);
   }
 }

@@ -1,5 +1,8 @@
 package dev.magpie.server.config;
 
+import dev.magpie.server.cluster.Seat;
+import java.util.List;
+
 /** Where a node is reached. */
 public record Endpoint(String id, String host, Ports ports) {
   public Endpoint {
@@ -14,6 +17,30 @@ public record Endpoint(String id, String host, Ports ports) {
     NodeConfig.require(
         !host.equals("0.0.0.0") && !host.equals("::"),
         "host must be an address that others can reach; " + host + " belongs in listen");
+  }
+
+  public static Endpoint of(Seat seat) {
+    List<Integer> ports = seat.ports();
+    return new Endpoint(
+        seat.node(),
+        seat.host(),
+        new Ports(
+            ports.get(0), ports.get(1), ports.get(2), ports.get(3), ports.get(4), ports.get(5)));
+  }
+
+  public Seat inSeat(long handover, long moves) {
+    return new Seat(
+        id,
+        host,
+        List.of(
+            ports.client(),
+            ports.peer(),
+            ports.storage(),
+            ports.metadata(),
+            ports.quorum(),
+            ports.election()),
+        handover,
+        moves);
   }
 
   public String peerAddress() {

@@ -9,14 +9,18 @@ import dev.magpie.server.api.Nodes;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Guidance;
-import dev.magpie.server.cluster.Role;
+import dev.magpie.server.cluster.voter.Franchise;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.log.LedgerLogStore;
 import dev.magpie.server.placement.Drains;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Drains and removes nodes. It keeps nothing, so each call may go to another node. */
-record Departures(Context context, LedgerLogStore logs, NodeConfig config) implements Nodes {
+record Departures(Context context, LedgerLogStore logs, Franchise franchise, NodeConfig config)
+    implements Nodes {
+  private static final long HANDOVER_MS = 5000;
+
   @Override
   public CompletableFuture<DrainStatus> drain(String node) {
     return Drains.begin(directory(), node, config.copies()).thenCompose(now -> statusOf(node, now));
@@ -45,6 +49,21 @@ record Departures(Context context, LedgerLogStore logs, NodeConfig config) imple
         .thenAccept(forgotten -> {});
   }
 
+  @Override
+  public CompletableFuture<List<String>> replaceVoter(String leaver, String heir) {
+    String address = Drains.memberOf(directory().view(), heir).peerAddress();
+    return context
+        .peers()
+        .ask(address, new Franchise.TakeSeat(leaver), HANDOVER_MS)
+        .thenApply(
+            now -> {
+              if (!now.caughtUp()) {
+                throw Refusal.unavailable(heir + " has the seat, and is catching up");
+              }
+              return now.voters();
+            });
+  }
+
   private void checkRemovable(DrainStatus status) {
     if (!status.drained()) {
       throw Refusal.conflict(status.node() + " is not drained; drain it first, even if it is down");
@@ -57,7 +76,7 @@ record Departures(Context context, LedgerLogStore logs, NodeConfig config) imple
 
   private CompletableFuture<DrainStatus> statusOf(String node, Guidance guidance) {
     ClusterView view = directory().view();
-    boolean voter = Drains.memberOf(view, node).has(Role.VOTER);
+    boolean voter = franchise.isVoter(Drains.memberOf(view, node).id(), guidance);
     int owned =
         (int) view.owners().values().stream().filter(log -> log.owner().equals(node)).count();
     boolean draining = guidance.isDraining(node);

@@ -6,7 +6,8 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.cluster.store.JoinRefused;
 import dev.magpie.server.cluster.store.Metadata;
-import dev.magpie.server.cluster.voter.Voter;
+import dev.magpie.server.cluster.voter.Franchise;
+import dev.magpie.server.cluster.voter.Seating;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
@@ -52,6 +53,8 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
   private final Loop control;
   private final NettyPeers peers;
+  private final Seating seating;
+  private final Franchise franchise;
   private final ClusterClock clock;
   private final Services services;
   private final ApiServer api;
@@ -71,9 +74,10 @@ public final class Node implements AutoCloseable {
                   peerLoops, listenOn(config.ports().peer()), config.self().peerAddress()));
       InnerPorts.confirm();
       lockDataDir();
+      seating = new Seating(config);
       clock = new ClusterClock(control, peers, wall, this::timeReferences);
-      Voter voter = config.has(Role.VOTER) ? own(Voter.start(config, peers)) : null;
-      services = new Services(config, peers, voter);
+      franchise = own(new Franchise(config, peers, seating));
+      services = new Services(config, peers, franchise);
       ApiSecurity security = files == null ? null : own(ApiSecurity.open(files));
       api =
           new ApiServer(
@@ -100,8 +104,9 @@ public final class Node implements AutoCloseable {
    */
   public void serve() throws JoinRefused, IOException, InterruptedException, ExecutionException {
     services.waitFor("the metadata store");
-    Metadata member = own(Metadata.join(config, peers, this::currentWindow));
+    Metadata member = own(Metadata.join(config, peers, seating::holders, this::currentWindow));
     metadata = member;
+    franchise.joined(member);
     Storage storage = own(Storage.open(config, member));
     services.waitFor("the voters to agree on the time");
     clock.whenAgreed().get();
@@ -165,7 +170,7 @@ public final class Node implements AutoCloseable {
   private List<String> timeReferences() {
     Metadata member = metadata;
     if (!config.voters().isEmpty() || member == null) {
-      return config.voters().stream().map(Endpoint::peerAddress).toList();
+      return seating.holders().stream().map(Endpoint::peerAddress).toList();
     }
     List<Member> members = List.copyOf(member.directory().view().members().values());
     int odd = Math.min(5, (members.size() - 1) | 1);

@@ -12,6 +12,7 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.cluster.store.Metadata;
+import dev.magpie.server.cluster.voter.Franchise;
 import dev.magpie.server.cluster.voter.Voter;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
@@ -49,14 +50,14 @@ final class Services implements Backend {
 
   private final NodeConfig config;
   private final Peers peers;
-  private final @Nullable Voter voter;
+  private final Franchise franchise;
   private final CompletableFuture<Joined> joined = new CompletableFuture<>();
   private volatile String obstacle = "is starting";
 
-  Services(NodeConfig config, Peers peers, @Nullable Voter voter) {
+  Services(NodeConfig config, Peers peers, Franchise franchise) {
     this.config = config;
     this.peers = peers;
-    this.voter = voter;
+    this.franchise = franchise;
   }
 
   void waitFor(String what) {
@@ -143,14 +144,14 @@ final class Services implements Backend {
 
   @Override
   public Nodes nodes() {
-    return new Departures(parts().core().context(), parts().storage().logs(), config);
+    return new Departures(parts().core().context(), parts().storage().logs(), franchise, config);
   }
 
   @Override
   public CompletableFuture<Void> giveUpOn(String node) {
     // The voters go first, since writing the node off needs a quorum.
     return refuseIfSound(node)
-        .thenCompose(unsound -> Voter.overrule(config, peers))
+        .thenCompose(unsound -> Voter.overrule(franchise.seating().holders(), peers))
         .thenCompose(reached -> joined.copy().orTimeout(GIVE_UP_TIMEOUT_S, TimeUnit.SECONDS))
         .thenCompose(
             member ->
@@ -164,7 +165,7 @@ final class Services implements Backend {
     Joined parts = partsIfJoined();
     Stream<String> address =
         parts == null
-            ? config.voters().stream()
+            ? franchise.seating().holders().stream()
                 .filter(other -> other.id().equals(node))
                 .map(Endpoint::peerAddress)
             : Stream.of(Drains.memberOf(parts.metadata().directory().view(), node).peerAddress());
@@ -199,7 +200,7 @@ final class Services implements Backend {
   @Override
   public CompletableFuture<ClusterStatus> status() {
     if (joined.isDone()) {
-      return Survey.take(parts().core(), config.copies(), isWell());
+      return Survey.take(parts().core(), franchise.seating(), config.copies(), isWell());
     }
     List<String> waitingFor = new ArrayList<>(voterWaitsFor());
     waitingFor.add(config.id() + " " + obstacle);
@@ -224,7 +225,7 @@ final class Services implements Backend {
   }
 
   private List<String> voterWaitsFor() {
-    return voter == null ? List.of() : voter.waitingFor();
+    return franchise.waitingFor();
   }
 
   private ResultFeed feed() {

@@ -6,6 +6,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.cluster.voter.Seating;
 import dev.magpie.server.placement.LogState;
 import dev.magpie.server.runtime.Peers;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every member how it is doing, and puts the answers together as the cluster's status. */
@@ -40,19 +42,22 @@ final class Survey {
   private static final Report SILENCE = new Report(0, 0, 0, List.of(), List.of());
 
   private final Context context;
+  private final Seating seating;
   private final ClusterView view;
   private final Map<String, Report> reports = new ConcurrentHashMap<>();
   // The logs that share a trouble are named together.
   private final Map<String, List<String>> troubledLogs = new TreeMap<>();
   private final Set<String> troublesAsReported = new HashSet<>();
 
-  private Survey(Context context) {
+  private Survey(Context context, Seating seating) {
+    this.seating = seating;
     this.context = context;
     this.view = context.directory().view();
   }
 
-  static CompletableFuture<ClusterStatus> take(Core core, int copies, boolean selfReady) {
-    Survey survey = new Survey(core.context());
+  static CompletableFuture<ClusterStatus> take(
+      Core core, Seating seating, int copies, boolean selfReady) {
+    Survey survey = new Survey(core.context(), seating);
     return CompletableFuture.allOf(
             survey.view.members().values().stream()
                 .map(survey::ask)
@@ -148,7 +153,10 @@ final class Survey {
         node.url(),
         node.machine(),
         node.zone(),
-        node.roles().stream().sorted().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
+        Stream.of(Role.values())
+            .filter(role -> role == Role.VOTER ? seating.isVoter(node.id()) : node.has(role))
+            .map(role -> role.name().toLowerCase(Locale.ROOT))
+            .toList(),
         reports.containsKey(node.id()),
         view.guidance().isDraining(node.id()),
         report.cpuMs(),

@@ -43,7 +43,8 @@ class MetadataTest {
   @Test
   void laterNodesGetTheFoundersCharterAndAreSeen() throws Exception {
     TestNode node = rig.startOther("n");
-    Metadata second = rig.closeLater(Metadata.join(node.config, node.peers, () -> 99));
+    Metadata second =
+        rig.closeLater(Metadata.join(node.config, node.peers, node.config::voters, () -> 99));
 
     assertThat(second.clusterId()).isEqualTo(first.clusterId());
     assertThat(second.firstWindow()).isEqualTo(TestNode.FIRST_WINDOW);
@@ -215,7 +216,8 @@ class MetadataTest {
   /** It gives an address at which nobody listens. */
   private Metadata unreachableRun(String id) throws Exception {
     NodeConfig wrongAddress = rig.config(Rig.endpoint(id));
-    return rig.closeLater(Metadata.join(wrongAddress, rig.startOther(id).peers, () -> 0));
+    return rig.closeLater(
+        Metadata.join(wrongAddress, rig.startOther(id).peers, wrongAddress::voters, () -> 0));
   }
 
   @Test

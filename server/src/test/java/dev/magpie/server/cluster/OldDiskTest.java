@@ -114,7 +114,8 @@ class OldDiskTest {
     saveWithout(rig, 0, 2);
     harm(rig, 0, Harm.OLD);
     List<TestNode> nodes = start(rig, 2);
-    assertThat(Voter.overrule(nodes.get(0).config, nodes.get(0).peers).get()).containsExactly("v2");
+    assertThat(Voter.overrule(nodes.get(0).config.voters(), nodes.get(0).peers).get())
+        .containsExactly("v2");
 
     nodes.addAll(start(rig, 0));
     assertNoneServes(nodes);
@@ -146,7 +147,8 @@ class OldDiskTest {
     assertNoneServes(nodes);
 
     TestNode bystander = rig.startOther("n");
-    assertThat(Voter.overrule(bystander.config, bystander.peers).get()).containsExactly("v0", "v2");
+    assertThat(Voter.overrule(bystander.config.voters(), bystander.peers).get())
+        .containsExactly("v0", "v2");
     assertAllSaved(nodes);
   }
 

@@ -35,7 +35,7 @@ final class TestNode implements AutoCloseable {
 
   Metadata join() throws JoinRefused, IOException, InterruptedException {
     if (metadata == null) {
-      metadata = Metadata.join(config, peers, () -> FIRST_WINDOW);
+      metadata = Metadata.join(config, peers, config::voters, () -> FIRST_WINDOW);
     }
     return metadata;
   }

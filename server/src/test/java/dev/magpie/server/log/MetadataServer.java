@@ -36,7 +36,7 @@ final class MetadataServer implements AutoCloseable {
         new NettyPeers(
             loops, new InetSocketAddress(self.host(), self.ports().peer()), self.peerAddress());
     voter = Voter.start(config, peers);
-    metadata = Metadata.join(config, peers, () -> 0);
+    metadata = Metadata.join(config, peers, config::voters, () -> 0);
   }
 
   Documents documents() {

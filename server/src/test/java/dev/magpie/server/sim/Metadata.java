@@ -76,7 +76,7 @@ final class Metadata {
   /** Cancels all drains, also those that are still on their way, and makes the weights even. */
   void endGuidance() {
     takesDrains = false;
-    amend(old -> new Guidance(old.drainsBegun(), new TreeMap<>(), new TreeMap<>()));
+    amend(old -> new Guidance(old.drainsBegun(), new TreeMap<>(), new TreeMap<>(), List.of()));
   }
 
   private void changed() {

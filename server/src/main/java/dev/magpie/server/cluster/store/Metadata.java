@@ -7,6 +7,7 @@ import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.runtime.Peers;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.curator.framework.recipes.cache.ChildData;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
@@ -61,15 +63,17 @@ public final class Metadata implements AutoCloseable {
   /**
    * Waits, for as long as it takes, until this node is a member and its view is loaded.
    *
+   * @param voters where they are now
    * @param firstWindow asked only if this node founds the cluster; it may block
    */
-  public static Metadata join(NodeConfig config, Peers peers, LongSupplier firstWindow)
+  public static Metadata join(
+      NodeConfig config, Peers peers, Supplier<List<Endpoint>> voters, LongSupplier firstWindow)
       throws JoinRefused, IOException, InterruptedException {
     Optional<Identity> identity = Identity.of(config.dataDir());
     if (identity.isPresent() && !identity.get().nodeId().equals(config.id())) {
       throw new JoinRefused(config.dataDir() + " holds the data of " + identity.get().nodeId());
     }
-    Store store = new Store(config);
+    Store store = new Store(config, voters);
     try {
       Charter charter = persist(() -> charter(store, config, identity, firstWindow));
       charter.admit(config.settings());

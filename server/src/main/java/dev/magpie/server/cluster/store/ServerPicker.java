@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.zookeeper.client.HostProvider;
 import org.jspecify.annotations.Nullable;
 
@@ -42,16 +43,18 @@ final class ServerPicker implements HostProvider {
     SILENT
   }
 
-  private final List<InetSocketAddress> servers;
+  private final Supplier<List<InetSocketAddress>> source;
+  private volatile List<InetSocketAddress> servers;
   private final @Nullable NodeTls tls;
   private volatile CompletableFuture<InetSocketAddress> choice = new CompletableFuture<>();
   private volatile boolean connected;
   private volatile boolean closed;
 
   /** The first is preferred. */
-  ServerPicker(List<InetSocketAddress> servers, @Nullable NodeTls tls) {
+  ServerPicker(Supplier<List<InetSocketAddress>> source, @Nullable NodeTls tls) {
     this.tls = tls;
-    this.servers = List.copyOf(servers);
+    this.source = source;
+    this.servers = source.get();
   }
 
   boolean connected() {
@@ -110,6 +113,7 @@ final class ServerPicker implements HostProvider {
   }
 
   private void forEachServer(Consumer<InetSocketAddress> task) {
+    servers = source.get();
     servers.forEach(server -> PROBERS.execute(() -> task.accept(server)));
   }
 

@@ -56,7 +56,7 @@ final class Store implements AutoCloseable {
   /** One of ZooKeeper's handles, which lives as long as its session. */
   private record Session(ZooKeeper zk, ServerPicker picker) {}
 
-  private final List<InetSocketAddress> servers = new ArrayList<>();
+  private final Supplier<List<InetSocketAddress>> servers;
   private final @Nullable NodeTls tls;
   private final String root;
   private final CuratorFramework curator;
@@ -64,21 +64,17 @@ final class Store implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(task -> daemon("metadata-watchdog", task));
   private volatile @Nullable Session session;
 
-  Store(NodeConfig config) {
+  Store(NodeConfig config, Supplier<List<Endpoint>> voters) {
     String external = config.zookeeper();
     tls = external == null ? InnerPorts.tls() : null;
     if (external == null) {
-      List<Endpoint> voters = new ArrayList<>(config.voters());
-      Collections.shuffle(voters);
-      voters.sort(Comparator.comparing(voter -> !voter.equals(config.self())));
-      for (Endpoint voter : voters) {
-        servers.add(InetSocketAddress.createUnresolved(voter.host(), voter.ports().metadata()));
-      }
+      servers = () -> addressesOf(voters.get(), config.id());
       root = "/magpie";
     } else {
       ConnectStringParser parsed = new ConnectStringParser(external);
-      servers.addAll(parsed.getServerAddresses());
-      Collections.shuffle(servers);
+      List<InetSocketAddress> listed = new ArrayList<>(parsed.getServerAddresses());
+      Collections.shuffle(listed);
+      servers = () -> listed;
       root = parsed.getChrootPath();
     }
     curator =
@@ -92,6 +88,16 @@ final class Store implements AutoCloseable {
             .build();
     curator.start();
     watchdog.scheduleWithFixedDelay(this::leaveSilentServer, 0, HEARTBEAT_MS, MILLISECONDS);
+  }
+
+  /** This node's own first, and the others at random. */
+  private static List<InetSocketAddress> addressesOf(List<Endpoint> voters, String self) {
+    List<Endpoint> shuffled = new ArrayList<>(voters);
+    Collections.shuffle(shuffled);
+    return shuffled.stream()
+        .sorted(Comparator.comparing(voter -> !voter.id().equals(self)))
+        .map(voter -> InetSocketAddress.createUnresolved(voter.host(), voter.ports().metadata()))
+        .toList();
   }
 
   static Thread daemon(String name, Runnable task) {

@@ -4,6 +4,7 @@ import dev.magpie.server.cluster.voter.Standing.Position;
 import dev.magpie.server.cluster.voter.Standing.Term;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.config.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -54,27 +55,28 @@ final class GuardedPeer extends QuorumPeer {
   private volatile long promisedEpoch;
   private @Nullable Run followed;
   private boolean standAside;
+  private Map<Long, Endpoint> addressed;
 
   GuardedPeer(NodeConfig config, Witnesses witnesses, Links links, Consumer<IOException> diskFailed)
       throws IOException {
     this.witnesses = witnesses;
     this.links = links;
+    this.addressed = witnesses.others();
     this.guard = new Guard(witnesses, SETTLE_MS);
     this.diskFailed = diskFailed;
     boolean everywhere = bound(config, 0).getAddress().isAnyLocalAddress();
     Map<Long, QuorumServer> servers = new HashMap<>();
-    for (Endpoint voter : config.voters()) {
-      long number = servers.size() + 1L;
-      boolean self = voter.equals(config.self());
-      String host = self && !everywhere ? config.listen() : voter.host();
-      servers.put(
-          number,
-          new QuorumServer(
-              number,
-              new InetSocketAddress(host, voter.ports().quorum()),
-              new InetSocketAddress(host, voter.ports().election())));
-    }
-    setMyid(config.voters().indexOf(config.self()) + 1L);
+    witnesses
+        .others()
+        .forEach(
+            (number, voter) -> servers.put(number, serverAt(number, voter.host(), voter.ports())));
+    servers.put(
+        witnesses.number(),
+        serverAt(
+            witnesses.number(),
+            everywhere ? config.self().host() : config.listen(),
+            config.ports()));
+    setMyid(witnesses.number());
     setQuorumVerifier(new QuorumMaj(servers), false);
     setQuorumListenOnAllIPs(everywhere);
     setElectionType(3);
@@ -100,6 +102,25 @@ final class GuardedPeer extends QuorumPeer {
   /** Call once enough others have been heard, and tell them before {@link #open}. */
   void beginRun() throws IOException {
     run = witnesses.roster().begin(getMyId());
+  }
+
+  /**
+   * Points ZooKeeper at seats that have moved. Its own reconfiguration would change what a quorum
+   * is, and a restart would leave this voter unproven just when another is.
+   */
+  void followSeats() {
+    Map<Long, Endpoint> now = witnesses.others();
+    now.forEach(
+        (number, voter) -> {
+          if (!voter.equals(addressed.get(number))) {
+            QuorumServer moved = serverAt(number, voter.host(), voter.ports());
+            QuorumServer known = Objects.requireNonNull(getView().get(number));
+            known.hostname = moved.hostname;
+            known.addr = moved.addr;
+            known.electionAddr = moved.electionAddr;
+          }
+        });
+    addressed = now;
   }
 
   boolean isReplaced() {
@@ -147,7 +168,15 @@ final class GuardedPeer extends QuorumPeer {
 
   Standing standing(@Nullable String clusterId) {
     return new Standing(
-        clusterId, run, witnesses.roster().runs(), true, guard.proven(), promisedEpoch, term);
+        getMyId(),
+        witnesses.seating().seats(),
+        clusterId,
+        run,
+        witnesses.roster().runs(),
+        true,
+        guard.proven(),
+        promisedEpoch,
+        term);
   }
 
   /** ZooKeeper calls this when, and only when, it promises an epoch that it never has before. */
@@ -245,6 +274,13 @@ final class GuardedPeer extends QuorumPeer {
 
   private Position position() throws IOException {
     return new Position(getCurrentEpoch(), getLastLoggedZxid());
+  }
+
+  private static QuorumServer serverAt(long number, String host, Ports ports) {
+    return new QuorumServer(
+        number,
+        new InetSocketAddress(host, ports.quorum()),
+        new InetSocketAddress(host, ports.election()));
   }
 
   private static InetSocketAddress bound(NodeConfig config, int port) throws IOException {

@@ -1,9 +1,8 @@
 package dev.magpie.server.cluster.voter;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.magpie.server.config.Endpoint;
-import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.runtime.Peers;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
@@ -36,14 +35,14 @@ final class Links implements AutoCloseable {
   private static final int TICKS_THAT_AN_ECHO_COUNTS = 30;
 
   private final class Link {
-    final String address;
+    final long seat;
     CompletableFuture<Echo> probe = CompletableFuture.completedFuture(new Echo(false));
     int lateTicks;
     int ticksSinceEcho;
     boolean fit;
 
-    Link(Endpoint voter) {
-      address = voter.peerAddress();
+    Link(long seat) {
+      this.seat = seat;
     }
 
     void tick() {
@@ -53,11 +52,16 @@ final class Links implements AutoCloseable {
       ticksSinceEcho = answered ? 0 : ticksSinceEcho + 1;
       fit = answered ? probe.join().fit() : fit && ticksSinceEcho < TICKS_THAT_AN_ECHO_COUNTS;
       if (done) {
-        probe = peers.ask(address, new Probe(), Witnesses.ASK_MS);
+        probe =
+            peers.ask(
+                requireNonNull(witnesses.others().get(seat)).peerAddress(),
+                new Probe(),
+                Witnesses.ASK_MS);
       }
     }
   }
 
+  private final Witnesses witnesses;
   private final Peers peers;
   private final List<Link> links;
   private final int quorum;
@@ -67,15 +71,12 @@ final class Links implements AutoCloseable {
   private volatile boolean wellConnected;
   private volatile boolean outclassed;
 
-  Links(NodeConfig config, Peers peers, BooleanSupplier proven, Runnable whileOutclassed) {
+  Links(Witnesses witnesses, Peers peers, BooleanSupplier proven, Runnable whileOutclassed) {
     this.peers = peers;
     this.whileOutclassed = whileOutclassed;
-    links =
-        config.voters().stream()
-            .filter(voter -> !voter.equals(config.self()))
-            .map(Link::new)
-            .toList();
-    quorum = config.voters().size() / 2 + 1;
+    this.witnesses = witnesses;
+    links = witnesses.others().keySet().stream().map(Link::new).toList();
+    quorum = witnesses.quorum();
     peers.serve(
         Probe.class,
         probe ->

@@ -1,21 +1,14 @@
 package dev.magpie.server.cluster.voter;
 
-import dev.magpie.protocol.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The latest run of each voter, as far as this one has heard. It outlives restarts. */
@@ -35,7 +28,8 @@ final class Roster {
     this.file = dataDir.resolve("voter-runs");
     this.disk = disk;
     this.hangUpOn = hangUpOn;
-    known = read(file);
+    // A damaged file counts as none. A voter hears the others before it takes part.
+    known = ListFile.read(file, Run[].class);
     settled = known;
   }
 
@@ -88,46 +82,12 @@ final class Roster {
     known = List.copyOf(merged);
     merged.stream().filter(run -> isNews(run, before)).forEach(run -> hangUpOn.accept(run.voter()));
     if (!known.equals(settled)) {
-      write(known);
+      ListFile.write(file, known);
       settled = known;
     }
   }
 
   private static boolean isNews(Run run, List<Run> runs) {
     return runs.stream().noneMatch(other -> other.equals(run) || other.replaces(run));
-  }
-
-  private void write(List<Run> runs) throws IOException {
-    byte[] json = Json.toBytes(runs);
-    Path folder = Files.createDirectories(file.toAbsolutePath().getParent());
-    Path draft = folder.resolve(file.getFileName() + ".new");
-    Files.write(
-        draft, ByteBuffer.allocate(4 + json.length).putInt(checksum(json)).put(json).array());
-    Database.sync(draft.toFile());
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    Database.sync(folder.toFile());
-  }
-
-  /** A damaged file counts as none. A voter hears the others before it takes part. */
-  private static List<Run> read(Path file) throws IOException {
-    byte[] bytes;
-    try {
-      bytes = Files.readAllBytes(file);
-    } catch (NoSuchFileException absent) {
-      return List.of();
-    }
-    if (bytes.length <= 4) {
-      return List.of();
-    }
-    byte[] json = Arrays.copyOfRange(bytes, 4, bytes.length);
-    return ByteBuffer.wrap(bytes).getInt() == checksum(json)
-        ? List.of(Json.read(json, Run[].class))
-        : List.of();
-  }
-
-  private static int checksum(byte[] bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
   }
 }

@@ -1,5 +1,6 @@
 package dev.magpie.server.cluster.voter;
 
+import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.runtime.Peers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a voter tells the others about itself.
  *
+ * @param number that of its seat
+ * @param seats the voters, as it knows them
  * @param clusterId that of its data directory, if it has joined one
  * @param run null until it has heard enough others to choose one
  * @param roster the latest runs that it knows
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param term the last that it entered; kept in memory, so that a restart withdraws it
  */
 record Standing(
+    long number,
+    List<Seat> seats,
     @Nullable String clusterId,
     @Nullable Run run,
     List<Run> roster,
@@ -34,8 +39,10 @@ record Standing(
   /** A voter's promise to one run of one leader, and where the voter stood when it gave it. */
   record Term(Run leader, long epoch, Position from) {}
 
-  /** Tells a voter our roster and asks for its standing. {@code vouch}: it is to trust its disk. */
-  record Ask(@Nullable String clusterId, List<Run> roster, boolean vouch)
+  /**
+   * Tells a voter what we know and asks for its standing. {@code vouch}: it is to trust its disk.
+   */
+  record Ask(@Nullable String clusterId, List<Seat> seats, List<Run> roster, boolean vouch)
       implements Peers.Request<Standing> {
     @Override
     public Class<Standing> replyType() {

@@ -3,6 +3,7 @@ package dev.magpie.server.cluster.voter;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.cluster.store.Identity;
+import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.runtime.Peers;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -64,6 +65,7 @@ public final class Voter implements AutoCloseable {
   }
 
   private final NodeConfig config;
+  private final Seating.Place place;
   private final Path dir;
   private final @Nullable String clusterId;
   private final ExecutorService disk =
@@ -77,25 +79,35 @@ public final class Voter implements AutoCloseable {
   private volatile boolean closed;
   private long backOffMs = ROUND_MS;
   private boolean damagedBefore;
+  private Map<String, Standing> lastHeard = Map.of();
 
-  private Voter(NodeConfig config, Peers peers) throws IOException {
+  private Voter(NodeConfig config, Peers peers, Seating seating, Seating.Place place)
+      throws IOException {
     this.config = config;
-    dir = config.dataDir().resolve("voter");
+    this.place = place;
+    // A database from an earlier seat is not an earlier state of this one's.
+    dir = config.dataDir().resolve(place.handover() == 0 ? "voter" : "voter-" + place.handover());
     clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
-    witnesses =
-        new Witnesses(config, peers, clusterId, new Roster(config.dataDir(), disk, this::hangUpOn));
-    links = new Links(config, peers, this::isProven, this::resign);
+    Roster roster = new Roster(config.dataDir(), disk, this::hangUpOn);
+    witnesses = new Witnesses(seating, place.number(), peers, clusterId, roster);
+    links = new Links(witnesses, peers, this::isProven, this::resign);
   }
 
-  /** Returns at once. */
+  /** Takes the seat that the configuration or the disk gives this node. Returns at once. */
   public static Voter start(NodeConfig config, Peers peers) throws IOException {
-    Voter voter = new Voter(config, peers);
+    Seating seating = new Seating(config);
+    return start(config, peers, seating, Objects.requireNonNull(seating.place()));
+  }
+
+  static Voter start(NodeConfig config, Peers peers, Seating seating, Seating.Place place)
+      throws IOException {
+    Voter voter = new Voter(config, peers, seating, place);
     peers.serve(
         Standing.Ask.class,
         ask ->
             voter
                 .witnesses
-                .learn(ask.clusterId(), ask.roster())
+                .learn(ask.clusterId(), ask.seats(), false, ask.roster())
                 .thenApply(done -> voter.answer(ask)));
     voter.keeper.setDaemon(true);
     voter.keeper.start();
@@ -109,15 +121,15 @@ public final class Voter implements AutoCloseable {
    *
    * @return the ids of the voters that were reached
    */
-  public static CompletableFuture<List<String>> overrule(NodeConfig config, Peers peers) {
+  public static CompletableFuture<List<String>> overrule(List<Endpoint> voters, Peers peers) {
     List<CompletableFuture<@Nullable String>> asked =
-        config.voters().stream()
+        voters.stream()
             .map(
                 voter ->
                     peers
                         .ask(
                             voter.peerAddress(),
-                            new Standing.Ask(null, List.of(), true),
+                            new Standing.Ask(null, List.of(), List.of(), true),
                             Witnesses.ASK_MS)
                         .<@Nullable String>handle((its, silent) -> its == null ? null : voter.id()))
             .toList();
@@ -153,6 +165,11 @@ public final class Voter implements AutoCloseable {
     }
   }
 
+  /** Whether the seat is still this node's. */
+  boolean isSeated() {
+    return place.equals(witnesses.seating().place());
+  }
+
   private boolean isProven() {
     GuardedPeer now = peer;
     return now != null && now.guard().proven();
@@ -182,7 +199,16 @@ public final class Voter implements AutoCloseable {
       }
     }
     return now == null
-        ? new Standing(clusterId, null, witnesses.roster().runs(), false, false, 0, null)
+        ? new Standing(
+            place.number(),
+            witnesses.seating().seats(),
+            clusterId,
+            null,
+            witnesses.roster().runs(),
+            false,
+            false,
+            0,
+            null)
         : now.standing(clusterId);
   }
 
@@ -222,9 +248,14 @@ public final class Voter implements AutoCloseable {
       }
       // An election before then could not be accepted, and would only use up epochs.
       awaitEnough(fresh);
+      if (!isSeated()) {
+        throw new IOException("its seat has passed to another node");
+      }
+      lastHeard.values().forEach(other -> witnesses.seating().claimAddress(other.seats()));
       fresh.beginRun();
       // They must know our run before they promise us anything.
       awaitEnough(fresh);
+      fresh.followSeats();
       fresh.open(config);
       throw watch(fresh, database, failures);
     } finally {
@@ -255,6 +286,7 @@ public final class Voter implements AutoCloseable {
       GuardedPeer running, Database database, BlockingQueue<IOException> failures)
       throws IOException, InterruptedException {
     for (long round = 1; ; round++) {
+      running.followSeats();
       if (running.serving()) {
         obstacle = "is electing a leader";
         vouchedFor = false;
@@ -289,6 +321,7 @@ public final class Voter implements AutoCloseable {
     boolean proven = running.guard().proven();
     int needed = witnesses.quorum() - (proven ? 1 : 0);
     Map<String, Standing> heard = witnesses.hear(ROUND_MS, now -> now.size() >= needed);
+    lastHeard = heard;
     if (heard.size() >= needed) {
       obstacle = "is electing a leader";
       return true;

@@ -2,13 +2,14 @@ package dev.magpie.server.cluster.voter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
-import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.runtime.Peers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -24,16 +25,35 @@ final class Witnesses {
   private static final long MAX_PAUSE_MS = 100;
 
   private final Peers peers;
-  private final List<Endpoint> others;
+  private final Seating seating;
+  private final long number;
   private final @Nullable String clusterId;
   private final Roster roster;
   private final AtomicLong highestEpoch = new AtomicLong();
 
-  Witnesses(NodeConfig config, Peers peers, @Nullable String clusterId, Roster roster) {
+  Witnesses(Seating seating, long number, Peers peers, @Nullable String clusterId, Roster roster) {
+    this.seating = seating;
+    this.number = number;
     this.peers = peers;
     this.roster = roster;
-    this.others = config.voters().stream().filter(voter -> !voter.equals(config.self())).toList();
     this.clusterId = clusterId;
+  }
+
+  Seating seating() {
+    return seating;
+  }
+
+  /** That of our own seat. */
+  long number() {
+    return number;
+  }
+
+  /** By the numbers of their seats. */
+  Map<Long, Endpoint> others() {
+    Map<Long, Endpoint> voters = new TreeMap<>();
+    seating.holders().forEach(voter -> voters.put(voters.size() + 1L, voter));
+    voters.remove(number);
+    return voters;
   }
 
   Roster roster() {
@@ -41,11 +61,11 @@ final class Witnesses {
   }
 
   int quorum() {
-    return (others.size() + 1) / 2 + 1;
+    return seating.seats().size() / 2 + 1;
   }
 
   boolean none() {
-    return others.isEmpty();
+    return seating.seats().size() == 1;
   }
 
   /** Notes that a voter has accepted this epoch, and returns the highest of any so far. */
@@ -55,7 +75,7 @@ final class Witnesses {
 
   /** The ids of those that are not among these. */
   String missingFrom(Map<String, Standing> heard) {
-    return others.stream()
+    return others().values().stream()
         .map(Endpoint::id)
         .filter(id -> !heard.containsKey(id))
         .collect(Collectors.joining(", "));
@@ -69,6 +89,8 @@ final class Witnesses {
   Map<String, Standing> hear(long limitMs, Predicate<Map<String, Standing>> enough)
       throws InterruptedException {
     long start = System.nanoTime();
+    // Taken once, or the old and the new holder of a seat could both be counted.
+    Map<Long, Endpoint> others = others();
     Map<String, Standing> heard = new ConcurrentHashMap<>();
     Map<Endpoint, CompletableFuture<Void>> asking = new HashMap<>();
     Semaphore news = new Semaphore(0);
@@ -78,27 +100,38 @@ final class Witnesses {
       if (enough.test(answers) || elapsedMs >= limitMs) {
         return answers;
       }
-      for (Endpoint voter : others) {
-        asking.compute(
-            voter, (key, last) -> last == null || last.isDone() ? ask(voter, heard, news) : last);
-      }
+      others.forEach(
+          (seat, voter) ->
+              asking.compute(
+                  voter,
+                  (key, last) ->
+                      last == null || last.isDone() ? ask(seat, voter, heard, news) : last));
       news.tryAcquire(Math.min(FIRST_PAUSE_MS + elapsedMs / 8, MAX_PAUSE_MS), MILLISECONDS);
     }
   }
 
-  /** Takes in the roster of a voter, unless it is of another cluster. */
-  CompletableFuture<Void> learn(@Nullable String itsClusterId, List<Run> runs) {
-    return roster.learn(isStranger(itsClusterId) ? List.of() : runs);
+  /** Takes in what another node knows, and says whether it is of our cluster and our seats. */
+  CompletableFuture<Boolean> learn(
+      @Nullable String itsClusterId, List<Seat> seats, boolean inForce, List<Run> runs) {
+    return !isStranger(clusterId, itsClusterId) && seating.learn(seats, inForce)
+        ? roster.learn(runs).thenApply(done -> true)
+        : CompletableFuture.completedFuture(false);
   }
 
-  private CompletableFuture<Void> ask(Endpoint voter, Map<String, Standing> heard, Semaphore news) {
+  private CompletableFuture<Void> ask(
+      long seat, Endpoint voter, Map<String, Standing> heard, Semaphore news) {
     return peers
-        .ask(voter.peerAddress(), new Standing.Ask(clusterId, roster.runs(), false), ASK_MS)
+        .ask(
+            voter.peerAddress(),
+            new Standing.Ask(clusterId, seating.seats(), roster.runs(), false),
+            ASK_MS)
         .thenCompose(
-            standing -> learn(standing.clusterId(), standing.roster()).thenApply(done -> standing))
+            its ->
+                learn(its.clusterId(), its.seats(), its.proven(), its.roster())
+                    .thenApply(ours -> ours ? its : null))
         .thenAccept(
             standing -> {
-              if (standing.loaded() && !isStranger(standing.clusterId())) {
+              if (standing != null && standing.loaded() && standing.number() == seat) {
                 highestEpoch(standing.acceptedEpoch());
                 if (!Objects.equals(heard.put(voter.id(), standing), standing)) {
                   news.release();
@@ -107,7 +140,7 @@ final class Witnesses {
             });
   }
 
-  private boolean isStranger(@Nullable String otherId) {
+  static boolean isStranger(@Nullable String clusterId, @Nullable String otherId) {
     return clusterId != null && otherId != null && !clusterId.equals(otherId);
   }
 }

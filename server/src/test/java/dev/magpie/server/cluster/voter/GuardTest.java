@@ -67,7 +67,7 @@ class GuardTest {
         2,
         () ->
             restarted.getAndSet(true)
-                ? new Standing(null, run(2), List.of(run(2)), true, false, 6, null)
+                ? new Standing(2, List.of(), null, run(2), List.of(run(2)), true, false, 6, null)
                 : in(run(2), OURS, true));
     answers.put(3, () -> in(run(3), OURS, true));
 
@@ -83,7 +83,8 @@ class GuardTest {
     answers.put(3, () -> in(run(3), new Term(run(3), 8, HERE), true));
     assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
 
-    answers.put(3, () -> new Standing(null, run(3), List.of(run(3)), true, true, 8, theirs));
+    answers.put(
+        3, () -> new Standing(3, List.of(), null, run(3), List.of(run(3)), true, true, 8, theirs));
     assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
 
     answers.put(3, () -> in(run(3), theirs, true));
@@ -108,7 +109,7 @@ class GuardTest {
     Guard guard = guard(3);
     guard.prove();
     List<Run> roster = List.of(new Run(1, 2, 0), run(2));
-    answers.put(2, () -> new Standing(null, run(2), roster, true, true, 7, OURS));
+    answers.put(2, () -> new Standing(2, List.of(), null, run(2), roster, true, true, 7, OURS));
     assertThatIOException()
         .isThrownBy(() -> guard.awaitBackers(OURS))
         .withMessageContaining("another process");
@@ -141,6 +142,14 @@ class GuardTest {
     guard.awaitCompany(run(1), 2, 7);
   }
 
+  @Test
+  void oneProcessAtTwoSeatsAddressesCountsOnce() {
+    answers.put(2, () -> in(run(2), OURS, false));
+    answers.put(3, () -> in(run(2), OURS, false));
+
+    assertThatIOException().isThrownBy(() -> guard(3).awaitBackers(OURS));
+  }
+
   private static Run run(long voter) {
     return new Run(voter, 1, 0);
   }
@@ -150,7 +159,8 @@ class GuardTest {
   }
 
   private static Standing in(Run run, Term term, boolean proven) {
-    return new Standing(null, run, List.of(run), true, proven, term.epoch(), term);
+    return new Standing(
+        run.voter(), List.of(), null, run, List.of(run), true, proven, term.epoch(), term);
   }
 
   private Guard guard(int voters) throws IOException {
@@ -159,7 +169,7 @@ class GuardTest {
       toml.append("[[voters]]\nid = 'v%d'\nhost = '127.0.0.%d'\n".formatted(voter, voter));
     }
     NodeConfig config = NodeConfig.parse(toml.toString(), Path.of("."));
-    return new Guard(new Witnesses(config, new Script(), null, roster()), 500);
+    return new Guard(new Witnesses(new Seating(config), 1, new Script(), null, roster()), 500);
   }
 
   private final class Script implements Peers {

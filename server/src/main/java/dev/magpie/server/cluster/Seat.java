@@ -1,0 +1,16 @@
+package dev.magpie.server.cluster;
+
+import java.util.List;
+
+/**
+ * Who casts one of the votes on metadata, and where. The seats never change in number or order.
+ *
+ * @param ports in the order in which a configuration lists them
+ * @param handover which of the cluster's handovers gave it to this node; 0 for a founder
+ * @param moves how often that node has changed its address since
+ */
+public record Seat(String node, String host, List<Integer> ports, long handover, long moves) {
+  public Seat {
+    ports = List.copyOf(ports);
+  }
+}
