@@ -15,7 +15,8 @@ public record WindowResult(
     List<Merchant> topMerchants,
     long unlistedUpper,
     List<Region> regions,
-    Fold fold) {
+    Fold fold)
+    implements Claims {
   public static final String COMPLETE = "complete";
   public static final String PARTIAL = "partial";
   public static final int TOP = 100;

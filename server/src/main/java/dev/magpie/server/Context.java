@@ -34,6 +34,11 @@ public record Context(
     Executor compute) {
   public static final String RESULTS_LOG = "results";
 
+  /** The publisher also writes these two, for rollups. They have no owner of their own. */
+  public static final String SUMMARIES_LOG = "summaries";
+
+  public static final String BLOCKS_LOG = "blocks";
+
   public static String groupLog(int group) {
     return "group-" + group;
   }

@@ -165,6 +165,14 @@ public final class Contribution {
     return "window " + window + ", shards " + shards + ", " + events() + " events";
   }
 
+  CounterSummary counters() {
+    return counters;
+  }
+
+  RegionLatencies latencies() {
+    return latencies;
+  }
+
   private static ShardSet coveredBy(List<Contribution> parts, FoldSettings settings) {
     if (parts.isEmpty()) {
       throw new IllegalArgumentException("there is nothing to fold");

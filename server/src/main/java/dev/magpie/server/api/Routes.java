@@ -43,15 +43,27 @@ final class Routes {
     this.backend = backend;
     this.workers = workers;
     Results results = new Results(backend, limits.keepAliveMs());
+    Ranges ranges = new Ranges(backend, workers);
     Budget replays = new Budget(limits.replays());
 
     add("POST", "/v1/events", (request, none) -> save(request));
     Traces traces = new Traces(backend, workers);
     add("POST", Traces.PATH, (request, none) -> traces.export(request));
-    add("GET", "/v1/windows/latest", (request, none) -> results.latest());
-    add("GET", "/v1/windows/*", (request, w) -> results.window(Request.window("window", w)));
-    add("GET", "/v1/windows", (request, none) -> results.range(request.range()));
-    add("GET", "/v1/stream", (request, none) -> results.stream(request));
+    add("GET", "/v1/windows/latest", (request, none) -> ranges.single(request, results::latest));
+    add(
+        "GET",
+        "/v1/windows/*",
+        (request, w) -> ranges.single(request, () -> results.window(Request.window("window", w))));
+    add(
+        "GET",
+        "/v1/windows",
+        (request, none) -> results.range(Ranges.withoutCompleteOnly(request).range()));
+    add(
+        "GET",
+        "/v1/stream",
+        (request, none) -> results.stream(Ranges.withoutCompleteOnly(request)));
+    add("GET", "/v1/rollup", (request, none) -> ranges.rollup(request));
+    add("GET", "/v1/merchants/*", ranges::merchant);
     add(
         "GET",
         "/v1/replay",

@@ -9,6 +9,7 @@ import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.placement.Weigher;
 import dev.magpie.server.publish.Publisher;
 import dev.magpie.server.publish.ResultFeed;
+import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.Groups;
 import dev.magpie.server.shard.Replays;
@@ -31,6 +32,7 @@ public final class Core {
   private final Groups groups;
   private final Ingest ingest;
   private final Replays replays;
+  private final Rollups rollups;
   private final @Nullable Keeper keeper;
 
   /**
@@ -38,11 +40,13 @@ public final class Core {
    *
    * @param control for short tasks only, since other nodes take its silence for death
    * @param groupLoops shared out among the groups, to run them or to carry pieces to them
+   * @param rollupLoop for long work on stored summaries, which nothing else waits for
    */
   public Core(
       Context context,
       Loop control,
       List<Loop> groupLoops,
+      Loop rollupLoop,
       RegionRegistry regions,
       boolean ownsShards,
       long resultsRetentionMs) {
@@ -54,6 +58,7 @@ public final class Core {
     groups = new Groups(context, feed::latest);
     ingest = new Ingest(context, groupLoops, groups, regions);
     replays = new Replays(context, control);
+    rollups = new Rollups(context, rollupLoop, feed);
     Folder.serve(context, control, groups);
     Keeper.serveAsWitness(context);
     if (ownsShards) {
@@ -83,6 +88,10 @@ public final class Core {
     return feed;
   }
 
+  public Rollups rollups() {
+    return rollups;
+  }
+
   public Replays replays() {
     return replays;
   }
@@ -96,6 +105,7 @@ public final class Core {
     if (log.equals(Context.RESULTS_LOG)) {
       Tenure tenure = new Tenure(log, epoch, control);
       Publisher.start(context, tenure, feed);
+      rollups.accompany(tenure);
       return tenure;
     }
     groupTenures.removeIf(Tenure::hasEnded);

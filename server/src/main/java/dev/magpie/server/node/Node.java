@@ -130,6 +130,7 @@ public final class Node implements AutoCloseable {
             context,
             control,
             groupLoops,
+            loop("rollup"),
             member.regions(),
             config.has(Role.SHARD),
             config.resultsRetentionMs());

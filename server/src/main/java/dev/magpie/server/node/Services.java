@@ -3,8 +3,10 @@ package dev.magpie.server.node;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Nodes;
 import dev.magpie.server.cluster.ClusterView;
@@ -130,6 +132,17 @@ final class Services implements Backend {
   @Override
   public CompletableFuture<List<byte[]>> results(long from, long to) {
     return feed().read(from, to);
+  }
+
+  @Override
+  public CompletableFuture<Rollup> rollup(long from, long to) {
+    return coreAs(Role.API).rollups().rollup(from, to);
+  }
+
+  @Override
+  public CompletableFuture<MerchantHistory> history(
+      String merchant, long from, long to, long leastStep) {
+    return coreAs(Role.API).rollups().history(merchant, from, to, leastStep);
   }
 
   @Override

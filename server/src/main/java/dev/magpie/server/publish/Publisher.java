@@ -2,12 +2,13 @@ package dev.magpie.server.publish;
 
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.fold.Gathering;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.WindowPart;
+import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.Stage;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -38,11 +39,14 @@ public final class Publisher {
 
   private static final long TRIM_PAUSE_MS = 600_000;
 
+  private record Prepared(byte[] json, SummaryRef summary) {}
+
   private final Context context;
   private final Layout layout;
   private final Tenure tenure;
   private final Loop loop;
   private final ResultFeed feed;
+  private final Shelf shelf;
   // Consecutive windows, of which the first is the next to publish.
   private final Deque<Gathering> gatherings = new ArrayDeque<>();
   // For each group, since when it could have been delivering the next window to publish.
@@ -57,6 +61,7 @@ public final class Publisher {
     this.tenure = tenure;
     this.loop = tenure.loop();
     this.feed = feed;
+    this.shelf = new Shelf(context, tenure);
     this.awaitedSinceMs = new long[layout.groups()];
   }
 
@@ -141,23 +146,34 @@ public final class Publisher {
     }
     folding = true;
     tenure.after(
-        CompletableFuture.supplyAsync(
-            () -> Json.toBytes(resultOf(window, parts)), context.compute()),
-        json -> {
+        CompletableFuture.completedFuture(parts)
+            .thenComposeAsync(all -> prepare(window, all), context.compute()),
+        prepared -> {
+          byte[] json = prepared.json();
           if (window != context.firstWindow() + tenure.nextIndex()) {
             throw new IllegalStateException("window " + window + " is out of order");
           }
-          tenure.append(ResultFeed.entryOf(window, json), () -> feed.learn(window, json));
+          tenure.append(
+              ResultFeed.entryOf(window, json, prepared.summary()), () -> feed.learn(window, json));
           folding = false;
           tick();
         });
   }
 
-  private WindowResult resultOf(long window, List<WindowPart> parts) {
-    if (parts.isEmpty()) {
-      return Results.withoutShards(layout, context.foldSettings(), window);
-    }
-    WindowPart root = WindowPart.fold(parts, context.foldSettings(), Stage.ROOT);
-    return Results.of(layout, root.summaries(), root.redated());
+  /** The result and the summary come from one root, and the summary is stored meanwhile. */
+  private CompletableFuture<Prepared> prepare(long window, List<WindowPart> parts) {
+    FoldSettings settings = context.foldSettings();
+    WindowPart root = parts.isEmpty() ? null : WindowPart.fold(parts, settings, Stage.ROOT);
+    CompletableFuture<SummaryRef> summary =
+        shelf.put(
+            root == null
+                ? RangeSummary.withoutShards(settings, window)
+                : RangeSummary.of(root.summaries(), root.redated()));
+    byte[] json =
+        Json.toBytes(
+            root == null
+                ? Results.withoutShards(layout, settings, window)
+                : Results.of(layout, root.summaries(), root.redated()));
+    return summary.thenApply(stored -> new Prepared(json, stored));
   }
 }

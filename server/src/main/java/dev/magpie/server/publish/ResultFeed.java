@@ -6,6 +6,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.log.LogStore;
 import dev.magpie.server.placement.Placement;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Loop;
@@ -160,28 +161,44 @@ public final class ResultFeed {
         : context.logs().read(Context.RESULTS_LOG, index, index + 1);
   }
 
-  static byte[] entryOf(long window, byte[] json) {
-    return new ByteSink(json.length + 32)
-        .unsigned(ENTRY_VERSION)
-        .signed(window)
-        .sized(json)
-        .toBytes();
+  /** Where the summary of a published window is. One attempt, straight from the log. */
+  public CompletableFuture<SummaryRef> summaryOf(long window) {
+    long index = window - context.firstWindow();
+    return context
+        .logs()
+        .read(Context.RESULTS_LOG, index, index + 1)
+        .thenApply(
+            entries -> {
+              ByteSource in = new ByteSource(entries.get(0));
+              resultIn(in, window);
+              return SummaryRef.readFrom(in);
+            });
+  }
+
+  static byte[] entryOf(long window, byte[] json, SummaryRef summary) {
+    int size = json.length + summary.inline().length + 64;
+    ByteSink entry = new ByteSink(size).unsigned(ENTRY_VERSION).signed(window).sized(json);
+    boolean fits = size <= LogStore.MAX_ENTRY_BYTES;
+    return (fits ? summary : SummaryRef.nowhere(summary.index())).writeTo(entry).toBytes();
   }
 
   private List<byte[]> resultsOf(List<byte[]> entries, long from) {
     List<byte[]> results = new ArrayList<>();
     for (byte[] entry : entries) {
       long window = from + results.size();
-      ByteSource in = new ByteSource(entry);
-      if (in.unsigned() != ENTRY_VERSION || in.signed() != window) {
-        throw new IllegalStateException(
-            "the results log does not hold window " + window + " in its place");
-      }
-      byte[] json = in.sized();
+      byte[] json = resultIn(new ByteSource(entry), window);
       results.add(json);
       remember(window, json);
     }
     return results;
+  }
+
+  private static byte[] resultIn(ByteSource entry, long window) {
+    if (entry.unsigned() != ENTRY_VERSION || entry.signed() != window) {
+      throw new IllegalStateException(
+          "the results log does not hold window " + window + " in its place");
+    }
+    return entry.sized();
   }
 
   /** This node has become the publisher, and found the log to end with this window. */

@@ -6,8 +6,10 @@ import dev.magpie.summary.Answer;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.Level;
+import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardSet;
 import dev.magpie.summary.Stage;
+import dev.magpie.summary.counter.KeyCount;
 import dev.magpie.summary.latency.Percentile;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,19 @@ public final class Results {
             treeOf(answer.counterTree(), root.counterLevels()),
             treeOf(answer.latencyTree(), root.latencyLevels()));
     return of(layout, root.window(), root.shards(), answer, redated, fold);
+  }
+
+  public static List<WindowResult.Merchant> merchantsOf(List<KeyCount> top) {
+    return top.stream()
+        .map(
+            key ->
+                new WindowResult.Merchant(
+                    key.name(), key.count(), key.lower(), key.upper(), key.certain()))
+        .toList();
+  }
+
+  public static List<WindowResult.Region> regionsOf(RangeSummary range) {
+    return range.regions(QUANTILES).stream().map(Results::regionOf).toList();
   }
 
   static WindowResult withoutShards(Layout layout, FoldSettings settings, long window) {
@@ -58,12 +73,7 @@ public final class Results {
         missing,
         answer.events(),
         redated,
-        answer.top().stream()
-            .map(
-                key ->
-                    new WindowResult.Merchant(
-                        key.name(), key.count(), key.lower(), key.upper(), key.certain()))
-            .toList(),
+        merchantsOf(answer.top()),
         answer.unlistedUpper(),
         answer.regions().stream().map(Results::regionOf).toList(),
         fold);

@@ -6,8 +6,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.otlp.SpanAttributes;
 import java.util.List;
@@ -116,6 +118,17 @@ final class MemoryBackend implements Backend, RegionRegistry {
             .limit(3)
             .mapToObj(window -> resultOf(window).getBytes(UTF_8))
             .toList());
+  }
+
+  @Override
+  public CompletableFuture<Rollup> rollup(long from, long to) {
+    throw Refusal.unavailable("this backend keeps no summaries");
+  }
+
+  @Override
+  public CompletableFuture<MerchantHistory> history(
+      String merchant, long from, long to, long leastStep) {
+    throw Refusal.unavailable("this backend keeps no summaries");
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.magpie.server.sim;
 
+import dev.magpie.protocol.Claims;
 import dev.magpie.protocol.WindowResult;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -13,7 +14,7 @@ import java.util.Map;
 final class ExactAnswer {
   private ExactAnswer() {}
 
-  static void check(Scheduler judge, WindowResult result, List<Model.Saved> events) {
+  static void check(Scheduler judge, Claims result, List<Model.Saved> events) {
     Map<String, Long> counts = new HashMap<>();
     Map<String, List<Long>> latencies = new HashMap<>();
     for (Model.Saved saved : events) {
@@ -36,8 +37,7 @@ final class ExactAnswer {
     }
   }
 
-  private static void checkMerchants(
-      Scheduler judge, WindowResult result, Map<String, Long> counts) {
+  private static void checkMerchants(Scheduler judge, Claims result, Map<String, Long> counts) {
     Map<String, Long> unlisted = new HashMap<>(counts);
     for (WindowResult.Merchant merchant : result.topMerchants()) {
       long count = counts.getOrDefault(merchant.merchant(), 0L);

@@ -238,6 +238,7 @@ final class Logs {
     public boolean hasRoom() {
       if (full.isOn()) {
         scheduler.reach(Rare.NO_ROOM);
+        model.lackedRoom = true;
       }
       return !full.isOn();
     }

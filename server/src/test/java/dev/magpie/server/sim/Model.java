@@ -10,6 +10,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.LogStore;
+import dev.magpie.summary.RangeSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -54,6 +55,7 @@ final class Model {
   }
 
   final long firstWindow;
+  boolean lackedRoom;
 
   private final Scheduler scheduler;
   private final Plan plan;
@@ -64,6 +66,9 @@ final class Model {
   private final Map<BatchId, Sent> sent = new HashMap<>();
   private final Map<Long, List<Saved>> windows = new HashMap<>();
   private final List<Published> published = new ArrayList<>();
+  // For each entry of these two logs, the last window that needs it.
+  private final List<Long> summaries = new ArrayList<>();
+  private final List<Long> blocks = new ArrayList<>();
 
   Model(Scheduler scheduler, Plan plan) {
     this.scheduler = scheduler;
@@ -114,11 +119,48 @@ final class Model {
   }
 
   void durable(String log, byte[] entry) {
+    if (log.equals(Context.SUMMARIES_LOG)) {
+      summaries.add(UNSAVED);
+    } else if (log.equals(Context.BLOCKS_LOG)) {
+      storeBlock(entry);
+    } else {
+      durableEventsOrResult(log, entry);
+    }
+  }
+
+  long summaryRetentionMs() {
+    return Math.min(plan.resultsRetentionMs(), 25 * Scenario.HOUR_MS);
+  }
+
+  private void storeBlock(byte[] entry) {
+    RangeSummary block = entry.length == 0 ? null : RangeSummary.fromBytes(entry);
+    blocks.add(block == null ? UNSAVED : block.to());
+    if (block != null && block.to() - block.from() >= 8) {
+      scheduler.reach(Rare.BLOCK_OF_BLOCKS);
+    }
+  }
+
+  private void findSummary(String place, int index, byte[] inline) {
+    if (place.equals("LOG")) {
+      scheduler.check(index < summaries.size(), Promise.SUMMARY_STORED, () -> "no " + index);
+      if (index < summaries.size()) {
+        summaries.set(index, latest());
+        if (index > 0 && summaries.get(index - 1) == UNSAVED) {
+          scheduler.reach(Rare.SUMMARY_WITHOUT_A_RESULT);
+        }
+      }
+    } else if (inline.length > 128) {
+      scheduler.reach(Rare.SUMMARY_IN_ITS_RESULT);
+    }
+  }
+
+  private void durableEventsOrResult(String log, byte[] entry) {
     ByteSource in = new ByteSource(entry);
     long version = in.unsigned();
     if (log.equals(Context.RESULTS_LOG)) {
       in.signed(); // The window, which the result names too.
       publish(in.sized());
+      findSummary(in.text(), (int) in.unsigned(), in.sized());
     } else {
       append(groupLogs.indexOf(log), version, in);
     }
@@ -126,12 +168,20 @@ final class Model {
 
   void trimmed(String log, long from, long before) {
     boolean results = log.equals(Context.RESULTS_LOG);
-    long retentionMs = results ? plan.resultsRetentionMs() : settings.retentionMs();
+    boolean events = groupLogs.contains(log);
+    long retentionMs =
+        results
+            ? plan.resultsRetentionMs()
+            : events ? settings.retentionMs() : summaryRetentionMs();
+    if (log.equals(Context.SUMMARIES_LOG)) {
+      scheduler.reach(Rare.TRIM_OF_SUMMARIES);
+    }
+    List<Long> lastWindows =
+        events
+            ? groups.get(groupLogs.indexOf(log)).lastWindows
+            : log.equals(Context.BLOCKS_LOG) ? blocks : summaries;
     for (long index = from; index < before; index++) {
-      long window =
-          results
-              ? firstWindow + index
-              : groups.get(groupLogs.indexOf(log)).lastWindows.get((int) index);
+      long window = results ? firstWindow + index : lastWindows.get((int) index);
       scheduler.check(
           window == UNSAVED || (window <= latest() && isOlderThan(window, retentionMs)),
           Promise.RETAINED,

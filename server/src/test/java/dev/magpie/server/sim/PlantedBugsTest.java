@@ -108,6 +108,17 @@ class PlantedBugsTest {
                 "() -> feed.learn(window, json));",
                 "() -> {}); feed.learn(window, json);")),
         new Bug(
+            "naming a summary before it is durable",
+            List.of(Promise.SUMMARY_STORED),
+            new Edit(
+                SERVER + "publish/Shelf.java",
+                "} else if (log.isReady()) {",
+                "} else if (log.isReady()) { ref.complete(SummaryRef.inLog(log.end()));")),
+        new Bug(
+            "a rollup that forgets missing shards",
+            List.of(Promise.ROLLUP_NAMES_WHAT_IT_LACKS),
+            new Edit(SUMMARY + "RangeSummary.java", "extend(gaps, part.gaps);", "")),
+        new Bug(
             "trimming what is not published",
             List.of(RETAINED),
             new Edit(

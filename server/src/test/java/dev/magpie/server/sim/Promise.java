@@ -21,6 +21,11 @@ enum Promise {
   NEVER_STALE,
   /** A replay holds exactly the saved events. */
   EXACT_REPLAY,
+  /** A result's summary is durable no later than the result. */
+  SUMMARY_STORED,
+  /** A range has one answer, whoever is asked and whenever; one window's is that of its result. */
+  SAME_ROLLUP,
+  ROLLUP_NAMES_WHAT_IT_LACKS,
   /** Nothing is deleted that is unpublished or within its retention. */
   RETAINED,
   /** A request fails only for reasons that the world gave it. */

@@ -117,6 +117,7 @@ final class Simulation {
             context,
             control,
             List.of(life.newLoop(), life.newLoop()),
+            life.newLoop(),
             regions,
             life.host.member.has(Role.SHARD),
             plan.resultsRetentionMs());

@@ -5,6 +5,7 @@ import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -103,6 +104,17 @@ public final class CounterSummary {
   /** The {@code k} keys with the largest counts, or all listed keys if there are fewer. */
   public TopKeys top(int k) {
     return TopKeys.of(entries, maxError(), k);
+  }
+
+  /** Any key's bounds, given its column. It is not ranked, and so never certain. */
+  public KeyCount countOf(byte[] key, int column) {
+    int place = Collections.binarySearch(entries, new Entry(key, column, 0, 0), Entry.BY_KEY);
+    if (place >= 0) {
+      return new KeyCount(
+          key.clone(), entries.get(place).lower(), entries.get(place).upper(), false);
+    }
+    Column known = columns.get(column);
+    return new KeyCount(key.clone(), 0, known == null ? 0 : known.floor(), false);
   }
 
   public void writeTo(WireWriter out) {

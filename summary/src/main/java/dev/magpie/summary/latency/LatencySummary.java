@@ -98,6 +98,23 @@ public final class LatencySummary {
         Histogram.merge(histograms));
   }
 
+  /**
+   * The same values under settings that promise no more, so that later merges have fresh slack.
+   *
+   * @throws IllegalArgumentException if they have a smaller ε, or a part that this summary lacks
+   */
+  public LatencySummary relaxedTo(LatencySettings looser) {
+    if (looser.rankError() < settings.rankError()
+        || (looser.parts() != settings.parts() && settings.parts() != Parts.BOTH)) {
+      throw new IllegalArgumentException("cannot relax " + settings + " to " + looser);
+    }
+    return new LatencySummary(
+        looser,
+        count,
+        looser.keepsRanks() ? ranks : RankSummary.EMPTY,
+        looser.keepsHistogram() ? histogram : Histogram.EMPTY);
+  }
+
   public LatencySettings settings() {
     return settings;
   }

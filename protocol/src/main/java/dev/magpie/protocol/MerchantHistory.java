@@ -1,0 +1,36 @@
+package dev.magpie.protocol;
+
+import java.util.List;
+
+/**
+ * One merchant's count over a range of windows, with the range described as in a {@link Rollup}.
+ * Each true count lies in {@code [lower, upper]}; {@code count} is what was really counted.
+ *
+ * @param step the windows in a point. The first and the last point may have fewer
+ */
+public record MerchantHistory(
+    String merchant,
+    long from,
+    long to,
+    long startMs,
+    long endMs,
+    String status,
+    long windows,
+    List<Rollup.Missing> missing,
+    long step,
+    long count,
+    long lower,
+    long upper,
+    List<Point> points) {
+  /** {@code events} is the exact number of all merchants' events. */
+  public record Point(
+      long from,
+      long to,
+      long startMs,
+      long endMs,
+      String status,
+      long events,
+      long count,
+      long lower,
+      long upper) {}
+}

@@ -1,0 +1,58 @@
+package dev.magpie.protocol;
+
+import java.util.List;
+
+/**
+ * One bounded answer for a range of windows, both ends included. All of it speaks of what is not
+ * missing.
+ *
+ * @param windows how many of the range's windows have a summary in this answer
+ * @param missing in order, and disjoint
+ */
+public record Rollup(
+    long from,
+    long to,
+    long startMs,
+    long endMs,
+    String status,
+    long windows,
+    List<Missing> missing,
+    long events,
+    long redatedEvents,
+    List<WindowResult.Merchant> topMerchants,
+    long unlistedUpper,
+    List<WindowResult.Region> regions)
+    implements Claims {
+
+  /** Windows that lack the listed shards, or for any other reason are left out whole. */
+  public record Missing(long from, long to, String reason, List<Integer> shards) {
+    public static final String SHARDS = "shards";
+    public static final String BEFORE_FIRST = "before_first";
+    public static final String EXPIRED = "expired";
+    public static final String NOT_STORED = "not_stored";
+    public static final String NOT_PUBLISHED = "not_published";
+
+    public boolean whole() {
+      return !reason.equals(SHARDS);
+    }
+
+    /** Such as {@code windows 7 to 9: expired}. */
+    public String describe() {
+      return (from == to ? "window " + from : "windows " + from + " to " + to)
+          + ": "
+          + (whole() ? reason.replace('_', ' ') : shards.size() + " shards missing");
+    }
+  }
+
+  public static String statusOf(List<Missing> missing) {
+    return missing.isEmpty() ? WindowResult.COMPLETE : WindowResult.PARTIAL;
+  }
+
+  /** How many windows of the range are not left out whole. */
+  public static long windowsOf(long from, long to, List<Missing> missing) {
+    return to
+        - from
+        + 1
+        - missing.stream().filter(Missing::whole).mapToLong(gap -> gap.to - gap.from + 1).sum();
+  }
+}

@@ -1,0 +1,106 @@
+package dev.magpie.server.api;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Names;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.WindowResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The reads that span windows, and {@code complete_only}, which refuses an answer in part. */
+final class Ranges {
+  private static final String COMPLETE_ONLY = "complete_only";
+  private static final int INCOMPLETE = 409;
+
+  private final Backend backend;
+  private final Executor workers;
+
+  Ranges(Backend backend, Executor workers) {
+    this.backend = backend;
+    this.workers = workers;
+  }
+
+  CompletableFuture<Response> rollup(Request request) {
+    Request.Range range = request.range();
+    return respond(
+        isCompleteOnly(request),
+        backend.rollup(range.from(), range.to()),
+        rollup -> rollup.missing());
+  }
+
+  CompletableFuture<Response> merchant(Request request, String name) {
+    Request.Range range = request.range();
+    String step = request.parameter("step");
+    return respond(
+        isCompleteOnly(request),
+        backend.history(
+            Names.check("merchant", name),
+            range.from(),
+            range.to(),
+            step == null ? 1 : Request.number("step", step)),
+        history -> history.missing());
+  }
+
+  /** Applies {@code complete_only} to the read of one result. */
+  CompletableFuture<Response> single(Request request, Supplier<CompletableFuture<Response>> read) {
+    if (!isCompleteOnly(request)) {
+      return read.get();
+    }
+    return read.get()
+        .thenApplyAsync(
+            response -> {
+              WindowResult result = Json.read(response.bytes(), WindowResult.class);
+              if (!result.complete()) {
+                throw incomplete(
+                    List.of(
+                        new Missing(
+                            result.window(),
+                            result.window(),
+                            Missing.SHARDS,
+                            result.missingShards())));
+              }
+              return response;
+            },
+            workers);
+  }
+
+  /** For reads that stream: they could only break off, so they do not pretend to obey. */
+  static Request withoutCompleteOnly(Request request) {
+    if (isCompleteOnly(request)) {
+      throw Refusal.invalid(COMPLETE_ONLY, "does not apply to a stream: read each result's status");
+    }
+    return request;
+  }
+
+  private <A> CompletableFuture<Response> respond(
+      boolean completeOnly, CompletableFuture<A> answer, Function<A, List<Missing>> missing) {
+    return answer.thenApplyAsync(
+        value -> {
+          if (completeOnly && !missing.apply(value).isEmpty()) {
+            throw incomplete(missing.apply(value));
+          }
+          return Response.json(value);
+        },
+        workers);
+  }
+
+  private static boolean isCompleteOnly(Request request) {
+    String value = request.parameter(COMPLETE_ONLY);
+    if (value != null && !value.equals("true") && !value.equals("false")) {
+      throw Refusal.invalid(COMPLETE_ONLY, "must be true or false");
+    }
+    return "true".equals(value);
+  }
+
+  private static Refusal incomplete(List<Missing> missing) {
+    String more = missing.size() == 1 ? "" : ", and " + (missing.size() - 1) + " more";
+    return new Refusal(
+        INCOMPLETE,
+        COMPLETE_ONLY,
+        "the answer would be partial: " + missing.get(0).describe() + more);
+  }
+}

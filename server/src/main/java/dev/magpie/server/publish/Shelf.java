@@ -1,0 +1,59 @@
+package dev.magpie.server.publish;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.placement.Tenure;
+import dev.magpie.summary.RangeSummary;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stores each window's summary ahead of its result. Summaries have a log of their own, since they
+ * are large and are kept for a day where results are kept for a month. But no result waits long for
+ * that log: if it is slow or away, the summary goes into the result's own entry.
+ */
+public final class Shelf {
+  /** With room to spare in a log's entry. Only many hundreds of regions can exceed it. */
+  public static final int MAX_BYTES = 3 << 20;
+
+  /** A larger summary keeps only its histograms. It takes some 100 busy regions to get here. */
+  private static final int MAX_BYTES_WITH_RANKS = 1 << 20;
+
+  /** So small a summary, such as an empty window's, is not worth a write of its own. */
+  private static final int TINY_BYTES = 128;
+
+  private static final long PATIENCE_MS = 50;
+
+  private final Tenure tenure;
+  private final SideLog log;
+
+  Shelf(Context context, Tenure tenure) {
+    this.tenure = tenure;
+    this.log = new SideLog(context, tenure, Context.SUMMARIES_LOG);
+  }
+
+  /** The form in which a summary is stored. It depends on nothing but the summary. */
+  public static RangeSummary fit(RangeSummary summary) {
+    return summary.heapBytes() > MAX_BYTES_WITH_RANKS ? summary.withoutRanks() : summary;
+  }
+
+  /** Thread-safe. The future never fails, and completes promptly unless the tenure ends. */
+  CompletableFuture<SummaryRef> put(RangeSummary summary) {
+    byte[] bytes = fit(summary).toBytes();
+    CompletableFuture<SummaryRef> ref = new CompletableFuture<>();
+    tenure.schedule(0, () -> store(bytes, ref));
+    return ref;
+  }
+
+  private void store(byte[] bytes, CompletableFuture<SummaryRef> ref) {
+    SummaryRef here = new SummaryRef(SummaryRef.Place.HERE, log.end(), bytes);
+    if (bytes.length <= TINY_BYTES) {
+      ref.complete(here);
+    } else if (bytes.length > MAX_BYTES || !tenure.hasRoom()) {
+      ref.complete(SummaryRef.nowhere(log.end()));
+    } else if (log.isReady()) {
+      log.append(bytes, index -> ref.complete(SummaryRef.inLog(index)), () -> ref.complete(here));
+      tenure.schedule(PATIENCE_MS, () -> ref.complete(here));
+    } else {
+      ref.complete(here);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.magpie.server.publish;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.placement.Tenure;
+import dev.magpie.server.runtime.Retry;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A log that the publisher writes beside the results, one entry at a time and under the same epoch.
+ * Its failures end no tenure: it is simply taken over again. Belongs to the tenure's loop.
+ */
+public final class SideLog {
+  private static final Logger LOG = LoggerFactory.getLogger(SideLog.class);
+
+  /** Also before the first try, to keep out of the way of the takeovers that results wait for. */
+  private static final long OPEN_PAUSE_MS = 1500;
+
+  private final Context context;
+  private final Tenure tenure;
+  private final String name;
+  private @Nullable LogWriter writer;
+  private boolean appending;
+  private long end;
+
+  public SideLog(Context context, Tenure tenure, String name) {
+    this.context = context;
+    this.tenure = tenure;
+    this.name = name;
+    tenure.schedule(0, () -> tenure.atEnd(this::close));
+    tenure.schedule(OPEN_PAUSE_MS, this::open);
+  }
+
+  /** Whether an entry may be appended now. It would get the index {@link #end}. */
+  public boolean isReady() {
+    return writer != null && !appending && writer.hasRoom();
+  }
+
+  /** All entries below this index are durable. It is 0 until the log is first taken over. */
+  public long end() {
+    return end;
+  }
+
+  /** Runs one of the two tasks. After a failure, the entry may or may not be in the log. */
+  public void append(byte[] entry, LongConsumer whenDurable, Runnable whenFailed) {
+    appending = true;
+    tenure
+        .loop()
+        .after(
+            Objects.requireNonNull(writer).append(entry),
+            durable -> {
+              appending = false;
+              whenDurable.accept(end++);
+            },
+            failure -> {
+              appending = false;
+              startOver(failure);
+              whenFailed.run();
+            });
+  }
+
+  private void open() {
+    tenure
+        .loop()
+        .after(
+            context.logs().takeOver(name, tenure.epoch()),
+            taken -> {
+              writer = taken;
+              end = taken.start();
+              if (tenure.hasEnded()) {
+                close();
+              }
+            },
+            this::startOver);
+  }
+
+  private void startOver(Throwable failure) {
+    LOG.debug("Cannot write {} for now: {}", name, Retry.reasonOf(failure));
+    close();
+    tenure.schedule(OPEN_PAUSE_MS, this::open);
+  }
+
+  private void close() {
+    if (writer != null) {
+      writer.close();
+      writer = null;
+    }
+  }
+}

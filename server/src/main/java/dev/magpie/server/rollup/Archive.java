@@ -1,0 +1,142 @@
+package dev.magpie.server.rollup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.Durations;
+import dev.magpie.server.Context;
+import dev.magpie.server.publish.ResultFeed;
+import dev.magpie.server.publish.Shelf;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.runtime.Retry;
+import dev.magpie.summary.RangeSummary;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The stored summaries of windows and blocks, as one node reads them. All that it caches is
+ * immutable, and nothing is kept on its disk. Belongs to its loop, and its futures complete there.
+ */
+final class Archive {
+  /** Asks how many blocks are known to be durable. */
+  record CountBlocks() implements Peers.Request<BlockCount> {
+    @Override
+    public Class<BlockCount> replyType() {
+      return BlockCount.class;
+    }
+  }
+
+  record BlockCount(long durable) {}
+
+  /** An hour more than the longest range, so that a link to one stays good for a while. */
+  private static final long RETENTION_MS = Durations.parseMs("25h");
+
+  private static final long CACHE_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
+  private static final long PATIENCE_MS = 2500;
+  private static final long COUNT_TIMEOUT_MS = 300;
+
+  private final Context context;
+  private final Loop loop;
+  private final ResultFeed feed;
+  private final Recent<Block, RangeSummary> cache =
+      new Recent<>(CACHE_BYTES, RangeSummary::heapBytes);
+  private final AtomicLong durableBlocks = new AtomicLong();
+
+  Archive(Context context, Loop loop, ResultFeed feed) {
+    this.context = context;
+    this.loop = loop;
+    this.feed = feed;
+    context
+        .peers()
+        .serve(CountBlocks.class, query -> completedFuture(new BlockCount(durableBlocks.get())));
+  }
+
+  /** A summary is found through its result, and so cannot outlive it. Thread-safe. */
+  long oldestKept() {
+    return Math.max(feed.oldestKept(), feed.latest() - RETENTION_MS / context.layout().windowMs());
+  }
+
+  /** Thread-safe. */
+  void noteDurable(long blocks) {
+    durableBlocks.accumulateAndGet(blocks, Math::max);
+  }
+
+  /** Asks the publisher if some of these blocks may be stored without this node knowing. */
+  CompletableFuture<Void> lookOutFor(List<Block> blocks) {
+    if (blocks.stream().allMatch(block -> isDurable(block) || cache.get(block) != null)) {
+      return completedFuture(null);
+    }
+    return context
+        .askOwner(Context.RESULTS_LOG, new CountBlocks(), COUNT_TIMEOUT_MS)
+        .exceptionally(failure -> new BlockCount(0))
+        .thenAcceptAsync(count -> noteDurable(count.durable()), loop);
+  }
+
+  /**
+   * The summaries of those of the blocks that are at hand or stored, which a single window always
+   * is. All their windows must be published.
+   */
+  CompletableFuture<List<Optional<RangeSummary>>> find(List<Block> blocks) {
+    List<CompletableFuture<Optional<RangeSummary>>> reads =
+        blocks.stream().map(this::find).toList();
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .thenApplyAsync(all -> reads.stream().map(CompletableFuture::join).toList(), loop);
+  }
+
+  /** The one way in which a block is made, by the publisher and by readers alike. */
+  RangeSummary make(Block block, List<RangeSummary> children) {
+    return keep(block, Shelf.fit(RangeSummary.fold(children, context.foldSettings())));
+  }
+
+  private CompletableFuture<Optional<RangeSummary>> find(Block block) {
+    RangeSummary cached = cache.get(block);
+    if (cached != null || !isDurable(block)) {
+      return completedFuture(Optional.ofNullable(cached));
+    }
+    return Retry.within(PATIENCE_MS, loop, () -> read(block))
+        .thenApplyAsync(bytes -> decode(block, bytes), loop);
+  }
+
+  private boolean isDurable(Block block) {
+    return block.level() == 0 || block.index() < durableBlocks.get();
+  }
+
+  /** No bytes stand for a summary that was not stored. */
+  private CompletableFuture<byte[]> read(Block block) {
+    if (block.level() > 0) {
+      return read(Context.BLOCKS_LOG, block.index());
+    }
+    return feed.summaryOf(context.firstWindow() + block.start())
+        .thenCompose(
+            ref ->
+                switch (ref.place()) {
+                  case LOG -> read(Context.SUMMARIES_LOG, ref.index());
+                  case HERE, NOWHERE -> completedFuture(ref.inline());
+                });
+  }
+
+  private CompletableFuture<byte[]> read(String log, long index) {
+    return context.logs().read(log, index, index + 1).thenApply(entries -> entries.get(0));
+  }
+
+  private Optional<RangeSummary> decode(Block block, byte[] bytes) {
+    if (bytes.length > 0) {
+      return Optional.of(keep(block, RangeSummary.fromBytes(bytes)));
+    }
+    return block.level() > 0
+        ? Optional.empty()
+        : Optional.of(
+            RangeSummary.unknown(context.foldSettings(), context.firstWindow() + block.start()));
+  }
+
+  private RangeSummary keep(Block block, RangeSummary summary) {
+    long first = context.firstWindow();
+    if (summary.from() != first + block.start() || summary.to() != first + block.end() - 1) {
+      throw new IllegalStateException(summary + " are stored in the place of " + block);
+    }
+    return cache.put(block, summary);
+  }
+}

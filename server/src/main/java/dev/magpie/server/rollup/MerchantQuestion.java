@@ -1,0 +1,115 @@
+package dev.magpie.server.rollup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.MerchantHistory;
+import dev.magpie.protocol.MerchantHistory.Point;
+import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.Context;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.counter.KeyCount;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One merchant's count over time. A point is a block, or at the ends of the range a part of one.
+ * Bounds of disjoint windows add, so no summaries are merged here.
+ */
+record MerchantQuestion(Span span, String merchant, long leastStep)
+    implements Question<MerchantHistory> {
+  private static final int MAX_POINTS = 400;
+
+  @Override
+  public Class<MerchantHistory> answerType() {
+    return MerchantHistory.class;
+  }
+
+  @Override
+  public CompletableFuture<MerchantHistory> answer(Context context, Reading reading) {
+    Layout layout = context.layout();
+    long first = context.firstWindow();
+    int level = level(first);
+    long step = Block.lengthAt(level);
+    byte[] name = merchant.getBytes(UTF_8);
+    int column = layout.columnOf(name, 0, name.length);
+    Map<Long, Point> points = new TreeMap<>();
+    List<RangeSummary.Gap> gaps = new ArrayList<>();
+    return reading
+        .forEach(
+            span.blocks(first, level),
+            part -> {
+              RangeSummary.extend(gaps, part.gaps());
+              points.merge(
+                  (part.from() - first) / step,
+                  pointOf(layout, part, part.countOf(name, column)),
+                  MerchantQuestion::join);
+            })
+        .thenApply(
+            done -> historyOf(layout, step, List.copyOf(points.values()), span.missing(gaps)));
+  }
+
+  @Override
+  public long bytesOf(MerchantHistory history) {
+    return 500 + 100L * history.points().size() + Span.bytesOf(history.missing());
+  }
+
+  private int level(long first) {
+    int level = 0;
+    for (long step = 1;
+        step < leastStep
+            || (span.keptEnd() - 1 - first) / step - (span.keptFrom() - first) / step >= MAX_POINTS;
+        step *= Block.CHILDREN) {
+      level++;
+    }
+    return level;
+  }
+
+  private static Point pointOf(Layout layout, RangeSummary part, KeyCount count) {
+    return new Point(
+        part.from(),
+        part.to(),
+        layout.startOf(part.from()),
+        layout.endOf(part.to()),
+        part.gaps().isEmpty() ? WindowResult.COMPLETE : WindowResult.PARTIAL,
+        part.events(),
+        count.count(),
+        count.lower(),
+        count.upper());
+  }
+
+  private static Point join(Point earlier, Point later) {
+    return new Point(
+        earlier.from(),
+        later.to(),
+        earlier.startMs(),
+        later.endMs(),
+        earlier.status().equals(WindowResult.COMPLETE) ? later.status() : earlier.status(),
+        earlier.events() + later.events(),
+        earlier.count() + later.count(),
+        earlier.lower() + later.lower(),
+        earlier.upper() + later.upper());
+  }
+
+  private MerchantHistory historyOf(
+      Layout layout, long step, List<Point> points, List<Rollup.Missing> missing) {
+    return new MerchantHistory(
+        merchant,
+        span.from(),
+        span.to(),
+        layout.startOf(span.from()),
+        layout.endOf(span.to()),
+        Rollup.statusOf(missing),
+        Rollup.windowsOf(span.from(), span.to(), missing),
+        missing,
+        step,
+        points.stream().mapToLong(Point::count).sum(),
+        points.stream().mapToLong(Point::lower).sum(),
+        points.stream().mapToLong(Point::upper).sum(),
+        points);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.magpie.server.rollup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.MerchantHistory;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup;
+import dev.magpie.server.Context;
+import dev.magpie.server.placement.Tenure;
+import dev.magpie.server.publish.ResultFeed;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Retry;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Answers questions about ranges of windows. Thread-safe.
+ *
+ * <p>All the work is done on one loop that does nothing else, so readers can take one core at most,
+ * and never one of the threads that take events or fold a window. Equal questions share an answer.
+ */
+public final class Rollups {
+  private static final long MAX_RANGE_MS = Durations.parseMs("24h");
+
+  /** Two, so that one can fold while the other waits for storage. */
+  private static final int MAX_RUNNING = 2;
+
+  private static final int MAX_WAITING = 32;
+  private static final long ANSWER_CACHE_BYTES = 4 << 20;
+
+  private record Answered(Object answer, long bytes) {}
+
+  private final Context context;
+  private final Loop loop;
+  private final ResultFeed feed;
+  private final Archive archive;
+
+  // These belong to the loop.
+  private final Recent<Question<?>, Answered> answers =
+      new Recent<>(ANSWER_CACHE_BYTES, Answered::bytes);
+  private final Map<Question<?>, CompletableFuture<Object>> open = new HashMap<>();
+  private final Queue<Runnable> waiting = new ArrayDeque<>();
+
+  public Rollups(Context context, Loop loop, ResultFeed feed) {
+    this.context = context;
+    this.loop = loop;
+    this.feed = feed;
+    this.archive = new Archive(context, loop, feed);
+  }
+
+  /** Stores blocks and trims for as long as this node is the publisher. */
+  public void accompany(Tenure publisher) {
+    publisher.schedule(0, () -> new Archivist(context, publisher, feed, archive, loop).start());
+  }
+
+  /** Both ends are included. */
+  public CompletableFuture<Rollup> rollup(long from, long to) {
+    return ask(from, to, RangeQuestion::new);
+  }
+
+  /** Each point has at least {@code leastStep} windows, apart from the first and the last. */
+  public CompletableFuture<MerchantHistory> history(
+      String merchant, long from, long to, long leastStep) {
+    if (leastStep < 1 || leastStep > longestRange()) {
+      throw Refusal.invalid("step", "must be 1 to " + longestRange() + " windows");
+    }
+    return ask(from, to, span -> new MerchantQuestion(span, merchant, leastStep));
+  }
+
+  /** A day that begins inside a window also ends inside one. */
+  private long longestRange() {
+    return MAX_RANGE_MS / context.layout().windowMs() + 1;
+  }
+
+  private <A> CompletableFuture<A> ask(long from, long to, Function<Span, Question<A>> about) {
+    long farthest = Long.MAX_VALUE / 2 / context.layout().windowMs();
+    if (from < -farthest || from > farthest) {
+      throw Refusal.invalid("from", "is not a window of any possible time");
+    }
+    if (to < from || to - from >= longestRange()) {
+      throw Refusal.invalid(
+          "to", "must end a range of 1 to " + longestRange() + " windows: 24 hours");
+    }
+    // "Not published" is never said from a view that may lag.
+    return (to <= feed.latest() ? completedFuture(to) : feed.confirmedLatest())
+        .thenComposeAsync(
+            latest -> {
+              Question<A> question =
+                  about.apply(
+                      Span.of(
+                          from, to, context.firstWindow(), archive.oldestKept(), feed.latest()));
+              return share(question).thenApply(question.answerType()::cast);
+            },
+            loop);
+  }
+
+  private <A> CompletableFuture<Object> share(Question<A> question) {
+    Answered known = answers.get(question);
+    if (known != null) {
+      return completedFuture(known.answer());
+    }
+    CompletableFuture<Object> underWay = open.get(question);
+    if (underWay != null) {
+      return underWay;
+    }
+    if (waiting.size() >= MAX_WAITING) {
+      throw Refusal.overloaded("this node is busy with other ranges");
+    }
+    CompletableFuture<Object> outcome = new CompletableFuture<>();
+    Reading reading = new Reading(archive, loop);
+    open.put(question, outcome);
+    waiting.add(() -> run(question, reading, outcome));
+    startNext();
+    return outcome;
+  }
+
+  private void startNext() {
+    if (!waiting.isEmpty() && open.size() - waiting.size() < MAX_RUNNING) {
+      waiting.remove().run();
+    }
+  }
+
+  private <A> void run(Question<A> question, Reading reading, CompletableFuture<Object> outcome) {
+    loop.after(
+        completedFuture(reading).thenCompose(begun -> question.answer(context, begun)),
+        answer -> {
+          answers.put(question, new Answered(answer, question.bytesOf(answer)));
+          finish(question);
+          outcome.complete(answer);
+        },
+        failure -> {
+          finish(question);
+          outcome.completeExceptionally(Retry.asRefusal(failure));
+        });
+  }
+
+  private void finish(Question<?> question) {
+    open.remove(question);
+    startNext();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.magpie.server.rollup;
+
+import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.summary.RangeSummary.Gap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The windows that were asked for, {@code [from, end)}, cut into four runs, of which any may be
+ * empty: before the cluster's first, expired, kept, and not yet published.
+ */
+record Span(long from, long expiredFrom, long keptFrom, long keptEnd, long end) {
+  static Span of(long from, long to, long firstWindow, long oldestKept, long latest) {
+    long end = to + 1;
+    long expiredFrom = clamp(firstWindow, from, end);
+    long keptFrom = clamp(oldestKept, expiredFrom, end);
+    return new Span(from, expiredFrom, keptFrom, clamp(latest + 1, keptFrom, end), end);
+  }
+
+  long to() {
+    return end - 1;
+  }
+
+  List<Block> blocks(long firstWindow, int maxLevel) {
+    return Block.cover(keptFrom - firstWindow, keptEnd - firstWindow, maxLevel);
+  }
+
+  /** All that an answer lacks, given the gaps in the windows that are kept. */
+  List<Missing> missing(List<Gap> gaps) {
+    List<Missing> missing = new ArrayList<>();
+    missing.add(new Missing(from, expiredFrom - 1, Missing.BEFORE_FIRST, List.of()));
+    missing.add(new Missing(expiredFrom, keptFrom - 1, Missing.EXPIRED, List.of()));
+    for (Gap gap : gaps) {
+      List<Integer> shards = gap.shards().stream().boxed().toList();
+      missing.add(
+          new Missing(
+              gap.from(),
+              gap.to(),
+              shards.isEmpty() ? Missing.NOT_STORED : Missing.SHARDS,
+              shards));
+    }
+    missing.add(new Missing(keptEnd, to(), Missing.NOT_PUBLISHED, List.of()));
+    return missing.stream().filter(run -> run.from() <= run.to()).toList();
+  }
+
+  /** About what such a list holds on the heap. */
+  static long bytesOf(List<Missing> missing) {
+    return missing.stream().mapToLong(run -> 80 + 20L * run.shards().size()).sum();
+  }
+
+  private static long clamp(long value, long least, long most) {
+    return Math.max(least, Math.min(most, value));
+  }
+}

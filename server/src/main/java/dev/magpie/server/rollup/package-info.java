@@ -1,0 +1,2 @@
+/** Answers for ranges of windows, folded from their stored summaries. */
+package dev.magpie.server.rollup;

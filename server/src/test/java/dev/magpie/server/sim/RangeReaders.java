@@ -1,0 +1,163 @@
+package dev.magpie.server.sim;
+
+import dev.magpie.protocol.MerchantHistory;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.WindowResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Ask any node about ranges of windows, and judge the answers by the saved events. */
+final class RangeReaders {
+  /** What is missing for these reasons depends on when one asks. */
+  private static final Set<String> PASSING = Set.of(Missing.EXPIRED, Missing.NOT_PUBLISHED);
+
+  private final Scheduler scheduler;
+  private final Model model;
+  private final Calls calls;
+  private final LongSupplier shown;
+
+  RangeReaders(Scheduler scheduler, Model model, Calls calls, LongSupplier shown) {
+    this.scheduler = scheduler;
+    this.model = model;
+    this.calls = calls;
+    this.shown = shown;
+  }
+
+  void start() {
+    scheduler.every(2500, this::askSomething);
+  }
+
+  private void askSomething() {
+    long to = shown.getAsLong() + 2 - scheduler.upTo(30);
+    long from = to + 1 - scheduler.upTo(150);
+    if (scheduler.chance(0.7)) {
+      askRollup(Math.min(from, to), to, null);
+    } else {
+      askHistory(Math.min(from, to), to);
+    }
+  }
+
+  private void askRollup(long from, long to, @Nullable Rollup earlier) {
+    long shownBefore = shown.getAsLong();
+    calls.askAny(
+        core -> core.rollups().rollup(from, to),
+        rollup -> {
+          checkMissing(from, to, rollup.missing(), shownBefore);
+          ExactAnswer.check(scheduler, rollup, eventsOf(from, to, rollup.missing()));
+          if (from == to && rollup.windows() == 1) {
+            checkAgainstResult(rollup);
+          }
+          if (rollup.missing().stream().anyMatch(run -> PASSING.contains(run.reason()))) {
+            return;
+          }
+          if (earlier == null) {
+            scheduler.after(scheduler.upTo(10_000), () -> askRollup(from, to, rollup));
+          } else {
+            scheduler.reach(Rare.ROLLUP_REPEATED);
+            scheduler.check(
+                rollup.equals(earlier), Promise.SAME_ROLLUP, () -> rollup + " was " + earlier);
+          }
+        },
+        this::checkRefusal);
+  }
+
+  private void checkAgainstResult(Rollup rollup) {
+    WindowResult result = resultOf(rollup.from());
+    scheduler.reach(Rare.ROLLUP_OF_ONE_WINDOW);
+    scheduler.check(
+        rollup.topMerchants().equals(result.topMerchants())
+            && rollup.unlistedUpper() == result.unlistedUpper()
+            && rollup.regions().equals(result.regions()),
+        Promise.SAME_ROLLUP,
+        () -> rollup + " is not " + result);
+  }
+
+  private void askHistory(long from, long to) {
+    long shownBefore = shown.getAsLong();
+    String merchant = "m" + scheduler.upTo(25);
+    long step = scheduler.upTo(70) + 1;
+    calls.askAny(
+        core -> core.rollups().history(merchant, from, to, scheduler.chance(0.5) ? 1 : step),
+        history -> {
+          checkMissing(from, to, history.missing(), shownBefore);
+          checkCount(history, from, to, history.lower(), history.upper());
+          history
+              .points()
+              .forEach(
+                  point ->
+                      checkCount(history, point.from(), point.to(), point.lower(), point.upper()));
+        },
+        this::checkRefusal);
+  }
+
+  private void checkCount(MerchantHistory history, long from, long to, long lower, long upper) {
+    long count =
+        eventsOf(from, to, history.missing()).stream()
+            .filter(saved -> saved.event().merchant().equals(history.merchant()))
+            .count();
+    scheduler.check(
+        lower <= count && count <= upper,
+        Promise.BOUNDS_HOLD,
+        () -> count + " from " + from + " to " + to + ", but " + history);
+  }
+
+  /** Each window lacks just what its result lacks, or is left out for a reason that is true. */
+  private void checkMissing(long from, long to, List<Missing> missing, long shownBefore) {
+    for (long window = from; window <= to; window++) {
+      Missing run = runOf(window, missing);
+      boolean published = model.firstWindow <= window && window <= model.latest();
+      boolean right =
+          switch (run.reason()) {
+            case Missing.BEFORE_FIRST -> window < model.firstWindow;
+            case Missing.NOT_PUBLISHED -> window > shownBefore;
+            case Missing.EXPIRED ->
+                published && model.isOlderThan(window, model.summaryRetentionMs());
+            case Missing.NOT_STORED -> published && model.lackedRoom;
+            default -> published && run.shards().equals(resultOf(window).missingShards());
+          };
+      long judged = window;
+      scheduler.check(right, Promise.ROLLUP_NAMES_WHAT_IT_LACKS, () -> judged + " in " + missing);
+      if (!run.shards().isEmpty()) {
+        scheduler.reach(Rare.ROLLUP_OF_A_PARTIAL_RESULT);
+      }
+    }
+  }
+
+  private List<Model.Saved> eventsOf(long from, long to, List<Missing> missing) {
+    List<Model.Saved> events = new ArrayList<>();
+    for (long window = from; window <= to; window++) {
+      Missing run = runOf(window, missing);
+      if (!run.whole()) {
+        model.savedIn(window).stream()
+            .filter(saved -> !run.shards().contains(saved.shard()))
+            .forEach(events::add);
+      }
+    }
+    return events;
+  }
+
+  private static Missing runOf(long window, List<Missing> missing) {
+    return missing.stream()
+        .filter(run -> run.from() <= window && window <= run.to())
+        .findFirst()
+        .orElse(new Missing(window, window, Missing.SHARDS, List.of()));
+  }
+
+  private WindowResult resultOf(long window) {
+    return model.published().get((int) (window - model.firstWindow)).result();
+  }
+
+  private void checkRefusal(Refusal refusal) {
+    // A summary in the wrong place, or a damaged one, would also make a node say "try again".
+    String detail = refusal.detail();
+    scheduler.check(
+        refusal.retryable() && !detail.contains("in the place of") && !detail.contains("must come"),
+        Promise.NO_SURPRISE,
+        refusal::detail);
+  }
+}

@@ -1,0 +1,336 @@
+package dev.magpie.summary;
+
+import dev.magpie.summary.counter.CounterSummary;
+import dev.magpie.summary.counter.KeyCount;
+import dev.magpie.summary.counter.TopKeys;
+import dev.magpie.summary.latency.LatencySettings;
+import dev.magpie.summary.tree.MergePlan;
+import dev.magpie.summary.wire.Envelope;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The counts and latencies of consecutive windows. Immutable.
+ *
+ * <p>Invariant: both summaries cover each event of those windows exactly once, apart from the
+ * {@link #gaps}, and no other. It starts with one window's root; {@link #fold} keeps it, as the
+ * only way to combine ranges.
+ *
+ * <p>The summaries are held as bytes, a fifth of their size as objects, and are decoded only for
+ * the merge or the question that needs them.
+ */
+public final class RangeSummary {
+  /**
+   * A window's root has spent all its rank slack, and a merge without slack cannot shrink. So each
+   * fold of ranges is given this much more.
+   */
+  public static final double RANK_ERROR_PER_FOLD = 0.005;
+
+  private static final int MAX_FOLDS = 64;
+  private static final Envelope ENVELOPE = new Envelope('R', 1);
+  private static final Envelope LATENCIES = new Envelope('r', 1);
+
+  /**
+   * Windows, both ends included, that lack the same shards. With no shards, they lack a summary.
+   */
+  public record Gap(long from, long to, ShardSet shards) {}
+
+  private final long from;
+  private final long to;
+  private final List<Gap> gaps;
+  private final long events;
+  private final long redated;
+  // The most folds between a window and this range.
+  private final int folds;
+  private final byte[] counters;
+  private final byte[] latencies;
+
+  private RangeSummary(
+      long from,
+      long to,
+      List<Gap> gaps,
+      long events,
+      long redated,
+      int folds,
+      byte[] counters,
+      byte[] latencies) {
+    this.from = from;
+    this.to = to;
+    this.gaps = gaps;
+    this.events = events;
+    this.redated = redated;
+    this.folds = folds;
+    this.counters = counters;
+    this.latencies = latencies;
+  }
+
+  /** One window, whose answer is that of its root. */
+  public static RangeSummary of(Contribution root, long redated) {
+    long window = root.window();
+    int[] missing =
+        root.shards().missing(root.settings().shards()).stream().mapToInt(s -> s).toArray();
+    List<Gap> gaps =
+        missing.length == 0 ? List.of() : List.of(new Gap(window, window, ShardSet.of(missing)));
+    return encode(window, window, gaps, redated, 0, root.counters(), root.latencies());
+  }
+
+  /** A window that was published without any of its shards. */
+  public static RangeSummary withoutShards(FoldSettings settings, long window) {
+    return empty(settings, new Gap(window, window, ShardSet.range(0, settings.shards())));
+  }
+
+  /** Stands in for a window whose summary was not kept. */
+  public static RangeSummary unknown(FoldSettings settings, long window) {
+    return empty(settings, new Gap(window, window, ShardSet.of()));
+  }
+
+  /**
+   * Folds each summary type through its own tree, with ranges in the place of shards.
+   *
+   * @throws IllegalArgumentException unless there are parts, and each begins with the window after
+   *     the last of the one before. So no window can count twice, or be passed over in silence
+   */
+  public static RangeSummary fold(List<RangeSummary> parts, FoldSettings settings) {
+    List<Gap> gaps = gapsOf(parts);
+    if (parts.size() == 1) {
+      return parts.get(0);
+    }
+    long[] weights = parts.stream().mapToLong(part -> part.events).toArray();
+    int below = parts.stream().mapToInt(part -> part.folds).max().orElseThrow();
+    return encode(
+        parts.get(0).from,
+        parts.get(parts.size() - 1).to,
+        gaps,
+        parts.stream().mapToLong(part -> part.redated).sum(),
+        below + 1,
+        execute(
+            settings.counterShape().plan(weights),
+            parts,
+            RangeSummary::counters,
+            (inputs, share) -> CounterSummary.merge(inputs, Contribution.MERGE_KEEP)),
+        execute(
+            settings.latencyShape().plan(weights),
+            parts,
+            RangeSummary::latencies,
+            (inputs, share) -> RegionLatencies.mergeWithin(inputs, rankErrorAfter(below + share))));
+  }
+
+  /** Adds gaps that follow those in the list, and joins neighbours that lack the same. */
+  public static void extend(List<Gap> gaps, List<Gap> later) {
+    for (Gap gap : later) {
+      Gap last = gaps.isEmpty() ? gap : gaps.get(gaps.size() - 1);
+      if (last.to + 1 == gap.from && last.shards.equals(gap.shards)) {
+        gaps.set(gaps.size() - 1, new Gap(last.from, gap.to, gap.shards));
+      } else {
+        gaps.add(gap);
+      }
+    }
+  }
+
+  public long from() {
+    return from;
+  }
+
+  /** The last window, which is included. */
+  public long to() {
+    return to;
+  }
+
+  /** In order, and disjoint. */
+  public List<Gap> gaps() {
+    return gaps;
+  }
+
+  /** The exact number of events. */
+  public long events() {
+    return events;
+  }
+
+  public long redated() {
+    return redated;
+  }
+
+  /** The ε of the rank guarantee, for the regions that have kept their GK summaries. */
+  public double rankError() {
+    return rankErrorAfter(folds);
+  }
+
+  public TopKeys top(int k) {
+    return counters().top(k);
+  }
+
+  /** Bounds any merchant's count, listed or not. The caller knows the merchant's column. */
+  public KeyCount countOf(byte[] merchant, int column) {
+    return counters().countOf(merchant, column);
+  }
+
+  public List<Answer.Region> regions(double... quantiles) {
+    return latencies().answer(quantiles);
+  }
+
+  /** The same with histograms alone: far smaller, and with the value guarantee only. */
+  public RangeSummary withoutRanks() {
+    return new RangeSummary(
+        from,
+        to,
+        gaps,
+        events,
+        redated,
+        folds,
+        counters,
+        LATENCIES.wrap(latencies().withoutRanks()::writeTo));
+  }
+
+  public byte[] toBytes() {
+    return ENVELOPE.wrap(this::writeTo);
+  }
+
+  /**
+   * Reads what {@link #toBytes} wrote. Each summary's own invariants are checked when it is used.
+   *
+   * @throws dev.magpie.summary.wire.DamagedBytesException if the bytes are anything else
+   */
+  public static RangeSummary fromBytes(byte[] bytes) {
+    return ENVELOPE.unwrap(bytes, RangeSummary::readFrom);
+  }
+
+  /** About what this holds on the heap. */
+  public long heapBytes() {
+    return 200L + counters.length + latencies.length + 128L * gaps.size();
+  }
+
+  @Override
+  public String toString() {
+    return "windows " + from + " to " + to + ", " + events + " events";
+  }
+
+  private static double rankErrorAfter(double folds) {
+    return LatencySettings.DEFAULT.rankError() + folds * RANK_ERROR_PER_FOLD;
+  }
+
+  private static List<Gap> gapsOf(List<RangeSummary> parts) {
+    if (parts.isEmpty()) {
+      throw new IllegalArgumentException("there is nothing to fold");
+    }
+    List<Gap> gaps = new ArrayList<>();
+    long next = parts.get(0).from;
+    for (RangeSummary part : parts) {
+      if (part.from != next) {
+        throw new IllegalArgumentException("window " + next + " must come next, not " + part.from);
+      }
+      next = Math.addExact(part.to, 1);
+      extend(gaps, part.gaps);
+    }
+    return List.copyOf(gaps);
+  }
+
+  /** Decodes a leaf only for its step, so a chain holds two summaries however long it is. */
+  private static <T> T execute(
+      MergePlan plan,
+      List<RangeSummary> parts,
+      Function<RangeSummary, T> decode,
+      MergePlan.Merge<T> merge) {
+    return plan.execute(
+            parts.stream().<Supplier<T>>map(part -> () -> decode.apply(part)).toList(),
+            (inputs, share) -> {
+              T merged = merge.apply(inputs.stream().map(Supplier::get).toList(), share);
+              return () -> merged;
+            })
+        .get();
+  }
+
+  private static RangeSummary empty(FoldSettings settings, Gap gap) {
+    Contribution none = new ShardRecorder(settings, 0).seal(gap.from);
+    return encode(gap.from, gap.to, List.of(gap), 0, 0, none.counters(), none.latencies());
+  }
+
+  private static RangeSummary encode(
+      long from,
+      long to,
+      List<Gap> gaps,
+      long redated,
+      int folds,
+      CounterSummary counters,
+      RegionLatencies latencies) {
+    if (counters.total() != latencies.events()) {
+      throw new IllegalArgumentException("the counts and the latencies cover different events");
+    }
+    return new RangeSummary(
+        from,
+        to,
+        gaps,
+        counters.total(),
+        redated,
+        folds,
+        counters.toBytes(),
+        LATENCIES.wrap(latencies::writeTo));
+  }
+
+  private CounterSummary counters() {
+    CounterSummary decoded = CounterSummary.fromBytes(counters);
+    WireReader.check(decoded.total() == events, "the counts cover other events");
+    return decoded;
+  }
+
+  private RegionLatencies latencies() {
+    RegionLatencies decoded =
+        LATENCIES.unwrap(
+            latencies,
+            in -> RegionLatencies.readFrom(in, found -> found.rankError() <= rankError()));
+    WireReader.check(decoded.events() == events, "the latencies cover other events");
+    return decoded;
+  }
+
+  private void writeTo(WireWriter out) {
+    out.writeSignedVarint(from);
+    out.writeVarint(to - from);
+    out.writeVarint(gaps.size());
+    for (Gap gap : gaps) {
+      out.writeVarint(gap.from - from);
+      out.writeVarint(gap.to - from);
+      out.writeByte(Math.min(1, gap.shards.size()));
+      if (gap.shards.size() > 0) {
+        gap.shards.writeTo(out);
+      }
+    }
+    out.writeVarint(events);
+    out.writeVarint(redated);
+    out.writeVarint(folds);
+    for (byte[] summary : List.of(counters, latencies)) {
+      out.writeVarint(summary.length);
+      out.writeBytes(summary, 0, summary.length);
+    }
+  }
+
+  private static RangeSummary readFrom(WireReader in) {
+    long from = in.readSignedVarint();
+    long span = in.readLong("the range's length", 0, Integer.MAX_VALUE);
+    long to = Math.addExact(from, span);
+    List<Gap> gaps = new ArrayList<>();
+    long end = -1;
+    for (int left = in.readCount("the number of gaps", 3); left > 0; left--) {
+      long start = in.readLong("a gap's start", end + 1, span);
+      end = in.readLong("a gap's end", start, span);
+      boolean known = in.readInt("a gap's kind", 0, 1) == 1;
+      gaps.add(
+          new Gap(
+              from + start,
+              from + end,
+              known ? ShardSet.readFrom(in, ShardSet.MAX_SHARDS) : ShardSet.of()));
+    }
+    long events = in.readLong("the number of events", 0, Long.MAX_VALUE);
+    return new RangeSummary(
+        from,
+        to,
+        List.copyOf(gaps),
+        events,
+        in.readLong("the number of redated events", 0, events),
+        in.readInt("the number of folds", 0, MAX_FOLDS),
+        in.readBytes(in.readCount("the counts' length", 1)),
+        in.readBytes(in.readCount("the latencies' length", 1)));
+  }
+}
