@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
       TokenCommand.class,
       StatusCommand.class,
       TopCommand.class,
+      RollupCommand.class,
       ReplayCommand.class,
       VerifyCommand.class,
       RegionsCommand.class,

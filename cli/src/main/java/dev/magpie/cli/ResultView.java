@@ -2,6 +2,7 @@ package dev.magpie.cli;
 
 import static dev.magpie.cli.TextTable.number;
 
+import dev.magpie.protocol.Claims;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.protocol.WindowResult.Merchant;
 import dev.magpie.protocol.WindowResult.Percentile;
@@ -39,9 +40,13 @@ final class ResultView {
             number(result.events()),
             number(result.events() * 1000 / (result.endMs() - result.startMs())),
             number(result.redatedEvents()));
-    return result.events() == 0
-        ? heading
-        : heading + "\n" + merchants(result, rows) + "\n" + regions(result, rows);
+    return heading + tables(result, rows);
+  }
+
+  static String tables(Claims claims, int rows) {
+    return claims.events() == 0
+        ? ""
+        : "\n" + merchants(claims, rows) + "\n" + regions(claims, rows);
   }
 
   /** Rising numbers, as {@code 0-15,32}. */
@@ -56,7 +61,7 @@ final class ResultView {
     return String.join(",", runs);
   }
 
-  private static String merchants(WindowResult result, int rows) {
+  private static String merchants(Claims result, int rows) {
     TextTable table = new TextTable(">#", "MERCHANT", ">REQUESTS", ">SHARE", "BOUNDS", "TOP 100");
     List<Merchant> top = result.topMerchants();
     for (int i = 0; i < Math.min(rows, top.size()); i++) {
@@ -78,7 +83,7 @@ final class ResultView {
         number(result.unlistedUpper()));
   }
 
-  private static String regions(WindowResult result, int rows) {
+  private static String regions(Claims result, int rows) {
     TextTable table =
         new TextTable(
             "REGION", ">REQUESTS", ">P50 ms", "BOUNDS", ">P99 ms", "BOUNDS", ">P99.9 ms", "BOUNDS");

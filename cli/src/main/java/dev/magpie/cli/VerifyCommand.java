@@ -5,6 +5,7 @@ import dev.magpie.lab.http.NodeApi;
 import dev.magpie.lab.http.ResultFeed;
 import dev.magpie.lab.verify.ReplayVerifier;
 import dev.magpie.lab.verify.Verdict;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -43,6 +44,11 @@ final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--follow", description = "Checks each new result as it is published.")
   private boolean follow;
 
+  @Option(
+      names = "--rollup",
+      description = "Checks the range's rollup, in place of each result. Needs 4 bytes an event.")
+  private boolean rollup;
+
   private long checked;
   private long partial;
   private long wrong;
@@ -53,11 +59,16 @@ final class VerifyCommand implements Callable<Integer> {
     if (from != null && to != null && from > to) {
       throw new IllegalArgumentException("--from must not be after --to");
     }
+    if (rollup && follow) {
+      throw new IllegalArgumentException("--rollup checks one range, so it cannot --follow");
+    }
     ClusterApi cluster = url.discover();
     try (ReplayVerifier verifier = new ReplayVerifier(cluster)) {
       long last = to != null ? to : follow ? Long.MAX_VALUE : newest(cluster);
       long first = from != null ? from : Math.min(last, newest(cluster));
-      if (follow) {
+      if (rollup) {
+        return verifyRollup(cluster, verifier, first, last);
+      } else if (follow) {
         follow(cluster, verifier, first, last);
       } else {
         // The first is checked in any case, so that a range with no result is not a pass.
@@ -76,6 +87,19 @@ final class VerifyCommand implements Callable<Integer> {
             events,
             wrong);
     return wrong == 0 ? 0 : 1;
+  }
+
+  private int verifyRollup(ClusterApi cluster, ReplayVerifier verifier, long first, long last)
+      throws IOException, InterruptedException {
+    Rollup answer = cluster.read(node -> node.rollup(first, last));
+    if (answer.from() != first || answer.to() != last || answer.windows() == 0) {
+      throw new IOException(
+          "there is no summary of windows " + first + " to " + last + " to check");
+    }
+    Verdict verdict = verifier.verify(answer);
+    print("rollup of " + answer.windows() + " windows", verdict);
+    answer.missing().forEach(run -> out().println("  without " + run.describe()));
+    return verdict.holds() ? 0 : 1;
   }
 
   /** Ends at the first false claim if it would otherwise run for ever. */
@@ -105,11 +129,15 @@ final class VerifyCommand implements Callable<Integer> {
     events += verdict.events();
     partial += verdict.complete() ? 0 : 1;
     wrong += verdict.holds() ? 0 : 1;
+    print("window " + verdict.window(), verdict);
+  }
+
+  private void print(String subject, Verdict verdict) {
     out()
         .printf(
             Locale.ROOT,
-            "window %d %s: %s, %,d events, %d certain, widest count bound %.3f%%, latency %.3f%%%n",
-            verdict.window(),
+            "%s %s: %s, %,d events, %d certain, widest count bound %.3f%%, latency %.3f%%%n",
+            subject,
             verdict.holds() ? "ok" : "FAILED",
             verdict.complete() ? WindowResult.COMPLETE : WindowResult.PARTIAL,
             verdict.events(),

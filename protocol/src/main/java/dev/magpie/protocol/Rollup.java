@@ -44,15 +44,7 @@ public record Rollup(
     }
   }
 
-  public static String statusOf(List<Missing> missing) {
+  public static String statusOf(List<?> missing) {
     return missing.isEmpty() ? WindowResult.COMPLETE : WindowResult.PARTIAL;
-  }
-
-  /** How many windows of the range are not left out whole. */
-  public static long windowsOf(long from, long to, List<Missing> missing) {
-    return to
-        - from
-        + 1
-        - missing.stream().filter(Missing::whole).mapToLong(gap -> gap.to - gap.from + 1).sum();
   }
 }

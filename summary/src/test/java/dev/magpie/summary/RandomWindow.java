@@ -45,6 +45,20 @@ final class RandomWindow {
     int spread = pick(List.of(1, 2, 3, 16));
     int columns = pick(List.of(1, 2, 5, 16));
     settings = new FoldSettings(spread * columns, spread, pick(TREES), pick(TREES));
+    fill(maxEvents);
+  }
+
+  /** Another window of the same cluster. */
+  RandomWindow(Random random, FoldSettings settings, long window, int maxEvents) {
+    this.random = random;
+    this.settings = settings;
+    this.window = window;
+    fill(maxEvents);
+  }
+
+  private void fill(int maxEvents) {
+    int spread = settings.spread();
+    int columns = settings.columns();
     for (int shard = 0; shard < settings.shards(); shard++) {
       eventsByShard.add(new ArrayList<>());
     }
@@ -96,37 +110,47 @@ final class RandomWindow {
   void check(Contribution root, int topK) {
     Map<String, Long> counts = new HashMap<>();
     Map<String, List<Long>> latencies = new TreeMap<>();
-    for (int shard : root.shards().stream().toArray()) {
+    tally(root.shards(), counts, latencies);
+    Answer answer = root.answer(topK, quantiles());
+    assertThat(root.window()).isEqualTo(window);
+    assertThat(answer.events()).isEqualTo(counts.values().stream().mapToLong(n -> n).sum());
+    checkCounts(answer.top(), answer.unlistedUpper(), counts, topK);
+    checkRegions(answer.regions(), latencies, 0.02);
+  }
+
+  void tally(ShardSet shards, Map<String, Long> counts, Map<String, List<Long>> latencies) {
+    for (int shard : shards.stream().toArray()) {
       for (Event event : eventsByShard.get(shard)) {
         counts.merge(event.merchant, 1L, Long::sum);
         latencies.computeIfAbsent(event.region, name -> new ArrayList<>()).add(event.latency);
       }
     }
-    double[] quantiles = new double[QUANTILES.length];
-    Arrays.setAll(quantiles, i -> QUANTILES[i] / 1000.0);
-    Answer answer = root.answer(topK, quantiles);
-    assertThat(root.window()).isEqualTo(window);
-    assertThat(answer.events()).isEqualTo(counts.values().stream().mapToLong(n -> n).sum());
-    checkCounts(answer, counts, topK);
-    assertThat(answer.regions().stream().map(Answer.Region::name))
+  }
+
+  static double[] quantiles() {
+    return Arrays.stream(QUANTILES).mapToDouble(q -> q / 1000.0).toArray();
+  }
+
+  static void checkRegions(
+      List<Answer.Region> regions, Map<String, List<Long>> latencies, double rankError) {
+    assertThat(regions.stream().map(Answer.Region::name))
         .containsExactlyElementsOf(latencies.keySet());
     latencies.forEach(
         (name, values) ->
             checkRegion(
-                answer.regions().stream()
-                    .filter(r -> r.name().equals(name))
-                    .findAny()
-                    .orElseThrow(),
-                values.stream().mapToLong(value -> value).sorted().toArray()));
+                regions.stream().filter(r -> r.name().equals(name)).findAny().orElseThrow(),
+                values.stream().mapToLong(value -> value).sorted().toArray(),
+                Math.round(1000 * rankError)));
   }
 
-  private static void checkCounts(Answer answer, Map<String, Long> counts, int topK) {
-    assertThat(answer.top())
+  static void checkCounts(
+      List<KeyCount> top, long unlistedUpper, Map<String, Long> counts, int topK) {
+    assertThat(top)
         .hasSize(Math.min(topK, counts.size()))
         .isSortedAccordingTo(Comparator.comparingLong(KeyCount::count).reversed());
     long[] sorted = counts.values().stream().mapToLong(n -> n).sorted().toArray();
     Map<String, Long> unlisted = new HashMap<>(counts);
-    for (KeyCount line : answer.top()) {
+    for (KeyCount line : top) {
       Long truth = unlisted.remove(line.name());
       assertThat(truth).isBetween(line.lower(), line.upper());
       assertThat(line.count()).isBetween(line.lower(), line.upper());
@@ -134,11 +158,10 @@ final class RandomWindow {
         assertThat(truth).isGreaterThanOrEqualTo(sorted[Math.max(0, sorted.length - topK)]);
       }
     }
-    assertThat(unlisted.values().stream().reduce(0L, Math::max))
-        .isLessThanOrEqualTo(answer.unlistedUpper());
+    assertThat(unlisted.values().stream().reduce(0L, Math::max)).isLessThanOrEqualTo(unlistedUpper);
   }
 
-  private static void checkRegion(Answer.Region region, long[] sorted) {
+  private static void checkRegion(Answer.Region region, long[] sorted, long rankErrorPerMille) {
     int n = sorted.length;
     assertThat(region.events()).isEqualTo(n);
     for (int i = 0; i < QUANTILES.length; i++) {
@@ -147,7 +170,7 @@ final class RandomWindow {
       assertThat(sorted[rank - 1]).isBetween(percentile.lower(), percentile.upper());
       assertThat(100 * (percentile.upper() - percentile.lower()))
           .isLessThanOrEqualTo(sorted[rank - 1]);
-      int ranks = (n - rank) / 50;
+      int ranks = (int) ((n - rank) * rankErrorPerMille / 1000);
       assertThat(percentile.lower()).isGreaterThanOrEqualTo(sorted[Math.max(0, rank - 1 - ranks)]);
       assertThat(percentile.upper()).isLessThanOrEqualTo(sorted[rank - 1 + ranks]);
     }

@@ -8,6 +8,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.WindowResult;
 import java.io.BufferedInputStream;
@@ -68,6 +69,10 @@ public record NodeApi(URI url, int silenceMs) {
   /** Empty until the window is published. */
   public Optional<WindowResult> result(long window) throws IOException {
     return find("/v1/windows/" + window);
+  }
+
+  public Rollup rollup(long from, long to) throws IOException {
+    return Json.read(get("/v1/rollup?from=" + from + "&to=" + to), Rollup.class);
   }
 
   /**

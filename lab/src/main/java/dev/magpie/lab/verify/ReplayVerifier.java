@@ -3,6 +3,7 @@ package dev.magpie.lab.verify;
 import dev.magpie.lab.http.ClusterApi;
 import dev.magpie.lab.http.NodeApi;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,6 +33,28 @@ public final class ReplayVerifier implements AutoCloseable {
 
   /** Throws if the window is not published, or cannot be replayed: that is never a pass. */
   public Verdict verify(long window) throws IOException, InterruptedException {
+    return verify(resultOf(window));
+  }
+
+  public Verdict verify(WindowResult result) throws IOException, InterruptedException {
+    List<String> violations = new ArrayList<>();
+    return ResultChecker.check(layout, result, tally(result, violations)).with(violations);
+  }
+
+  /** Replays every window that the rollup includes, and holds four bytes for each event. */
+  public Verdict verify(Rollup rollup) throws IOException, InterruptedException {
+    RollupChecker checker = new RollupChecker(layout, rollup);
+    List<String> violations = new ArrayList<>();
+    for (long window = rollup.from(); window <= rollup.to(); window++) {
+      if (checker.includes(window)) {
+        WindowResult result = resultOf(window);
+        checker.add(result, tally(result, violations));
+      }
+    }
+    return checker.verdict().with(violations);
+  }
+
+  private WindowResult resultOf(long window) throws IOException, InterruptedException {
     WindowResult result =
         cluster
             .read(node -> node.result(window))
@@ -39,17 +62,17 @@ public final class ReplayVerifier implements AutoCloseable {
     if (result.window() != window) {
       throw new IOException("asked for window " + window + " and got " + result.window());
     }
-    return verify(result);
+    return result;
   }
 
-  public Verdict verify(WindowResult result) throws IOException, InterruptedException {
+  private ExactTally tally(WindowResult result, List<String> violations)
+      throws IOException, InterruptedException {
     CompletionService<GroupReplay> replays = new ExecutorCompletionService<>(readers);
     for (int i = 0; i < layout.groups(); i++) {
       int group = i;
       replays.submit(() -> cluster.read(node -> replay(node, group, result)));
     }
     ExactTally truth = new ExactTally();
-    List<String> violations = new ArrayList<>();
     for (int i = 0; i < layout.groups(); i++) {
       try {
         GroupReplay replay = replays.take().get();
@@ -61,7 +84,7 @@ public final class ReplayVerifier implements AutoCloseable {
             "cannot replay window " + result.window() + ": " + cause.getMessage(), cause);
       }
     }
-    return ResultChecker.check(layout, result, truth).with(violations);
+    return truth;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.magpie.lab.verify;
 
 import dev.magpie.lab.verify.ExactTally.Count;
+import dev.magpie.protocol.Claims;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.protocol.WindowResult.Merchant;
@@ -15,26 +16,36 @@ import java.util.Set;
 
 /** Holds every claim of a published result against the truth. */
 public final class ResultChecker {
-  private final WindowResult result;
+  private final Claims result;
   private final ExactTally truth;
   private final List<String> violations = new ArrayList<>();
   private double widestCount;
   private double widestLatency;
 
-  private ResultChecker(WindowResult result, ExactTally truth) {
+  private ResultChecker(Claims result, ExactTally truth) {
     this.result = result;
     this.truth = truth;
   }
 
   /** {@code truth} must hold the window's events from just the shards that the result includes. */
   public static Verdict check(Layout layout, WindowResult result, ExactTally truth) {
+    return checkClaims(layout, result.window(), result.window(), result.complete(), result, truth)
+        .with(checkShards(layout, result));
+  }
+
+  /** What a result and a rollup both claim, for these windows. */
+  static Verdict checkClaims(
+      Layout layout, long from, long to, boolean complete, Claims result, ExactTally truth) {
     ResultChecker checker = new ResultChecker(result, truth);
-    checker.checkWindow(layout);
+    checker.expect("start_ms", result.startMs(), layout.startOf(from));
+    checker.expect("end_ms", result.endMs(), layout.endOf(to));
+    checker.expect("events", result.events(), truth.events());
+    checker.expect("redated_events", result.redatedEvents(), truth.redatedEvents());
     checker.checkMerchants();
     checker.checkRegions();
     return new Verdict(
-        result.window(),
-        result.complete(),
+        from,
+        complete,
         result.events(),
         checker.violations,
         (int) result.topMerchants().stream().filter(Merchant::certain).count(),
@@ -50,9 +61,8 @@ public final class ResultChecker {
         .longValueExact();
   }
 
-  private void checkWindow(Layout layout) {
-    expect("start_ms", result.startMs(), layout.startOf(result.window()));
-    expect("end_ms", result.endMs(), layout.endOf(result.window()));
+  private static List<String> checkShards(Layout layout, WindowResult result) {
+    List<String> violations = new ArrayList<>();
     List<Integer> missing = result.missingShards();
     String status = missing.isEmpty() ? WindowResult.COMPLETE : WindowResult.PARTIAL;
     if (!status.equals(result.status())) {
@@ -62,8 +72,7 @@ public final class ResultChecker {
         != missing.size()) {
       violations.add("missing_shards is not a set of shards: " + missing);
     }
-    expect("events", result.events(), truth.events());
-    expect("redated_events", result.redatedEvents(), truth.redatedEvents());
+    return violations;
   }
 
   private void checkMerchants() {

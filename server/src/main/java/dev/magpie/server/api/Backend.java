@@ -3,12 +3,11 @@ package dev.magpie.server.api;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Receipt;
-import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.rollup.Rollups;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -56,11 +55,8 @@ public interface Backend {
    */
   CompletableFuture<List<byte[]>> results(long from, long to);
 
-  /** One answer for these windows, both ends included, which names all that it lacks. */
-  CompletableFuture<Rollup> rollup(long from, long to);
-
-  /** One merchant's count over these windows, in points of at least so many. */
-  CompletableFuture<MerchantHistory> history(String merchant, long from, long to, long leastStep);
+  /** The answers for ranges of windows. */
+  Rollups rollups();
 
   /** One group's events of these windows. Refused unless all are sealed and none has expired. */
   CompletableFuture<Replay> replay(int group, long from, long to);

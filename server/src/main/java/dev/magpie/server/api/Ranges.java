@@ -1,9 +1,12 @@
 package dev.magpie.server.api;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,21 +31,31 @@ final class Ranges {
     Request.Range range = request.range();
     return respond(
         isCompleteOnly(request),
-        backend.rollup(range.from(), range.to()),
-        rollup -> rollup.missing());
+        backend.rollups().rollup(range.from(), range.to()),
+        Rollup::missing);
   }
 
-  CompletableFuture<Response> merchant(Request request, String name) {
+  CompletableFuture<Response> series(Request request) {
     Request.Range range = request.range();
-    String step = request.parameter("step");
     return respond(
         isCompleteOnly(request),
-        backend.history(
-            Names.check("merchant", name),
-            range.from(),
-            range.to(),
-            step == null ? 1 : Request.number("step", step)),
-        history -> history.missing());
+        backend.rollups().series(range.from(), range.to(), stepOf(request)),
+        Series::missing);
+  }
+
+  /** The name may come in the query, since browsers rewrite a path that ends in dots. */
+  CompletableFuture<Response> merchant(Request request, String inPath) {
+    Request.Range range = request.range();
+    String name = inPath.isEmpty() ? request.parameter("name") : inPath;
+    if (name == null) {
+      throw Refusal.invalid("name", "is missing: give a merchant's name");
+    }
+    return respond(
+        isCompleteOnly(request),
+        backend
+            .rollups()
+            .history(Names.check("name", name), range.from(), range.to(), stepOf(request)),
+        MerchantHistory::missing);
   }
 
   /** Applies {@code complete_only} to the read of one result. */
@@ -86,6 +99,11 @@ final class Ranges {
           return Response.json(value);
         },
         workers);
+  }
+
+  private static long stepOf(Request request) {
+    String step = request.parameter("step");
+    return step == null ? 1 : Request.number("step", step);
   }
 
   private static boolean isCompleteOnly(Request request) {

@@ -63,6 +63,8 @@ final class Routes {
         "/v1/stream",
         (request, none) -> results.stream(Ranges.withoutCompleteOnly(request)));
     add("GET", "/v1/rollup", (request, none) -> ranges.rollup(request));
+    add("GET", "/v1/series", (request, none) -> ranges.series(request));
+    add("GET", "/v1/merchants", ranges::merchant);
     add("GET", "/v1/merchants/*", ranges::merchant);
     add(
         "GET",

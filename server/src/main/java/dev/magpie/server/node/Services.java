@@ -3,10 +3,8 @@ package dev.magpie.server.node;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Rollup;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Nodes;
 import dev.magpie.server.cluster.ClusterView;
@@ -22,6 +20,7 @@ import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.placement.Drains;
 import dev.magpie.server.placement.Keeper;
 import dev.magpie.server.publish.ResultFeed;
+import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Peers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -135,14 +134,8 @@ final class Services implements Backend {
   }
 
   @Override
-  public CompletableFuture<Rollup> rollup(long from, long to) {
-    return coreAs(Role.API).rollups().rollup(from, to);
-  }
-
-  @Override
-  public CompletableFuture<MerchantHistory> history(
-      String merchant, long from, long to, long leastStep) {
-    return coreAs(Role.API).rollups().history(merchant, from, to, leastStep);
+  public Rollups rollups() {
+    return coreAs(Role.API).rollups();
   }
 
   @Override

@@ -30,8 +30,8 @@ final class Archive {
 
   record BlockCount(long durable) {}
 
-  /** An hour more than the longest range, so that a link to one stays good for a while. */
-  private static final long RETENTION_MS = Durations.parseMs("25h");
+  /** An hour more than a day, so that a link to the last 24 hours stays good for a while. */
+  static final long RETENTION_MS = Durations.parseMs("25h");
 
   private static final long CACHE_BYTES =
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);

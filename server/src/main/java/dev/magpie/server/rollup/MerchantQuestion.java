@@ -22,8 +22,6 @@ import java.util.concurrent.CompletableFuture;
  */
 record MerchantQuestion(Span span, String merchant, long leastStep)
     implements Question<MerchantHistory> {
-  private static final int MAX_POINTS = 400;
-
   @Override
   public Class<MerchantHistory> answerType() {
     return MerchantHistory.class;
@@ -33,7 +31,7 @@ record MerchantQuestion(Span span, String merchant, long leastStep)
   public CompletableFuture<MerchantHistory> answer(Context context, Reading reading) {
     Layout layout = context.layout();
     long first = context.firstWindow();
-    int level = level(first);
+    int level = span.levelOfPoints(first, leastStep);
     long step = Block.lengthAt(level);
     byte[] name = merchant.getBytes(UTF_8);
     int column = layout.columnOf(name, 0, name.length);
@@ -58,24 +56,13 @@ record MerchantQuestion(Span span, String merchant, long leastStep)
     return 500 + 100L * history.points().size() + Span.bytesOf(history.missing());
   }
 
-  private int level(long first) {
-    int level = 0;
-    for (long step = 1;
-        step < leastStep
-            || (span.keptEnd() - 1 - first) / step - (span.keptFrom() - first) / step >= MAX_POINTS;
-        step *= Block.CHILDREN) {
-      level++;
-    }
-    return level;
-  }
-
   private static Point pointOf(Layout layout, RangeSummary part, KeyCount count) {
     return new Point(
         part.from(),
         part.to(),
         layout.startOf(part.from()),
         layout.endOf(part.to()),
-        part.gaps().isEmpty() ? WindowResult.COMPLETE : WindowResult.PARTIAL,
+        Rollup.statusOf(part.gaps()),
         part.events(),
         count.count(),
         count.lower(),
@@ -104,7 +91,7 @@ record MerchantQuestion(Span span, String merchant, long leastStep)
         layout.startOf(span.from()),
         layout.endOf(span.to()),
         Rollup.statusOf(missing),
-        Rollup.windowsOf(span.from(), span.to(), missing),
+        span.windowsWithout(missing),
         missing,
         step,
         points.stream().mapToLong(Point::count).sum(),

@@ -7,15 +7,11 @@ import dev.magpie.server.Context;
 import dev.magpie.server.publish.Results;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.counter.TopKeys;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The top merchants and the percentiles of a range. */
 record RangeQuestion(Span span) implements Question<Rollup> {
-  /** Parts beyond this are folded before more are read. A day of 16 regions has half as much. */
-  private static final long MAX_HELD_BYTES = 32 << 20;
-
   @Override
   public Class<Rollup> answerType() {
     return Rollup.class;
@@ -23,19 +19,10 @@ record RangeQuestion(Span span) implements Question<Rollup> {
 
   @Override
   public CompletableFuture<Rollup> answer(Context context, Reading reading) {
-    List<RangeSummary> parts = new ArrayList<>();
+    Pile pile = new Pile(context.foldSettings());
     return reading
-        .forEach(
-            span.blocks(context.firstWindow(), Block.MAX_LEVEL),
-            part -> {
-              parts.add(part);
-              if (parts.stream().mapToLong(RangeSummary::heapBytes).sum() > MAX_HELD_BYTES) {
-                RangeSummary soFar = RangeSummary.fold(parts, context.foldSettings());
-                parts.clear();
-                parts.add(soFar);
-              }
-            })
-        .thenApply(done -> rollupOf(context, parts));
+        .forEach(span.blocks(context.firstWindow(), Block.MAX_LEVEL), pile::add)
+        .thenApply(done -> rollupOf(context, pile));
   }
 
   @Override
@@ -43,12 +30,11 @@ record RangeQuestion(Span span) implements Question<Rollup> {
     return 20_000 + 400L * rollup.regions().size() + Span.bytesOf(rollup.missing());
   }
 
-  private Rollup rollupOf(Context context, List<RangeSummary> parts) {
+  private Rollup rollupOf(Context context, Pile pile) {
+    boolean empty = pile.isEmpty();
     RangeSummary root =
-        parts.isEmpty()
-            ? RangeSummary.unknown(context.foldSettings(), span.from())
-            : RangeSummary.fold(parts, context.foldSettings());
-    List<Rollup.Missing> missing = span.missing(parts.isEmpty() ? List.of() : root.gaps());
+        empty ? RangeSummary.unknown(context.foldSettings(), span.from()) : pile.fold();
+    List<Rollup.Missing> missing = span.missing(empty ? List.of() : root.gaps());
     TopKeys top = root.top(WindowResult.TOP);
     Layout layout = context.layout();
     return new Rollup(
@@ -57,7 +43,7 @@ record RangeQuestion(Span span) implements Question<Rollup> {
         layout.startOf(span.from()),
         layout.endOf(span.to()),
         Rollup.statusOf(missing),
-        Rollup.windowsOf(span.from(), span.to(), missing),
+        span.windowsWithout(missing),
         missing,
         root.events(),
         root.redated(),

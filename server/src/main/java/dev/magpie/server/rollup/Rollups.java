@@ -2,10 +2,10 @@ package dev.magpie.server.rollup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.Series;
 import dev.magpie.server.Context;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.publish.ResultFeed;
@@ -25,8 +25,6 @@ import java.util.function.Function;
  * and never one of the threads that take events or fold a window. Equal questions share an answer.
  */
 public final class Rollups {
-  private static final long MAX_RANGE_MS = Durations.parseMs("24h");
-
   /** Two, so that one can fold while the other waits for storage. */
   private static final int MAX_RUNNING = 2;
 
@@ -66,15 +64,24 @@ public final class Rollups {
   /** Each point has at least {@code leastStep} windows, apart from the first and the last. */
   public CompletableFuture<MerchantHistory> history(
       String merchant, long from, long to, long leastStep) {
-    if (leastStep < 1 || leastStep > longestRange()) {
-      throw Refusal.invalid("step", "must be 1 to " + longestRange() + " windows");
-    }
+    checkStep(leastStep);
     return ask(from, to, span -> new MerchantQuestion(span, merchant, leastStep));
   }
 
-  /** A day that begins inside a window also ends inside one. */
+  public CompletableFuture<Series> series(long from, long to, long leastStep) {
+    checkStep(leastStep);
+    return ask(from, to, span -> new SeriesQuestion(span, leastStep));
+  }
+
+  private static void checkStep(long leastStep) {
+    if (leastStep < 1 || leastStep > Integer.MAX_VALUE) {
+      throw Refusal.invalid("step", "must be 1 to " + Integer.MAX_VALUE + " windows");
+    }
+  }
+
+  /** A day, and room for a chart to round both its ends outwards. */
   private long longestRange() {
-    return MAX_RANGE_MS / context.layout().windowMs() + 1;
+    return Archive.RETENTION_MS / context.layout().windowMs() + 1;
   }
 
   private <A> CompletableFuture<A> ask(long from, long to, Function<Span, Question<A>> about) {
@@ -84,7 +91,7 @@ public final class Rollups {
     }
     if (to < from || to - from >= longestRange()) {
       throw Refusal.invalid(
-          "to", "must end a range of 1 to " + longestRange() + " windows: 24 hours");
+          "to", "must end a range of 1 to " + longestRange() + " windows: 25 hours");
     }
     // "Not published" is never said from a view that may lag.
     return (to <= feed.latest() ? completedFuture(to) : feed.confirmedLatest())

@@ -10,6 +10,8 @@ import java.util.List;
  * empty: before the cluster's first, expired, kept, and not yet published.
  */
 record Span(long from, long expiredFrom, long keptFrom, long keptEnd, long end) {
+  private static final int MAX_POINTS = 400;
+
   static Span of(long from, long to, long firstWindow, long oldestKept, long latest) {
     long end = to + 1;
     long expiredFrom = clamp(firstWindow, from, end);
@@ -23,6 +25,25 @@ record Span(long from, long expiredFrom, long keptFrom, long keptEnd, long end) 
 
   List<Block> blocks(long firstWindow, int maxLevel) {
     return Block.cover(keptFrom - firstWindow, keptEnd - firstWindow, maxLevel);
+  }
+
+  /** The lowest level whose blocks have so many windows, and cut the range into few enough. */
+  int levelOfPoints(long firstWindow, long leastStep) {
+    int level = 0;
+    for (long step = 1;
+        step < leastStep
+            || (keptEnd - 1 - firstWindow) / step - (keptFrom - firstWindow) / step >= MAX_POINTS;
+        step *= Block.CHILDREN) {
+      level++;
+    }
+    return level;
+  }
+
+  /** How many of the windows are not left out whole. */
+  long windowsWithout(List<Missing> missing) {
+    return end
+        - from
+        - missing.stream().filter(Missing::whole).mapToLong(run -> run.to() - run.from() + 1).sum();
   }
 
   /** All that an answer lacks, given the gaps in the windows that are kept. */

@@ -6,12 +6,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Rollup;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.rollup.Rollups;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -121,13 +120,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
-  public CompletableFuture<Rollup> rollup(long from, long to) {
-    throw Refusal.unavailable("this backend keeps no summaries");
-  }
-
-  @Override
-  public CompletableFuture<MerchantHistory> history(
-      String merchant, long from, long to, long leastStep) {
+  public Rollups rollups() {
     throw Refusal.unavailable("this backend keeps no summaries");
   }
 

@@ -16,23 +16,31 @@ final class ExactAnswer {
 
   static void check(Scheduler judge, Claims result, List<Model.Saved> events) {
     Map<String, Long> counts = new HashMap<>();
-    Map<String, List<Long>> latencies = new HashMap<>();
-    for (Model.Saved saved : events) {
-      counts.merge(saved.event().merchant(), 1L, Long::sum);
-      latencies
-          .computeIfAbsent(saved.event().region(), region -> new ArrayList<>())
-          .add(saved.event().latencyUs());
-    }
+    events.forEach(saved -> counts.merge(saved.event().merchant(), 1L, Long::sum));
     long redated = events.stream().filter(Model.Saved::redated).count();
     judge.check(
         result.events() == events.size()
             && result.redatedEvents() == redated
-            && result.regions().size() == latencies.size()
             && result.topMerchants().size() == Math.min(WindowResult.TOP, counts.size()),
         Promise.COUNTED_ONCE,
         () -> events.size() + " events, " + redated + " redated, but " + result);
     checkMerchants(judge, result, counts);
-    for (WindowResult.Region region : result.regions()) {
+    checkRegions(judge, result.regions(), events);
+  }
+
+  static void checkRegions(
+      Scheduler judge, List<WindowResult.Region> regions, List<Model.Saved> events) {
+    Map<String, List<Long>> latencies = new HashMap<>();
+    for (Model.Saved saved : events) {
+      latencies
+          .computeIfAbsent(saved.event().region(), region -> new ArrayList<>())
+          .add(saved.event().latencyUs());
+    }
+    judge.check(
+        regions.size() == latencies.size(),
+        Promise.COUNTED_ONCE,
+        () -> latencies.keySet() + " have events, but " + regions);
+    for (WindowResult.Region region : regions) {
       checkRegion(judge, region, latencies.getOrDefault(region.region(), new ArrayList<>()));
     }
   }

@@ -4,6 +4,7 @@ import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,12 +21,14 @@ final class RangeReaders {
   private final Model model;
   private final Calls calls;
   private final LongSupplier shown;
+  private final long windowsInADay;
 
-  RangeReaders(Scheduler scheduler, Model model, Calls calls, LongSupplier shown) {
+  RangeReaders(Scheduler scheduler, Plan plan, Model model, Calls calls, LongSupplier shown) {
     this.scheduler = scheduler;
     this.model = model;
     this.calls = calls;
     this.shown = shown;
+    this.windowsInADay = 24 * Scenario.HOUR_MS / plan.layout().windowMs();
   }
 
   void start() {
@@ -34,12 +37,37 @@ final class RangeReaders {
 
   private void askSomething() {
     long to = shown.getAsLong() + 2 - scheduler.upTo(30);
-    long from = to + 1 - scheduler.upTo(150);
+    long from = to + 1 - scheduler.upTo(Math.min(150, windowsInADay));
     if (scheduler.chance(0.7)) {
-      askRollup(Math.min(from, to), to, null);
+      askRollup(from, to, null);
+    } else if (scheduler.chance(0.5)) {
+      askHistory(from, to);
     } else {
-      askHistory(Math.min(from, to), to);
+      askSeries(from, to);
     }
+  }
+
+  private void askSeries(long from, long to) {
+    long shownBefore = shown.getAsLong();
+    calls.askAny(
+        core -> core.rollups().series(from, to, scheduler.upTo(70)),
+        series -> {
+          checkMissing(from, to, series.missing(), shownBefore);
+          long events = series.points().stream().mapToLong(Series.Point::events).sum();
+          scheduler.check(
+              events == eventsOf(from, to, series.missing()).size(),
+              Promise.COUNTED_ONCE,
+              series::toString);
+          series
+              .points()
+              .forEach(
+                  point ->
+                      ExactAnswer.checkRegions(
+                          scheduler,
+                          point.regions(),
+                          eventsOf(point.from(), point.to(), series.missing())));
+        },
+        this::checkRefusal);
   }
 
   private void askRollup(long from, long to, @Nullable Rollup earlier) {

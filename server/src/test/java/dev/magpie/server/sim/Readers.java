@@ -33,7 +33,7 @@ final class Readers {
     scheduler.every(200, this::askLatest);
     scheduler.every(600, this::readResults);
     scheduler.every(1500, this::replay);
-    new RangeReaders(scheduler, model, calls, () -> shown).start();
+    new RangeReaders(scheduler, plan, model, calls, () -> shown).start();
   }
 
   /** What a node knows, a reader may see. */

@@ -1,0 +1,29 @@
+package dev.magpie.protocol;
+
+import java.util.List;
+
+/**
+ * Totals and percentiles over time, with the range described as in a {@link Rollup}.
+ *
+ * @param step the windows in a point. The first and the last point may have fewer
+ */
+public record Series(
+    long from,
+    long to,
+    long startMs,
+    long endMs,
+    String status,
+    long windows,
+    List<Rollup.Missing> missing,
+    long step,
+    List<Point> points) {
+  public record Point(
+      long from,
+      long to,
+      long startMs,
+      long endMs,
+      String status,
+      long events,
+      long redatedEvents,
+      List<WindowResult.Region> regions) {}
+}

@@ -1,0 +1,86 @@
+package dev.magpie.server.rollup;
+
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.Series;
+import dev.magpie.server.Context;
+import dev.magpie.server.publish.Results;
+import dev.magpie.summary.RangeSummary;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Each region's percentiles over time. A point says what a rollup of its windows would. */
+record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
+  /** Regions in all points together: some 5 MB of JSON. */
+  private static final int MAX_REGIONS = 20_000;
+
+  @Override
+  public Class<Series> answerType() {
+    return Series.class;
+  }
+
+  @Override
+  public CompletableFuture<Series> answer(Context context, Reading reading) {
+    Layout layout = context.layout();
+    long first = context.firstWindow();
+    int level = span.levelOfPoints(first, leastStep);
+    long step = Block.lengthAt(level);
+    List<Series.Point> points = new ArrayList<>();
+    List<RangeSummary.Gap> gaps = new ArrayList<>();
+    Pile pile = new Pile(context.foldSettings());
+    return reading
+        .forEach(
+            span.blocks(first, level),
+            part -> {
+              RangeSummary.extend(gaps, part.gaps());
+              pile.add(part);
+              long next = part.to() + 1;
+              if ((next - first) % step == 0 || next == span.keptEnd()) {
+                points.add(pointOf(layout, pile.fold()));
+              }
+              if (regionsIn(points) > MAX_REGIONS) {
+                throw Refusal.invalid("step", "is too small for so many regions");
+              }
+            })
+        .thenApply(
+            done -> {
+              List<Rollup.Missing> missing = span.missing(gaps);
+              return new Series(
+                  span.from(),
+                  span.to(),
+                  layout.startOf(span.from()),
+                  layout.endOf(span.to()),
+                  Rollup.statusOf(missing),
+                  span.windowsWithout(missing),
+                  missing,
+                  step,
+                  List.copyOf(points));
+            });
+  }
+
+  @Override
+  public long bytesOf(Series series) {
+    return 500
+        + 100L * series.points().size()
+        + 300 * regionsIn(series.points())
+        + Span.bytesOf(series.missing());
+  }
+
+  private static long regionsIn(List<Series.Point> points) {
+    return points.stream().mapToLong(point -> point.regions().size()).sum();
+  }
+
+  private static Series.Point pointOf(Layout layout, RangeSummary range) {
+    return new Series.Point(
+        range.from(),
+        range.to(),
+        layout.startOf(range.from()),
+        layout.endOf(range.to()),
+        Rollup.statusOf(range.gaps()),
+        range.events(),
+        range.redated(),
+        Results.regionsOf(range));
+  }
+}
