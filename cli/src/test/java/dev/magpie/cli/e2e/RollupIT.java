@@ -40,7 +40,8 @@ class RollupIT {
       try (Senders senders = new Senders(rig, 4000)) {
         senders.awaitProgress();
         first = rig.receipts.firstWindow();
-        rig.save(rig.node(1), new BatchId("odd", "s", 0), List.of(new Event(1000, HOSTILE, "eu", 7)));
+        rig.save(
+            rig.node(1), new BatchId("odd", "s", 0), List.of(new Event(1000, HOSTILE, "eu", 7)));
         // Sixteen windows hold a whole block, wherever they begin.
         beforeDeath = first + 15;
         rig.awaitPublished(beforeDeath);
@@ -70,20 +71,24 @@ class RollupIT {
     for (long window = first; window <= last; window++) {
       assertThat(read(rig, "/v1/rollup" + range(window, window), Rollup.class))
           .usingRecursiveComparison()
-          .comparingOnlyFields("events", "redatedEvents", "topMerchants", "unlistedUpper", "regions")
+          .comparingOnlyFields(
+              "events", "redatedEvents", "topMerchants", "unlistedUpper", "regions")
           .isEqualTo(rig.sameOnEveryNode(window));
     }
     Series series = read(rig, "/v1/series" + range(first, last) + "&step=5", Series.class);
     assertThat(series.step()).isEqualTo(8);
-    assertThat(series.points().stream().mapToLong(Series.Point::events).sum()).isEqualTo(whole.events());
+    assertThat(series.points().stream().mapToLong(Series.Point::events).sum())
+        .isEqualTo(whole.events());
     for (Series.Point point : series.points()) {
       assertThat(point.regions()).isEqualTo(auditRollup(rig, point.from(), point.to()).regions());
     }
     String merchant = whole.topMerchants().get(20).merchant();
-    MerchantHistory history = read(rig, "/v1/merchants/" + merchant + range(first, last), MerchantHistory.class);
+    MerchantHistory history =
+        read(rig, "/v1/merchants/" + merchant + range(first, last), MerchantHistory.class);
     assertThat(history.points()).hasSize((int) (last - first + 1));
     for (MerchantHistory.Point point : history.points()) {
-      assertThat(rig.receipts.tallyFor(rig.sameOnEveryNode(point.from())).countOf(merchant)).isBetween(point.lower(), point.upper());
+      assertThat(rig.receipts.tallyFor(rig.sameOnEveryNode(point.from())).countOf(merchant))
+          .isBetween(point.lower(), point.upper());
     }
   }
 
@@ -103,14 +108,17 @@ class RollupIT {
     ClusterApi readers = rig.readers();
     Rollup wide = readers.read(node -> node.rollup(first - 40_000, last + 40_000));
     assertThat(wide.status()).isEqualTo(WindowResult.PARTIAL);
-    assertThat(wide.missing()).extracting(Missing::reason).containsExactly(Missing.BEFORE_FIRST, Missing.NOT_PUBLISHED);
+    assertThat(wide.missing())
+        .extracting(Missing::reason)
+        .containsExactly(Missing.BEFORE_FIRST, Missing.NOT_PUBLISHED);
     readers.read(node -> node.get("/v1/rollup" + range(first, last) + "&complete_only=true"));
     readers.read(node -> node.get("/v1/windows/" + last + "?complete_only=true"));
     String unfinished = range(first, last + 40_000) + "&complete_only=true";
     assertRefused(readers, "/v1/rollup" + unfinished, 409, "complete_only");
     assertRefused(readers, "/v1/series" + unfinished, 409, "complete_only");
     assertRefused(readers, "/v1/merchants/m" + unfinished, 409, "complete_only");
-    assertRefused(readers, "/v1/rollup" + range(first, last) + "&complete_only=1", 400, "complete_only");
+    assertRefused(
+        readers, "/v1/rollup" + range(first, last) + "&complete_only=1", 400, "complete_only");
     assertRefused(readers, "/v1/rollup" + range(first - 100_000, last), 400, "to");
     assertRefused(readers, "/v1/rollup" + range(Long.MAX_VALUE, Long.MAX_VALUE), 400, "from");
     assertRefused(readers, "/v1/series" + range(first, last) + "&step=0", 400, "step");
@@ -120,8 +128,10 @@ class RollupIT {
   private static void auditCommands(URI url, long first, long last) throws Exception {
     assertThat(Cli.ok("verify", "--url", url, "--rollup", "--from", first, "--to", last).out())
         .startsWith("rollup of " + (last - first + 1) + " windows ok: complete");
-    assertThat(Cli.ok("rollup", "--url", url, "--last", "24h").out()).contains("PARTIAL", "before first", "MERCHANT", "P99.9");
-    assertThat(Cli.ok("rollup", "--url", url, "--merchant", HOSTILE).out()).contains(HOSTILE + " has 1..1 requests");
+    assertThat(Cli.ok("rollup", "--url", url, "--last", "24h").out())
+        .contains("PARTIAL", "before first", "MERCHANT", "P99.9");
+    assertThat(Cli.ok("rollup", "--url", url, "--merchant", HOSTILE).out())
+        .contains(HOSTILE + " has 1..1 requests");
     assertThat(Cli.run("rollup", "--url", url, "--complete-only").exit()).isOne();
   }
 
@@ -139,7 +149,8 @@ class RollupIT {
   /** And the same as each time before. */
   private String sameOnEveryNode(Rig rig, String path) throws Exception {
     for (LocalNode node : rig.awake(Role.API)) {
-      String text = new String(new ClusterApi(List.of(node.url())).read(api -> api.get(path)), UTF_8);
+      String text =
+          new String(new ClusterApi(List.of(node.url())).read(api -> api.get(path)), UTF_8);
       assertThat(text).as(path).isEqualTo(answersSeen.computeIfAbsent(path, unused -> text));
     }
     return requireNonNull(answersSeen.get(path));
