@@ -108,7 +108,7 @@ class WaitingIT {
     }
   }
 
-  private static void allowPartialResults(Rig rig) throws IOException {
+  static void allowPartialResults(Rig rig) throws IOException {
     String line = "partial_after = \"" + PARTIAL_AFTER_MS + "ms\"";
     for (LocalNode node : rig.cluster.nodes()) {
       Rig.edit(node, toml -> toml.replaceFirst("partial_after = .*", line));

@@ -8,6 +8,7 @@ import { marksOf } from "./scene.js";
 
 const ABSENCES = {
   expired: "expired",
+  not_stored: "no summary was stored",
   not_published: "not published yet",
   before_first: "before the cluster's first window",
 };
@@ -49,7 +50,7 @@ export const alert = (kind, title, lines, picture) =>
   );
 
 const reasons = (status) =>
-  status.waiting_for.slice(0, 5).map((reason) => `Waiting for: ${reason}`);
+  status.waiting_for.slice(0, 3).map((reason) => `Waiting for: ${reason}`);
 
 const nodesLink = () => h("a", { href: linkTo({ view: "nodes" }) }, "See the nodes");
 
@@ -117,7 +118,7 @@ function overdue({ layout, status: { value: status } = {} }) {
 
 /** A partial window is on screen for only seconds, and the operator may have looked away. */
 function earlierTrouble({ charts, answer, isLive, range }) {
-  const bad = charts.points.filter((point) => point.status === "partial" && point.events > 0);
+  const bad = charts.points.filter((point) => point.status === "partial");
   if (!isLive || !bad.length || answer?.status === "partial") return null;
   const link = linkTo({
     ...LIVE,
@@ -132,20 +133,23 @@ function earlierTrouble({ charts, answer, isLive, range }) {
   );
 }
 
-function connection({ isLive }) {
+/** The header is always in sight, so it repeats the worst that the alerts say. */
+function connection({ isLive, view }, [mark]) {
   if (live.lost) return ["lost", "Disconnected"];
   if (live.openedMs === null) return ["idle", "Connecting"];
   if (overdueMs()) return ["delayed", "Delayed"];
-  return isLive ? ["complete", "Live"] : ["idle", "Paused"];
+  const [kind, state] = isLive || view === "nodes" ? ["complete", "Live"] : ["idle", "Paused"];
+  return mark ? [mark, `${state} · ${mark}`] : [kind, state];
 }
 
 export function drawAlerts(scene) {
-  const [kind, state] = connection(scene);
+  const marks = scene.answer && scene.view !== "nodes" ? marksOf(scene.answer) : [];
+  const [kind, state] = connection(scene, marks);
   byId("connection").className = `chip ${kind}`;
   show(byId("connection"), state);
   document.body.classList.toggle(
     "stale",
-    live.lost !== null || (scene.isLive && kind !== "complete"),
+    live.lost !== null || (scene.isLive && (live.openedMs === null || overdueMs() > 0)),
   );
   show(
     byId("outage"),
@@ -154,18 +158,17 @@ export function drawAlerts(scene) {
       h(
         "span",
         { "aria-live": "off" },
-        `For ${duration(nowMs() - live.lost.sinceMs)}, ${live.lost.reason}. Trying again; any other node serves this page too.`,
+        live.heardMs && `Last heard ${duration(nowMs() - live.heardMs)} ago. `,
+        `Trying again, but ${live.lost}. Any other node serves this page too.`,
       ),
     ],
   );
 
-  const marks = scene.answer && scene.view !== "nodes" ? marksOf(scene.answer) : [];
-  const trouble = kind === "lost" || kind === "delayed" ? state : marks[0];
-  document.title = trouble ? `⚠ ${trouble.toUpperCase()} · Magpie` : "Magpie";
+  document.title = kind === "complete" || kind === "idle" ? "Magpie" : `⚠ ${state} · Magpie`;
   const waiting = scene.status?.value;
   show(
     byId("alerts"),
-    overdueMs() > 0 && overdue(scene),
+    overdueMs() > 0 && scene.view !== "nodes" && overdue(scene),
     marks.map((mark) => ({ partial, delayed, redated })[mark](scene)),
     scene.error &&
       scene.view !== "nodes" &&

@@ -36,7 +36,12 @@ function askForToken(refusedOne) {
 const storedToken = () => sessionStorage.getItem(TOKEN) ?? localStorage.getItem(TOKEN);
 
 /** A node's answer that is not the one asked for. */
-export class Refusal extends Error {}
+class Refusal extends Error {
+  constructor(status, detail = `the answer had status ${status}`) {
+    super(detail);
+    this.final = status < 500 && status !== 429;
+  }
+}
 
 /** Each try takes a fresh signal, because a person may take long to find a token. */
 export async function request(path, newSignal = () => AbortSignal.timeout(TIMEOUT_MS)) {
@@ -49,7 +54,7 @@ export async function request(path, newSignal = () => AbortSignal.timeout(TIMEOU
     return request(path, newSignal);
   }
   const problem = await response.json().catch(() => ({}));
-  throw new Refusal(problem.detail ?? `the answer had status ${response.status}`);
+  throw new Refusal(response.status, problem.detail);
 }
 
 export const reasonOf = (error) =>
@@ -87,7 +92,7 @@ export class Remote {
       this.#staleAt = Date.now() + jittered(freshForMs);
     } catch (error) {
       this.#held = { error: reasonOf(error) };
-      this.#staleAt = Date.now() + jittered(RETRY_MS);
+      this.#staleAt = Date.now() + (error.final ? Infinity : jittered(RETRY_MS));
     }
     this.#path = path;
     this.#busy = false;

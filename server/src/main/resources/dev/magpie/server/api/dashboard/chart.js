@@ -7,6 +7,8 @@ import { live, overdueMs } from "./live.js";
 import { marksOf } from "./scene.js";
 
 const RIBBON_PX = 6;
+const AXIS_PX = 54;
+const HALF_LABEL_PX = 26;
 const SHORTEST_DRAG_PX = 5;
 const TICKS_S = [
   1, 5, 10, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10800, 21600, 43200, 86400,
@@ -19,7 +21,7 @@ const colours = new Map();
 function colour(name, opacity = 1) {
   const key = `${document.documentElement.dataset.theme} ${name}`;
   if (!colours.has(key)) {
-    probe.style.color = `var(--${name})`;
+    probe.style.color = `var(--${name}-fill, var(--${name}))`;
     colours.set(
       key,
       getComputedStyle(probe)
@@ -94,13 +96,18 @@ export class Chart {
           axis({
             size: options.ribbon ? 34 : 22,
             gap: options.ribbon ? 16 : 5,
-            space: 64,
+            space: options.ribbon ? 90 : 64,
             grid: { show: false },
             incrs: TICKS_S.map((s) => s * 1000),
-            values: (plot, ticks, index, space, stepMs) => ticks.map((ms) => timeLabel(ms, stepMs)),
+            values: (plot, ticks, index, space, stepMs) =>
+              ticks.map((ms) =>
+                plot.width - AXIS_PX - plot.valToPos(ms, "x") < HALF_LABEL_PX
+                  ? null
+                  : timeLabel(ms, stepMs),
+              ),
           }),
           axis({
-            size: 54,
+            size: AXIS_PX,
             space: 26,
             ...(scale === "log" && {
               splits: (plot, index, min, max) => decades(min, max),
@@ -143,9 +150,7 @@ export class Chart {
     const picture = JSON.stringify([
       this.#timeRange(),
       scene.link.at,
-      points.length,
-      points.at(-1)?.to,
-      points[0]?.to,
+      points.map((point) => [point.to, point.upper]),
       overdueMs() > 0,
       document.documentElement.dataset.theme,
     ]);
@@ -222,10 +227,10 @@ export class Chart {
       );
     }
     if (link.at !== null) {
-      paint(
-        { start_ms: link.at * layout.window_ms, end_ms: (link.at + 1) * layout.window_ms },
-        colour("text", 0.2),
-      );
+      const [left, right] = [link.at, link.at + 1].map((window) => x(window * layout.window_ms));
+      ctx.strokeStyle = colour("text", 0.7);
+      ctx.lineWidth = px;
+      ctx.strokeRect(left - px / 2, bbox.top - px / 2, right - left + px, bbox.height + px);
     }
     ctx.restore();
   }

@@ -4,7 +4,7 @@ import { Remote } from "./api.js";
 import { runsOf } from "./format.js";
 
 /** The most windows that are drawn one by one. A longer range is drawn in steps. */
-const MOST_POINTS = 400;
+const MOST_POINTS = 384;
 const MOST_HELD = 1_200;
 const STEP_FACTOR = 8;
 
@@ -69,7 +69,8 @@ export function resultOf(window, chartsLoading) {
   return value ? { value, previous } : { error };
 }
 
-export const rollupOf = (from, to) => rollup.get(`v1/rollup?from=${from}&to=${to}`);
+export const rollupOf = (from, to, freshForMs) =>
+  rollup.get(`v1/rollup?from=${from}&to=${to}`, freshForMs);
 
 /** The whole steps within a range. They stay the same while a live range moves by less than one. */
 export function stepsOf({ from, to }) {
@@ -81,7 +82,10 @@ export function stepsOf({ from, to }) {
 /** What the charts draw, oldest first: steps if the range is long, then single windows. */
 export function pointsOf(range) {
   const { step, from, to } = stepsOf(range);
-  const singles = forCharts.read(step === 1 ? from : to + 1, range.to);
+  const singles = forCharts.read(
+    step === 1 ? from : Math.max(to + 1, range.to - MOST_POINTS),
+    range.to,
+  );
   const points = singles.value.filter(Boolean);
   if (step === 1) return { ...singles, points, step };
   const { value, error } = series.get(`v1/series?from=${from}&to=${to}&step=${step}`);

@@ -8,7 +8,10 @@ const SILENCE_MS = 12_000;
 const LONGEST_RETRY_MS = 8_000;
 /** Beyond the grace. A takeover usually costs less. */
 const DELAYED_AFTER_MS = 3_000;
-const LONGEST_CATCH_UP = 30;
+/** What a new stream is given to bring the page up to date, before that counts as a delay. */
+const CATCH_UP_MS = 1_500;
+/** After a longer absence the stream starts afresh, and only what is in view is fetched. */
+const MOST_WINDOWS_RESUMED = 30;
 /** Browsers allow six connections to a host, which forgotten tabs should not use up. */
 const HIDDEN_FOR_MS = 60_000;
 
@@ -19,30 +22,42 @@ export const live = {
   latest: null,
   /** Null unless the stream is open. */
   openedMs: null,
-  /** Null unless the last try failed: {reason, sinceMs}. */
+  /** Why the last try failed, or null. */
   lost: null,
+  heardMs: null,
   /** Results do not say when they were published, so this holds only delays that the page saw. */
   delaysMs: new Map(),
 };
 
 let skewMs = 0;
+let latestIsPartial = false;
 let hiddenSince = Date.now();
 
 /** By the node's clock, since a laptop's may be wrong. */
 export const nowMs = () => Date.now() + skewMs;
 
-const isDelay = (sinceEndMs) => sinceEndMs > live.settings.grace_ms + DELAYED_AFTER_MS;
+/** While shards are away, every window waits for them as long as it may. That is no further news. */
+function isDelay(sinceEndMs) {
+  const { grace_ms, partial_after_ms } = live.settings;
+  return sinceEndMs > (latestIsPartial ? partial_after_ms : grace_ms) + DELAYED_AFTER_MS;
+}
+
+const waitedMs = () => nowMs() - (live.latest + 2) * live.settings.layout.window_ms;
 
 /** How long ago the oldest unpublished window ended, if that is too long. Otherwise 0. */
 export function overdueMs() {
-  if (live.openedMs === null || live.latest === null) return 0;
-  const sinceEndMs = nowMs() - (live.latest + 2) * live.settings.layout.window_ms;
-  return isDelay(sinceEndMs) ? sinceEndMs : 0;
+  return live.openedMs !== null && live.latest !== null && isDelay(waitedMs()) ? waitedMs() : 0;
 }
 
 function accept(result) {
+  latestIsPartial = result.status === "partial";
   const sinceEndMs = nowMs() - result.end_ms;
-  if (result.end_ms > live.openedMs && !document.hidden && isDelay(sinceEndMs)) {
+  if (
+    live.openedMs !== null &&
+    result.end_ms > live.openedMs &&
+    !document.hidden &&
+    isDelay(sinceEndMs)
+  ) {
     live.delaysMs.set(result.window, sinceEndMs);
   }
   remember(result);
@@ -52,7 +67,7 @@ function accept(result) {
 async function streamPath(newSignal) {
   const behind =
     live.latest === null ? Infinity : nowMs() / live.settings.layout.window_ms - live.latest;
-  if (behind < LONGEST_CATCH_UP) return `v1/stream?from=${live.latest + 1}`;
+  if (behind < MOST_WINDOWS_RESUMED) return `v1/stream?from=${live.latest + 1}`;
   // Unlike "latest", the status is given even by a node that is cut off from the others.
   const status = await (await request("v1/status", newSignal)).json();
   live.settings = status.settings ?? live.settings;
@@ -65,7 +80,11 @@ async function streamPath(newSignal) {
 const isForgotten = () => document.hidden && Date.now() - hiddenSince > HIDDEN_FOR_MS;
 
 async function listen() {
-  let connection, watchdog;
+  let connection, watchdog, settling;
+  const opened = () => {
+    live.openedMs ??= nowMs();
+    live.lost = null;
+  };
   const heard = () => {
     clearTimeout(watchdog);
     watchdog = setTimeout(() => connection.abort(), SILENCE_MS);
@@ -81,22 +100,23 @@ async function listen() {
     // The header is cut to whole seconds, so a smaller difference says nothing.
     const aheadMs = Date.parse(response.headers.get("Date")) + 500 - Date.now();
     skewMs = Math.abs(aheadMs) > 1_500 ? aheadMs : 0;
-    live.openedMs = nowMs();
+    settling = setTimeout(opened, CATCH_UP_MS);
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let unfinished = ""; !isForgotten();) {
       const { value, done } = await reader.read();
       if (done) throw new Error("the stream ended");
       heard();
+      live.heardMs = nowMs();
       const lines = (unfinished + value).split("\n");
       unfinished = lines.pop();
       lines
         .filter((line) => line.startsWith("data:"))
         .forEach((line) => accept(JSON.parse(line.slice(5))));
-      live.lost = null;
+      if (live.latest !== null && !isDelay(waitedMs())) opened();
       announce();
     }
   } finally {
-    clearTimeout(watchdog);
+    [watchdog, settling].forEach(clearTimeout);
     connection.abort();
   }
 }
@@ -107,9 +127,10 @@ export async function stayConnected() {
     try {
       await listen();
     } catch (error) {
-      live.lost = { reason: reasonOf(error), sinceMs: live.lost?.sinceMs ?? nowMs() };
+      live.lost = reasonOf(error);
     }
-    retryMs = live.openedMs === null ? Math.min(2 * retryMs + 500, LONGEST_RETRY_MS) : 500;
+    const lasted = live.openedMs !== null && nowMs() - live.openedMs > LONGEST_RETRY_MS;
+    retryMs = Math.min(2 * (lasted ? 0 : retryMs) + 500, LONGEST_RETRY_MS);
     live.openedMs = null;
     announce();
     await new Promise((wake) =>

@@ -7,7 +7,7 @@ const COLUMNS = [
   ["Merchant", "merchant"],
   ["Requests", "number"],
   ["Interval", "number.wide.muted"],
-  ["Share", "number.share"],
+  ["Share", "number"],
   ["Change", "number.change"],
   ["Certain", "certain"],
 ];
@@ -45,16 +45,20 @@ function restOf({ events, top_merchants }) {
   return { count: without("count"), lower: without("upper"), upper: without("lower") };
 }
 
-function figures(counts, events, largest) {
-  const width = (n) => `${Math.min(100, (100 * n) / largest).toFixed(1)}%`;
-  const bar =
-    largest &&
-    h("span.bar", { style: `--lower:${width(counts.lower)};--upper:${width(counts.upper)}` });
-  return [
-    [whole(counts.count), counts.lower < counts.upper && h("small.narrow", interval(counts))],
-    interval(counts),
-    [bar, h("span", share(counts.count / events))],
-  ];
+/** The interval around the count. Its two ends in full would leave no room for names. */
+const margins = ({ count, lower, upper }) =>
+  lower === upper ? "exact" : `−${whole(count - lower)} +${whole(upper - count)}`;
+
+const figures = (counts, events) => [
+  [whole(counts.count), counts.lower < counts.upper && h("small.narrow", margins(counts))],
+  h("span", { title: interval(counts) }, margins(counts)),
+  share(counts.count / events),
+];
+
+/** Drawn behind the name: firm up to the lower bound, and faint from there to the upper. */
+function bar({ lower, upper }, largest) {
+  const width = (count) => `${((100 * count) / largest).toFixed(1)}%`;
+  return h("span.bar", { style: `--lower:${width(lower)};--upper:${width(upper)}` });
 }
 
 function ranking(scene) {
@@ -76,8 +80,8 @@ function ranking(scene) {
         [
           rank + 1,
           // The list is one stop for the Tab key. J, K and the arrows move within it.
-          open(now.merchant, nameOf(now.merchant), shown === 0 ? 0 : -1),
-          ...figures(now, answer.events, largest),
+          open(now.merchant, [bar(now, largest), nameOf(now.merchant)], shown === 0 ? 0 : -1),
+          ...figures(now, answer.events),
           change(now, scene, before.get(now.merchant)),
           now.certain
             ? h(

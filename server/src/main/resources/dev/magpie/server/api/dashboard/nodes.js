@@ -25,6 +25,7 @@ function coresBusy(node) {
 
 function stateOf(node) {
   if (!node.up) return chip("partial", "Down");
+  if (node.draining) return chip("idle", "Draining");
   return node.short_segments > 0
     ? chip("delayed", `Copying ${counted(node.short_segments, "segment")}`)
     : chip("complete", "Up");
@@ -45,7 +46,7 @@ function nodeRows({ nodes, groups, publisher }) {
         [h("b", { title: node.url }, node.id), node.id === publisher && h("small", "publisher")],
         stateOf(node),
         node.roles.join(", "),
-        node.machine,
+        [node.machine, node.zone && node.zone !== node.machine && ` in ${node.zone}`],
         whole(owned.get(node.id) ?? 0),
         coresBusy(node),
         node.up ? bytes(node.stored_bytes) : "–",

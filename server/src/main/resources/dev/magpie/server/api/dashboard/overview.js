@@ -22,8 +22,10 @@ function accuracy(figures) {
   return widest ? `±${percent(Math.ceil(widest / unit) * unit)}` : "exact";
 }
 
+const blank = (label) => tile(label, "–", "\u00a0");
+
 function tiles({ answer, layout }) {
-  if (!answer) return LABELS.map((label) => tile(label, "–", "\u00a0"));
+  if (!answer) return LABELS.map(blank);
   const { events, redated_events, top_merchants, regions } = answer;
   const missing = missingShardsOf(answer);
   const marks = marksOf(answer);
@@ -58,7 +60,7 @@ function tiles({ answer, layout }) {
       counted(redated_events, "request"),
       marks.includes("redated") ? "redated" : "",
     ],
-  ].map((parts, i) => tile(LABELS[i], ...parts));
+  ].map((parts, i) => (events === 0 && i > 1 ? blank(LABELS[i]) : tile(LABELS[i], ...parts)));
 }
 
 function noteOn({ charts, layout }) {

@@ -5,6 +5,8 @@ import { linkTo } from "./link.js";
 
 /** A cluster may have a thousand regions. The busiest get a chart, and a list opens the others. */
 const MOST_CHARTS = 16;
+/** With fewer requests, a p99 doubles by chance. */
+const FEWEST_FOR_SURGE = 1_000;
 
 export const PERCENTILES = [
   ["p50", 0.5, "p50"],
@@ -63,6 +65,7 @@ function surge(name, { answer, charts }) {
   const times = p99(answer)?.lower / Math.max(1, usual[usual.length >> 1]);
   return (
     times >= 2 &&
+    regionIn(answer, name).events >= FEWEST_FOR_SURGE &&
     h(
       "span.chip.accent",
       { title: "Against its median in this chart" },

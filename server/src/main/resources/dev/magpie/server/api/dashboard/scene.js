@@ -5,10 +5,9 @@ import { pointsOf, resultOf, rollupOf } from "./history.js";
 import { SPANS_MS, currentLink } from "./link.js";
 import { live, overdueMs } from "./live.js";
 
-/** From here on, misplaced events can move a figure by more than its usual bound. */
+/** So many misplaced events can be the whole of a p99's tail. */
 const HEAVILY_REDATED = 0.01;
-/** A status makes the node ask every other, so it is fetched only where it is shown. */
-const STATUS_FRESH_MS = 10_000;
+const FRESH_MS = 10_000;
 const FEWEST_DRAWN = 18;
 
 const status = new Remote();
@@ -35,7 +34,7 @@ export function rateOf({ count, lower = count, upper = count }, { start_ms, end_
 function answerFor(link, charts) {
   if (link.from !== null) {
     return (link.view ?? "overview") === "overview"
-      ? rollupOf(link.from, link.to)
+      ? rollupOf(link.from, link.to, link.to > live.latest ? FRESH_MS : Infinity)
       : resultOf(Math.min(link.to, live.latest));
   }
   if (link.at > live.latest) return { error: "it has not been published yet" };
@@ -49,18 +48,15 @@ export function currentScene() {
     view: link.view ?? "overview",
     isLive: link.at === null && link.from === null,
   };
-  if (
-    !live.lost &&
-    live.settings &&
-    (link.view === "nodes" || overdueMs() || live.latest === null)
-  ) {
-    scene.status = status.get("v1/status", STATUS_FRESH_MS);
+  // A status makes the node ask every other, so it is fetched only where it is shown.
+  if (link.view === "nodes" || overdueMs() || (live.openedMs !== null && live.latest === null)) {
+    scene.status = status.get("v1/status", FRESH_MS);
   }
   if (live.latest === null) return scene;
 
   const { layout } = live.settings;
   const span = link.span ?? (layout.window_ms < 5_000 ? "5m" : "15m");
-  const to = link.to ?? link.end ?? link.at ?? live.latest;
+  const to = link.to ?? (link.at === null ? live.latest : (link.end ?? link.at));
   const range = { from: link.from ?? to - Math.ceil(SPANS_MS[span] / layout.window_ms) + 1, to };
   const charts =
     scene.view === "overview"

@@ -1,7 +1,7 @@
 // The two merge trees of one window, from the levels that its result records.
 
 import { byId, empty, h, row, show, svg, table } from "./dom.js";
-import { counted, percent, whole } from "./format.js";
+import { percent, whole } from "./format.js";
 
 const STAGES = {
   shard: "Shards",
@@ -116,11 +116,11 @@ export function drawTrees({ answer, error }) {
     treeCard(answer.fold.counters, {
       title: "Merchant counts",
       tone: "accent",
-      why: "Each level may cut small counts, which widens the bounds. That favours a shallow tree.",
+      why: "Each level may cut small counts, which widens the bounds by some requests. That favours a shallow tree.",
       unit: "Counters kept",
       errorTitle: "Error added",
       error: (level) => level.error_added,
-      format: (events) => (events ? `+${counted(events, "request")}` : "none"),
+      format: (events) => (events ? `+${whole(events)}` : "none"),
     }),
     treeCard(answer.fold.latency, {
       title: "Latencies",
