@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       NodeCommand.class,
       ClusterCommand.class,
+      SetupCommand.class,
       SecretsCommand.class,
       TokenCommand.class,
       StatusCommand.class,

@@ -3,9 +3,12 @@ package dev.magpie.server.config;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import dev.magpie.protocol.Json;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,13 @@ final class Table {
               + String.join(", ", known));
     }
     return this;
+  }
+
+  /** A copy with only those of these keys that it has, and then with these values. */
+  Table select(String keys, Map<String, ?> more) {
+    ObjectNode copy = values.<ObjectNode>deepCopy().retain(keys.split(" "));
+    more.forEach((key, value) -> copy.set(key, Json.MAPPER.valueToTree(value)));
+    return new Table(prefix, copy);
   }
 
   boolean has(String key) {

@@ -1,0 +1,46 @@
+#!/bin/sh
+# Installs Magpie and this host's nodes, and starts those that do not run yet.
+# A node that runs is left alone: restart such nodes yourself, one at a time.
+#
+#   ./install.sh ARCHIVE [--no-systemd]
+#
+# With --no-systemd it only puts the files in place, for the calling user.
+set -eu
+case "$#:${2-}" in
+  1: | 2:--no-systemd) ;;
+  *) echo "usage: $0 magpie-VERSION.tar.gz [--no-systemd]" >&2; exit 2 ;;
+esac
+here=$(cd "$(dirname "$0")" && pwd)
+nodes="@NODES@"
+umask 022
+
+# Each archive gets a folder of its own, so that a running node keeps its files.
+sum=$(cksum <"$1")
+release=@INSTALL_DIR@/release-${sum%% *}
+if [ ! -d "$release" ]; then
+  rm -rf "$release.new"
+  mkdir -p "$release.new"
+  tar -xzf "$1" -C "$release.new" --strip-components=1 --no-same-owner
+  mv "$release.new" "$release"
+fi
+"$release/bin/magpie" --version
+ln -sfn "$release" @INSTALL_DIR@/current
+
+for node in $nodes; do
+  install -d -m 750 "@CONFIG_DIR@/$node"
+  install -d -m 700 "@DATA_DIR@/$node"
+  install -m 640 "$here/$node"/* "@CONFIG_DIR@/$node"
+done
+[ $# -eq 1 ] || exit 0
+
+id magpie >/dev/null 2>&1 ||
+  useradd --system --user-group --no-create-home --shell /usr/sbin/nologin magpie
+for node in $nodes; do
+  chown -R root:magpie "@CONFIG_DIR@/$node"
+  chown magpie:magpie "@DATA_DIR@/$node"
+  install -m 644 "$here/$node/magpie-$node.service" /etc/systemd/system
+done
+systemctl daemon-reload
+for node in $nodes; do
+  systemctl enable --now "magpie-$node.service"
+done

@@ -1,0 +1,146 @@
+package dev.magpie.server.config;
+
+import dev.magpie.server.cluster.Role;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * A list of hosts and their roles, and the nodes that follow from it. docs/deploying.md describes
+ * the file.
+ *
+ * @param installDir where a host keeps the program
+ * @param configDir where it keeps a folder for each of its nodes
+ */
+public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
+  /** {@code javaOptions}, unless empty, take the place of the memory settings of its roles. */
+  public record Node(NodeConfig config, List<String> javaOptions) {}
+
+  private record Place(Table group, String id, String host, int port, List<String> roles) {}
+
+  // The default ports of a node lie 100 apart.
+  private static final int MAX_NODES_ON_A_HOST = 100;
+  private static final String SHARED = "insecure zookeeper storage cluster otlp";
+
+  public static Inventory parse(String toml) {
+    Table file = Table.parse(toml).only("machines port install_dir config_dir data_dir " + SHARED);
+    Path configDir = folder(file, "config_dir", "/etc/magpie");
+    List<Place> places = new ArrayList<>();
+    for (Table group : file.tables("machines")) {
+      places.addAll(placesOf(group.only("hosts roles zone nodes port java_options"), file));
+    }
+    requireDistinct(places, Place::id, "two nodes would be called ");
+    requireDistinct(
+        places, place -> place.host() + ":" + place.port(), "two nodes would listen at ");
+    Inventory inventory =
+        new Inventory(
+            folder(file, "install_dir", "/opt/magpie"),
+            configDir,
+            places.stream().map(place -> nodeAt(place, places, file, configDir)).toList());
+    inventory.requireEveryRole();
+    return inventory;
+  }
+
+  private static List<Place> placesOf(Table group, Table file) {
+    int nodes = group.number("nodes", 1);
+    NodeConfig.require(
+        nodes >= 1 && nodes <= MAX_NODES_ON_A_HOST,
+        "nodes must lie between 1 and " + MAX_NODES_ON_A_HOST);
+    int usualPort = file.number("port", Ports.DEFAULT);
+    int firstPort = group.number("port", usualPort);
+    List<String> roles = group.list("roles", role -> role);
+    List<Place> places = new ArrayList<>();
+    for (String host : group.list("hosts", host -> host)) {
+      for (int port = firstPort; port < firstPort + nodes; port++) {
+        // By the port, so that a node keeps its id when others are added to its host.
+        String id = host.replace(':', '-') + (port == usualPort ? "" : "-" + port);
+        boolean mayVote = port == firstPort;
+        places.add(
+            new Place(
+                group,
+                id,
+                host,
+                port,
+                roles.stream().filter(role -> mayVote || !role.equals("voter")).toList()));
+      }
+    }
+    return places;
+  }
+
+  private static Node nodeAt(Place place, List<Place> all, Table file, Path configDir) {
+    List<Place> voters = all.stream().filter(other -> other.roles().contains("voter")).toList();
+    requireDistinct(voters, Place::host, "two voters would share the host ");
+    Map<String, Object> keys = new HashMap<>(endpointOf(place));
+    keys.put("machine", place.host());
+    keys.put("roles", place.roles());
+    keys.put("voters", voters.stream().map(Inventory::endpointOf).toList());
+    keys.put(
+        "data_dir", folder(file, "data_dir", "/var/lib/magpie").resolve(place.id()).toString());
+    // On its own machine, a name may stand for loopback alone.
+    keys.put("listen", place.host().matches("[0-9.]+|.*:.*") ? place.host() : "0.0.0.0");
+    if (place.group().has("zone")) {
+      keys.put("zone", place.group().text("zone"));
+    }
+    if (!file.flag("insecure")) {
+      SecurityFiles files = SecurityFiles.in(Path.of(""), place.id());
+      keys.put(
+          "security",
+          Map.of(
+              "ca",
+              files.ca().toString(),
+              "certificate",
+              files.certificate().toString(),
+              "key",
+              files.key().toString(),
+              "tokens",
+              files.tokens().toString()));
+    }
+    return new Node(
+        ConfigReader.read(file.select(SHARED, keys), configDir.resolve(place.id())),
+        place.group().list("java_options", option -> option));
+  }
+
+  private static Map<String, Object> endpointOf(Place place) {
+    return Map.of("id", place.id(), "host", place.host(), "port", place.port());
+  }
+
+  /** It goes into a shell script and a unit as it is. */
+  private static Path folder(Table file, String key, String usual) {
+    String path = file.text(key, usual);
+    NodeConfig.require(
+        path.matches("(/[\\w.-]+)+"),
+        key + " must be an absolute path of letters, digits, '.', '_' and '-'");
+    return Path.of(path);
+  }
+
+  private static void requireDistinct(
+      List<Place> places, Function<Place, String> key, String fault) {
+    Set<String> seen = new HashSet<>();
+    places.stream().map(key).forEach(value -> NodeConfig.require(seen.add(value), fault + value));
+  }
+
+  private void requireEveryRole() {
+    NodeConfig.require(!nodes.isEmpty(), "there are no [[machines]] with hosts");
+    NodeConfig any = nodes.get(0).config();
+    for (Role role : List.of(Role.INGEST, Role.SHARD, Role.STORAGE, Role.API)) {
+      int needed = role != Role.STORAGE ? 1 : any.bookkeeper() == null ? any.copies() : 0;
+      long hosts =
+          nodes.stream()
+              .map(Node::config)
+              .filter(node -> node.has(role))
+              .map(NodeConfig::machine)
+              .distinct()
+              .count();
+      NodeConfig.require(
+          hosts >= needed,
+          "the role %s is on %d hosts, and needs %d"
+              .formatted(role.name().toLowerCase(Locale.ROOT), hosts, needed));
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.magpie.server.config;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class InventoryTest {
+  private static final String THREE =
+      """
+      [[machines]]
+      hosts = ["a.example", "b.example", "10.0.0.3"]
+      roles = ["voter", "storage", "shard", "ingest", "api"]
+      """;
+
+  @Test
+  void everyNodeIsSecuredAndHasTheSameVotersAndSettings() {
+    List<NodeConfig> nodes = configs("cluster.shards = 512\n" + THREE + "nodes = 2\nzone = 'west'");
+
+    assertThat(nodes).map(NodeConfig::id).startsWith("a.example", "a.example-7402", "b.example");
+    assertThat(nodes)
+        .hasSize(6)
+        .allSatisfy(
+            node -> {
+              assertThat(node.voters())
+                  .map(Endpoint::id)
+                  .containsExactly("10.0.0.3", "a.example", "b.example");
+              assertThat(node.settings().layout().shards()).isEqualTo(512);
+              assertThat(node.zone()).isEqualTo("west");
+              assertThat(node.url()).startsWith("https://" + node.machine());
+              assertThat(requireNonNull(node.security()).key())
+                  .hasToString("/etc/magpie/%s/%<s.key".formatted(node.id()));
+              assertThat(NodeConfig.parse(node.toToml(), Path.of("/"))).isEqualTo(node);
+            });
+  }
+
+  @Test
+  void aListThatCouldNotWorkIsRefusedWithTheReason() {
+    Map.of(
+            THREE + THREE,
+            "two nodes would be called a.example",
+            THREE.replace("\"voter\", ", ""),
+            "1, 3 or 5 voters",
+            THREE.replace("\"storage\", ", ""),
+            "storage is on 0 hosts, and needs 3",
+            THREE.replace("roles", "role"),
+            "unknown key machines[0].role",
+            "data_dir = '/a b'\n" + THREE,
+            "data_dir must be an absolute path",
+            "cluster.shard = 1\n" + THREE,
+            "unknown key cluster.shard")
+        .forEach(
+            (toml, reason) -> assertThatThrownBy(() -> configs(toml)).hasMessageContaining(reason));
+  }
+
+  private static List<NodeConfig> configs(String toml) {
+    return Inventory.parse(toml).nodes().stream().map(Inventory.Node::config).toList();
+  }
+}
