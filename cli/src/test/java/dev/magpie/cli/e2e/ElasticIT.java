@@ -58,6 +58,15 @@ class ElasticIT {
                     .allMatch(node -> node.roles().contains("voter") && node.shortSegments() == 0));
 
         senders.finishAndAudit();
+        Cli.ok(
+            "verify",
+            "--rollup",
+            "--from",
+            rig.receipts.firstWindow(),
+            "--to",
+            rig.receipts.lastWindow(),
+            "--url",
+            url);
         for (long window = rig.receipts.firstWindow();
             window <= rig.receipts.lastWindow();
             window++) {

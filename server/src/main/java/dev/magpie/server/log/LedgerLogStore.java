@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,16 +130,30 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   }
 
   /**
-   * How many segments of these logs still count on a draining node. A log that has none is barred
-   * from it in the same step, so once this is 0 it stays so for as long as the drain stands.
+   * How many segments of any log still count on a draining node. A log that has none is barred from
+   * it in the same step, so once this is 0 it stays so for as long as the drain stands.
+   *
+   * @param expected logs to bar even if they have had no ledger yet
    */
-  public CompletableFuture<Integer> release(String node, long drain, List<String> logs) {
-    List<CompletableFuture<Manifest>> barred =
-        logs.stream()
-            .map(log -> manifests.update(log, m -> m.segmentsOn(node) > 0 ? m : m.heeding(drain)))
-            .toList();
-    return Futures.all(barred)
-        .thenApply(all -> barred.stream().mapToInt(m -> m.join().segmentsOn(node)).sum());
+  public CompletableFuture<Integer> release(String node, long drain, List<String> expected) {
+    if (!(fleet instanceof OwnFleet own)) {
+      return completedFuture(0);
+    }
+    return own.ids()
+        .read(true)
+        .thenCompose(
+            counter -> {
+              List<CompletableFuture<Manifest>> barred =
+                  Stream.concat(counter.logs().stream(), expected.stream())
+                      .distinct()
+                      .map(
+                          log ->
+                              manifests.update(
+                                  log, m -> m.segmentsOn(node) > 0 ? m : m.heeding(drain)))
+                      .toList();
+              return Futures.all(barred)
+                  .thenApply(all -> barred.stream().mapToInt(m -> m.join().segmentsOn(node)).sum());
+            });
   }
 
   /** Why this node's recent takeovers have failed, in plain words. */

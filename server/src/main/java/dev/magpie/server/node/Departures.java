@@ -13,6 +13,7 @@ import dev.magpie.server.cluster.voter.Franchise;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.log.LedgerLogStore;
 import dev.magpie.server.placement.Drains;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -80,8 +81,9 @@ record Departures(Context context, LedgerLogStore logs, Franchise franchise, Nod
     int owned =
         (int) view.owners().values().stream().filter(log -> log.owner().equals(node)).count();
     boolean draining = guidance.isDraining(node);
-    return logs.release(
-            node, guidance.drains().getOrDefault(node, 0L), Context.logsOf(context.layout()))
+    List<String> names = new ArrayList<>(Context.logsOf(context.layout()));
+    names.addAll(List.of(Context.SUMMARIES_LOG, Context.BLOCKS_LOG));
+    return logs.release(node, guidance.drains().getOrDefault(node, 0L), names)
         .thenApply(
             segments ->
                 new DrainStatus(

@@ -100,7 +100,7 @@ class DrainTest extends StorageFixture {
   private void awaitReleased(Client client, String... nodes) throws Exception {
     for (String node : nodes) {
       long drain = requireNonNull(cluster.guidance.drains().get(node));
-      StorageCluster.await(() -> client.store.release(node, drain, List.of(LOG)).join() == 0);
+      StorageCluster.await(() -> client.store.release(node, drain, List.of()).join() == 0);
     }
   }
 
