@@ -2,6 +2,7 @@ package dev.magpie.server.node;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.api.ApiServer;
+import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.cluster.store.JoinRefused;
@@ -75,7 +76,7 @@ public final class Node implements AutoCloseable {
       InnerPorts.confirm();
       lockDataDir();
       seating = new Seating(config);
-      clock = new ClusterClock(control, peers, wall, this::timeReferences);
+      clock = new ClusterClock(control, peers, wall, this::timeReferences, this::stretch);
       franchise = own(new Franchise(config, peers, seating));
       services = new Services(config, peers, franchise);
       ApiSecurity security = files == null ? null : own(ApiSecurity.open(files));
@@ -176,6 +177,11 @@ public final class Node implements AutoCloseable {
     List<Member> members = List.copyOf(member.directory().view().members().values());
     int odd = Math.min(5, (members.size() - 1) | 1);
     return members.stream().limit(odd).map(Member::peerAddress).toList();
+  }
+
+  private int stretch() {
+    Metadata member = metadata;
+    return member == null ? 1 : Crowd.stretch(member.directory().view());
   }
 
   private long currentWindow() {

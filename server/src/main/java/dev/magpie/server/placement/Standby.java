@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,15 +132,27 @@ final class Standby {
       }
     }
     // It takes two others to tell a poor link here from one over there.
-    for (Member node : Placement.candidates(placement.view())) {
-      if (watched.size() < 2 && !node.id().equals(context.self())) {
-        watched.put(node.id(), node);
+    if (watched.size() < 2) {
+      for (Member node : neighbours(placement)) {
+        if (watched.size() < 2) {
+          watched.put(node.id(), node);
+        }
       }
     }
     ownLink.tick(loop.nowMs(), watched.size() >= 2 && patienceWith(context.self()) == PATIENCE_MS);
     owners.keySet().retainAll(watched.keySet());
     watched.values().forEach(owner -> ping(owner, placement));
     return abandoned;
+  }
+
+  /** The two candidates after this node, so that nobody is pinged by all. */
+  private List<Member> neighbours(Placement placement) {
+    List<Member> all = placement.candidates();
+    return Stream.concat(
+            all.stream().filter(node -> node.id().compareTo(context.self()) > 0),
+            all.stream().filter(node -> node.id().compareTo(context.self()) < 0))
+        .limit(2)
+        .toList();
   }
 
   boolean hasPoorLink() {

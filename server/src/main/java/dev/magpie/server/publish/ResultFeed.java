@@ -24,8 +24,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The published results, as one node knows them. It follows the publisher and reads the rest from
- * the results log. Nothing is kept on the node's disk, so nothing can come back stale. Thread-safe.
+ * The published results, as one node knows them. It follows the publisher, through {@link Relays},
+ * and reads the rest from the results log. Nothing is kept on the node's disk, so nothing can come
+ * back stale. Thread-safe.
  *
  * <p>Invariant: every window up to {@link #latest} has a durable result.
  */
@@ -60,7 +61,10 @@ public final class ResultFeed {
   private static final long FOLLOW_TIMEOUT_MS = FOLLOW_WAIT_MS + 400;
   private static final long TICK_MS = 25;
   private static final long CONFIRM_TIMEOUT_MS = 700;
-  private static final long CONFIRM_PAUSE_MS = 10;
+
+  /** A relay that has no news this long after the seal may be cut off itself. */
+  private static final long OVERDUE_MS = 1500;
+
   private static final long PATIENCE_MS = 2500;
 
   private final Context context;
@@ -69,6 +73,9 @@ public final class ResultFeed {
   private final AtomicLong latest;
   private final NavigableMap<Long, byte[]> cache = new ConcurrentSkipListMap<>();
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+  private final Rounds<Long> confirmations;
+  // As the publisher: each proof costs the metadata store a vote.
+  private final Rounds<Latest> proofs;
   private volatile long learnedMs = Long.MIN_VALUE;
   private volatile @Nullable Tenure publisher;
 
@@ -76,18 +83,18 @@ public final class ResultFeed {
   private @Nullable CompletableFuture<Latest> following;
   private long followedEpoch;
   private int followFailures;
-  private final List<CompletableFuture<Long>> unconfirmed = new ArrayList<>();
-  private boolean confirming;
 
   public ResultFeed(Context context, Loop loop, long retentionMs) {
     this.context = context;
     this.loop = loop;
     this.keptWindows = retentionMs / context.layout().windowMs() + 1;
     this.latest = new AtomicLong(context.firstWindow() - 1);
+    this.confirmations = new Rounds<>(loop, this::confirm);
+    this.proofs = new Rounds<>(loop, this::confirmAsPublisher);
     context.peers().serve(Follow.class, this::answer);
     context
         .peers()
-        .serve(Confirm.class, confirm -> confirm.passOn() ? askPublisher() : confirmAsPublisher());
+        .serve(Confirm.class, confirm -> confirm.passOn() ? askPublisher() : proofs.ask());
     loop.repeat(TICK_MS, this::follow);
   }
 
@@ -109,13 +116,7 @@ public final class ResultFeed {
    * "the next window has not ended yet" would rest on a clock, which may have stood still.
    */
   public CompletableFuture<Long> confirmedLatest() {
-    CompletableFuture<Long> confirmed = new CompletableFuture<>();
-    loop.execute(
-        () -> {
-          unconfirmed.add(confirmed);
-          confirmWaiting();
-        });
-    return confirmed;
+    return confirmations.ask();
   }
 
   public CompletableFuture<Void> whenPublished(long window) {
@@ -244,68 +245,50 @@ public final class ResultFeed {
       return;
     }
     followedEpoch = epoch;
-    Member source = sourceOf(view, followFailures);
+    // While the parent fails, every other request goes to another node.
+    boolean direct = followFailures % 2 == 0;
+    Member source =
+        direct
+            ? Relays.parentOf(context.self(), view)
+            : Relays.helperOf(context.self(), view, followFailures / 2);
     if (source != null) {
       following =
           context.peers().ask(source.peerAddress(), new Follow(latest()), FOLLOW_TIMEOUT_MS);
-      boolean direct = source.equals(view.ownerOf(Context.RESULTS_LOG));
+      boolean firstHand = source.equals(view.ownerOf(Context.RESULTS_LOG));
       loop.after(
           following,
           reply -> {
-            followFailures = direct ? 0 : followFailures + 1;
             learn(reply.window(), reply.json());
+            followFailures = firstHand || (direct && !isOverdue()) ? 0 : followFailures + 1;
           },
           failure -> followFailures++);
     }
   }
 
-  /** The publisher; but while it does not answer, every other time a node that may hear it. */
-  private @Nullable Member sourceOf(ClusterView view, int failures) {
-    Member owner = view.ownerOf(Context.RESULTS_LOG);
-    if (failures % 2 == 0) {
-      return owner;
-    }
-    List<Member> others =
-        Placement.candidates(view).stream()
-            .filter(node -> !node.equals(owner) && !node.id().equals(context.self()))
-            .toList();
-    return others.isEmpty() ? owner : others.get(failures / 2 % others.size());
+  private boolean isOverdue() {
+    long sealMs = context.layout().endOf(latest() + 1) + context.settings().graceMs();
+    return context.timeMs() > sealMs + OVERDUE_MS;
   }
 
-  /** A round serves all who asked before it began, so many readers cost no more than one. */
-  private void confirmWaiting() {
-    if (confirming || unconfirmed.isEmpty()) {
-      return;
-    }
-    confirming = true;
-    List<CompletableFuture<Long>> readers = List.copyOf(unconfirmed);
-    unconfirmed.clear();
+  private CompletableFuture<Long> confirm() {
     AtomicInteger failures = new AtomicInteger();
-    CompletableFuture<Latest> round =
-        Retry.within(PATIENCE_MS, loop, () -> confirmOnce(failures.getAndIncrement()));
-    loop.after(
-        round,
-        reply -> {
-          learn(reply.window(), null);
-          readers.forEach(reader -> reader.complete(latest()));
-          loop.schedule(CONFIRM_PAUSE_MS, this::nextRound);
-        },
-        failure -> {
-          Refusal refusal =
-              Refusal.unavailable(
-                  "cannot tell which result is the latest: " + Retry.reasonOf(failure));
-          readers.forEach(reader -> reader.completeExceptionally(refusal));
-          nextRound();
-        });
-  }
-
-  private void nextRound() {
-    confirming = false;
-    confirmWaiting();
+    return Retry.within(PATIENCE_MS, loop, () -> confirmOnce(failures.getAndIncrement()))
+        .handle(
+            (reply, failure) -> {
+              if (failure != null) {
+                throw Refusal.unavailable(
+                    "cannot tell which result is the latest: " + Retry.reasonOf(failure));
+              }
+              learn(reply.window(), null);
+              return latest();
+            });
   }
 
   private CompletableFuture<Latest> confirmOnce(int failures) {
-    Member helper = failures % 2 == 0 ? null : sourceOf(context.directory().view(), failures);
+    Member helper =
+        failures % 2 == 0
+            ? null
+            : Relays.helperOf(context.self(), context.directory().view(), failures / 2);
     return helper == null
         ? askPublisher()
         : context.peers().ask(helper.peerAddress(), new Confirm(true), CONFIRM_TIMEOUT_MS);

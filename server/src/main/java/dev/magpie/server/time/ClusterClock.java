@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,10 +50,20 @@ public final class ClusterClock {
   private final CompletableFuture<Void> agreed = new CompletableFuture<>();
   private final long startMs;
   private volatile long offsetMs;
+  private int skippedPolls;
 
-  /** The references are the peer addresses of an odd number of nodes, the same on every node. */
+  /**
+   * Starts at once.
+   *
+   * @param references the peer addresses of an odd number of nodes, the same on every node
+   * @param stretch by how much to lengthen the pause between polls, once the time is known
+   */
   public ClusterClock(
-      Loop loop, Peers peers, InstantSource wall, Supplier<List<String>> references) {
+      Loop loop,
+      Peers peers,
+      InstantSource wall,
+      Supplier<List<String>> references,
+      IntSupplier stretch) {
     this.loop = loop;
     this.peers = peers;
     this.references = references;
@@ -62,7 +73,14 @@ public final class ClusterClock {
         query ->
             CompletableFuture.completedFuture(
                 new Times(wall.millis(), agreed.isDone() ? timeMs() : null)));
-    loop.repeat(POLL_MS, () -> references.get().forEach(this::poll));
+    loop.repeat(
+        POLL_MS,
+        () -> {
+          if (!agreed.isDone() || ++skippedPolls >= stretch.getAsInt()) {
+            skippedPolls = 0;
+            references.get().forEach(this::poll);
+          }
+        });
   }
 
   /** Completes once {@link #timeMs} means something. */

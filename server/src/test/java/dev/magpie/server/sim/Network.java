@@ -18,6 +18,7 @@ final class Network {
     final Spell poor;
     double loss;
     long delayMs;
+    long requests;
 
     Link(Scheduler scheduler) {
       cut = new Spell(scheduler);
@@ -81,6 +82,7 @@ final class Network {
       if (to.equals(asker.host)) {
         handle(asker);
       } else {
+        link(asker.host, to).requests++;
         send(asker.host, to, this::arrive);
       }
       return answer;

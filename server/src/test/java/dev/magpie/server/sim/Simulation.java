@@ -2,6 +2,7 @@ package dev.magpie.server.sim;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.placement.Keeper;
@@ -93,7 +94,12 @@ final class Simulation {
     Peers peers = network.peersOf(life);
     List<String> voters = hosts.stream().limit(plan.voters()).map(voter -> voter.id).toList();
     ClusterClock clock =
-        new ClusterClock(control, peers, () -> Instant.ofEpochMilli(host.wallMs()), () -> voters);
+        new ClusterClock(
+            control,
+            peers,
+            () -> Instant.ofEpochMilli(host.wallMs()),
+            () -> voters,
+            () -> life.core == null ? 1 : Crowd.stretch(life.core.context().directory().view()));
     clock.whenAgreed().thenRun(() -> life.later(0, () -> join(life, control, peers, clock)));
   }
 

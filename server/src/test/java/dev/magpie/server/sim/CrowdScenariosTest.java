@@ -1,0 +1,83 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.Scenario.FRESH_MS;
+import static dev.magpie.server.sim.Scenario.PROMPT_MS;
+import static dev.magpie.server.sim.Scenario.assertCompleteFor;
+import static dev.magpie.server.sim.Scenario.settled;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** Large clusters: what a node has to say and hear, and how results reach all. */
+class CrowdScenariosTest {
+  private static final long MEASURED_MS = 8000;
+
+  /** The most that any node had: requests a second, in and out, and partners other than voters. */
+  private record Busiest(long requests, long partners) {}
+
+  @Test
+  void theBusiestNodeIsNoBusierInAClusterOfFourTimesTheSize() {
+    Busiest small = busiestOf(64);
+    Busiest large = busiestOf(256);
+    assertThat(large.requests).isLessThanOrEqualTo(small.requests * 5 / 4);
+    assertThat(large.partners).isLessThanOrEqualTo(small.partners * 3 / 2);
+  }
+
+  @Test
+  void resultsReachEveryNodeWhileATenthAreCutOff() {
+    Simulation world = settled(7, planOf(100));
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+    List<Host> lost =
+        world.hosts.stream()
+            .filter(host -> host.index % 10 == 3 || host.equals(publisher))
+            .toList();
+    for (Host host : lost) {
+      world.cutFromPeers(host, 30_000);
+      host.noLogs.lastFor(30_000);
+      // The others keep their sessions, and so their places in the tree of relays.
+      host.noDirectory.lastFor(host.equals(publisher) ? 30_000 : 0);
+    }
+    assertCompleteFor(world, 12_000, 2 * FRESH_MS);
+    long latest = world.model.latest();
+    world.scheduler.runFor(FRESH_MS);
+    assertThat(world.hosts)
+        .filteredOn(host -> !lost.contains(host))
+        .allMatch(host -> Objects.requireNonNull(host.core()).feed().latest() >= latest);
+  }
+
+  /** A log for every second node, so that the folds grow with the cluster too. */
+  private static Plan planOf(int nodes) {
+    Layout layout = new Layout(2000, nodes / 2, nodes / 2, nodes / 2);
+    return new Plan(
+        nodes, nodes, new ClusterSettings(layout, "auto", "auto", 500, 8000, 60_000), 600_000);
+  }
+
+  private static Busiest busiestOf(int nodes) {
+    Simulation world = settled(nodes, planOf(nodes));
+    world.hosts.forEach(
+        from -> world.hosts.forEach(to -> world.network.link(from, to).requests = 0));
+    assertCompleteFor(world, MEASURED_MS, PROMPT_MS);
+    long mostRequests = 0;
+    long mostPartners = 0;
+    for (Host host : world.hosts) {
+      long requests = 0;
+      long partners = 0;
+      for (Host other : world.hosts) {
+        long between =
+            world.network.link(host, other).requests + world.network.link(other, host).requests;
+        requests += between;
+        partners += between > 0 && host.index >= world.plan.voters() ? 1 : 0;
+      }
+      mostRequests = Math.max(mostRequests, requests * 1000 / MEASURED_MS);
+      mostPartners = Math.max(mostPartners, partners);
+    }
+    Busiest busiest = new Busiest(mostRequests, mostPartners);
+    System.out.println(nodes + " nodes: " + busiest);
+    return busiest;
+  }
+}
