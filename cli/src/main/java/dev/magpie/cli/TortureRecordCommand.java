@@ -1,4 +1,5 @@
 package dev.magpie.cli;
+import dev.magpie.lab.torture.record.Duties;
 
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Part;
@@ -61,7 +62,16 @@ final class TortureRecordCommand implements Callable<Integer> {
       description = "Leaves the replay to part 0, so that its traffic cannot slow these senders.")
   private boolean noReplay;
 
-  @Option(names = "--out", paramLabel = "DIR", description = "For the record and report (torture).")
+  @Option(names = "--replay-afterwards", description = "Replays only when the load has ended. The retention must outlast the run.")
+private boolean replayAfterwards;
+
+@Option(names = "--start", paramLabel = "UNIX_TIME", description = "Connects now, and sends from this second on. Parts that are given the same one replay no window twice.")
+private @Nullable Long start;
+
+@Option(names = "--listeners", paramLabel = "N", description = "Further readers of the stream, spread over the nodes (0).")
+private int listeners;
+
+@Option(names = "--out", paramLabel = "DIR", description = "For the record and report (torture).")
   private Path out = Path.of("torture");
 
   @Override
@@ -70,13 +80,14 @@ final class TortureRecordCommand implements Callable<Integer> {
     long durationMs = Durations.parseLimitMs(duration);
     long patienceMs = Durations.parseMs(patience);
     traffic.demandSeedFor(plan.part());
-    Target target = cluster.discover();
+    Duties duties = duties(durationMs);
+Target target = cluster.discover();
     Path file =
         Files.createDirectories(out)
             .resolve("record-" + plan.part().number() + RecordWriter.SUFFIX);
     try (RecordWriter writer = new RecordWriter(file);
         Notebook notebook = new Notebook(writer, spec.commandLine().getErr()::println);
-        Recorder recorder = new Recorder(target, plan, !noReplay, notebook)) {
+        Recorder recorder = new Recorder(target, plan, duties, notebook)) {
       long endMs = notebook.nowMs() + durationMs;
       while (notebook.nowMs() < endMs && (until == null || !Files.exists(until))) {
         Thread.sleep(100);
@@ -84,5 +95,11 @@ final class TortureRecordCommand implements Callable<Integer> {
       recorder.finish(patienceMs);
     }
     return TortureCheckCommand.judge(spec, List.of(file), List.of(), out.resolve("report.svg"));
-  }
+}
+
+private Duties duties(long durationMs) {
+if (start != null && (until != null || durationMs == Durations.FOREVER_MS)) { throw new IllegalArgumentException("with --start, the load must end after its --duration"); }
+Duties.Replay when = replayAfterwards ? Duties.Replay.AFTERWARDS : Duties.Replay.AT_ONCE;
+return new Duties(noReplay ? Duties.Replay.NEVER : when, start == null ? null : new Duties.Span(start * 1000, start * 1000 + durationMs), listeners);
+}
 }

@@ -1,4 +1,5 @@
 package dev.magpie.lab.torture.nemesis;
+import dev.magpie.lab.torture.record.Duties;
 
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Target;
@@ -72,7 +73,7 @@ public record Torture(
           Notebook notebook = new Notebook(writer, progress)) {
         cluster.start();
         try (Recorder recorder =
-            new Recorder(Target.discover(cluster.urls()), load, true, notebook)) {
+            new Recorder(Target.discover(cluster.urls()), load, Duties.USUAL, notebook)) {
           torment(cluster, notebook);
           recorder.finish(PATIENCE_MS);
         }

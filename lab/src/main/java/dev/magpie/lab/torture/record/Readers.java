@@ -20,11 +20,12 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads every node in every way, and writes down each answer. When one node shows a new result the
+ * Reads a few nodes in every way, and writes down each answer. When one node shows a new result the
  * others are asked at once, which is when they are most likely to deny it.
  */
 final class Readers {
-  private static final int POLL_MS = 250;
+  private static final int NODES_READ = 8;
+private static final int POLL_MS = 250;
   private static final int STATUS_MS = 1_000;
   private static final int SILENCE_MS = 3_000;
   // A stream sends a comment after five seconds.
@@ -38,15 +39,20 @@ final class Readers {
     this.notebook = notebook;
   }
 
-  void start(List<URI> urls, long seed) {
+  void start(List<URI> urls, int listeners, long seed) {
     SplittableRandom seeds = new SplittableRandom(seed);
-    for (URI url : urls) {
+    for (URI url : urls.subList(0, Math.min(NODES_READ, urls.size()))) {
       NodeApi node = new NodeApi(url, SILENCE_MS);
       SplittableRandom random = seeds.split();
       notebook.start("stream of " + url, Promise.IN_ORDER, () -> listen(url));
       notebook.start("reader of " + url, Promise.NEVER_CHANGES, () -> poll(node, random));
-      notebook.start("status of " + url, Promise.RESUMES, () -> watch(node));
-    }
+      // A status asks every member.
+if (urls.size() <= NODES_READ || url.equals(urls.get(0))) { notebook.start("status of " + url, Promise.RESUMES, () -> watch(node)); }
+}
+for (int i = 0; i < listeners; i++) {
+URI url = urls.get(i % urls.size());
+notebook.start("listener " + i + " of " + url, Promise.IN_ORDER, () -> listen(url));
+}
   }
 
   static Fact.Shown shown(String json) {

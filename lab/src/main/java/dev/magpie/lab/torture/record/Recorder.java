@@ -1,4 +1,9 @@
 package dev.magpie.lab.torture.record;
+import java.util.Random;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
+import java.net.URI;
 
 import dev.magpie.lab.http.ClusterApi;
 import dev.magpie.lab.http.NodeApi;
@@ -23,6 +28,8 @@ public final class Recorder implements AutoCloseable {
   private static final int SECOND_MS = 1_000;
   private static final int SECONDS_PER_LINE = 5;
   private static final int POLL_MS = 100;
+// As a real client, one is given a few nodes and learns of others.
+private static final int SEED_NODES = 32;
 
   private final Layout layout;
   private final Notebook notebook;
@@ -34,25 +41,29 @@ public final class Recorder implements AutoCloseable {
   private final HttpSenders httpSenders;
   private final WrongClocks wrongClocks;
 
-  /** Returns once the load has begun. If this machine does not replay, another must. */
-  public Recorder(Target target, LoadPlan plan, boolean replays, Notebook notebook)
-      throws IOException, InterruptedException {
-    this.notebook = notebook;
-    layout = target.settings().layout();
-    long firstOpen = awaitFirstResult(target) + 1;
-    notebook.write(new Fact.Began(notebook.nowMs(), target.settings(), plan.part(), plan.seed()));
-    receipts = new Receipts(layout, notebook);
-    readers = new Readers(notebook);
-    readers.start(target.readerUrls(), plan.seed());
-    auditor =
-        new Auditor(layout, target.readerUrls(), replays ? plan.part() : null, firstOpen, notebook);
-    auditor.start(readers);
-    fleet = new Fleet(target.ingestUrls(), plan.mix().sources() / plan.part().count(), receipts);
-    pacer = new Pacer(plan, fleet);
-    Traffic traffic = new Traffic(plan.mix(), plan.seed());
-    httpSenders = new HttpSenders(layout, target.ingestUrls(), receipts, notebook);
-    httpSenders.start(traffic, plan.seed() + plan.part().number());
-    wrongClocks = new WrongClocks(layout, target.ingestUrls(), receipts);
+  /** Returns once the load has begun. */
+public Recorder(Target target, LoadPlan plan, Duties duties, Notebook notebook) throws IOException, InterruptedException {
+this.notebook = notebook;
+layout = target.settings().layout();
+long seed = plan.seed() + plan.part().number();
+awaitFirstResult(target);
+receipts = new Receipts(layout, notebook);
+List<URI> seedNodes = shuffled(target.ingestUrls(), seed).stream().limit(SEED_NODES).toList();
+fleet = new Fleet(seedNodes, plan.mix().sources() / plan.part().count(), receipts);
+pacer = new Pacer(plan, fleet);
+Duties.Span span = duties.span();
+long startMs = span == null ? notebook.nowMs() : awaitStart(span.startMs());
+long firstOpen = span == null ? awaitFirstResult(target) + 1 : layout.windowOf(startMs) - 1;
+notebook.write(new Fact.Began(startMs, target.settings(), plan.part(), plan.seed()));
+List<URI> readerUrls = shuffled(target.readerUrls(), seed);
+readers = new Readers(notebook);
+readers.start(readerUrls, duties.listeners(), plan.seed());
+auditor = new Auditor(layout, readerUrls, plan.part(), duties, firstOpen, notebook);
+auditor.start(readers);
+Traffic traffic = new Traffic(plan.mix(), plan.seed());
+httpSenders = new HttpSenders(layout, seedNodes, receipts, notebook);
+    httpSenders.start(traffic, seed);
+    wrongClocks = new WrongClocks(layout, seedNodes, receipts);
     wrongClocks.start(traffic.generator(-plan.part().number()), notebook);
     pacer.start(System.currentTimeMillis(), Durations.FOREVER_MS);
     notebook.start("seconds", Promise.NONE_LOST, this::keepTime);
@@ -73,8 +84,7 @@ public final class Recorder implements AutoCloseable {
     long dropped = fleet.finish(Duration.ZERO).dropped();
     httpSenders.abandonRest();
     wrongClocks.abandonRest();
-    // An event may be dated a window ahead, by a clock that is not quite ours.
-    long lastWindow = layout.windowOf(notebook.nowMs() + SECOND_MS) + 1;
+    long lastWindow = Auditor.lastWindowOf(layout, notebook.nowMs());
     auditor.endWith(lastWindow);
     if (!await(auditor::isDone, Math.max(deadlineMs, layout.endOf(lastWindow + 1)))) {
       notebook.say("gave up on the last windows. " + auditor.lastFailure());
@@ -94,7 +104,20 @@ public final class Recorder implements AutoCloseable {
     notebook.close();
   }
 
-  private long awaitFirstResult(Target target) throws IOException, InterruptedException {
+  private static List<URI> shuffled(List<URI> urls, long seed) {
+List<URI> list = new ArrayList<>(urls);
+Collections.shuffle(list, new Random(seed));
+return list;
+}
+
+private long awaitStart(long startMs) throws IOException, InterruptedException {
+long earlyMs = startMs - notebook.nowMs();
+if (earlyMs < 0) { throw new IOException("the sources were ready " + -earlyMs + " ms after the time to start"); }
+Thread.sleep(earlyMs);
+return startMs;
+}
+
+private long awaitFirstResult(Target target) throws IOException, InterruptedException {
     ClusterApi cluster = new ClusterApi(target.readerUrls());
     long deadlineMs = notebook.nowMs() + 2 * layout.windowMs() + 60 * SECOND_MS;
     while (notebook.nowMs() < deadlineMs) {

@@ -1,0 +1,25 @@
+package dev.magpie.lab.torture.record;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a recorder does besides sending.
+ *
+ * @param span absent if the load begins at once, and ends when it is told to
+ * @param listeners further readers of the stream, spread over all nodes
+ */
+public record Duties(Replay replay, @Nullable Span span, int listeners) {
+  public static final Duties USUAL = new Duties(Replay.AT_ONCE, null, 0);
+
+  /** When it replays its share of the windows. */
+  public enum Replay {
+    AT_ONCE,
+    /** So that the replay takes nothing from the load. The retention must outlast the run. */
+    AFTERWARDS,
+    /** Another machine must. */
+    NEVER
+  }
+
+  /** The time of the load, which is the same for all parts of a run. */
+  public record Span(long startMs, long endMs) {}
+}
