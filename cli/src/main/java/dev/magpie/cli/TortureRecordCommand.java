@@ -1,10 +1,10 @@
 package dev.magpie.cli;
-import dev.magpie.lab.torture.record.Duties;
 
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Part;
 import dev.magpie.lab.load.Target;
 import dev.magpie.lab.torture.history.RecordWriter;
+import dev.magpie.lab.torture.record.Duties;
 import dev.magpie.lab.torture.record.Notebook;
 import dev.magpie.lab.torture.record.Recorder;
 import dev.magpie.protocol.Durations;
@@ -62,16 +62,25 @@ final class TortureRecordCommand implements Callable<Integer> {
       description = "Leaves the replay to part 0, so that its traffic cannot slow these senders.")
   private boolean noReplay;
 
-  @Option(names = "--replay-afterwards", description = "Replays only when the load has ended. The retention must outlast the run.")
-private boolean replayAfterwards;
+  @Option(
+      names = "--replay-afterwards",
+      description = "Replays only when the load has ended. The retention must outlast the run.")
+  private boolean replayAfterwards;
 
-@Option(names = "--start", paramLabel = "UNIX_TIME", description = "Connects now, and sends from this second on. Parts that are given the same one replay no window twice.")
-private @Nullable Long start;
+  @Option(
+      names = "--start",
+      paramLabel = "UNIX_TIME",
+      description =
+          "Connects now, and sends from this second on. Parts that are given the same one replay no window twice.")
+  private @Nullable Long start;
 
-@Option(names = "--listeners", paramLabel = "N", description = "Further readers of the stream, spread over the nodes (0).")
-private int listeners;
+  @Option(
+      names = "--listeners",
+      paramLabel = "N",
+      description = "Further readers of the stream, spread over the nodes (0).")
+  private int listeners;
 
-@Option(names = "--out", paramLabel = "DIR", description = "For the record and report (torture).")
+  @Option(names = "--out", paramLabel = "DIR", description = "For the record and report (torture).")
   private Path out = Path.of("torture");
 
   @Override
@@ -81,7 +90,7 @@ private int listeners;
     long patienceMs = Durations.parseMs(patience);
     traffic.demandSeedFor(plan.part());
     Duties duties = duties(durationMs);
-Target target = cluster.discover();
+    Target target = cluster.discover();
     Path file =
         Files.createDirectories(out)
             .resolve("record-" + plan.part().number() + RecordWriter.SUFFIX);
@@ -95,11 +104,16 @@ Target target = cluster.discover();
       recorder.finish(patienceMs);
     }
     return TortureCheckCommand.judge(spec, List.of(file), List.of(), out.resolve("report.svg"));
-}
+  }
 
-private Duties duties(long durationMs) {
-if (start != null && (until != null || durationMs == Durations.FOREVER_MS)) { throw new IllegalArgumentException("with --start, the load must end after its --duration"); }
-Duties.Replay when = replayAfterwards ? Duties.Replay.AFTERWARDS : Duties.Replay.AT_ONCE;
-return new Duties(noReplay ? Duties.Replay.NEVER : when, start == null ? null : new Duties.Span(start * 1000, start * 1000 + durationMs), listeners);
-}
+  private Duties duties(long durationMs) {
+    if (start != null && (until != null || durationMs == Durations.FOREVER_MS)) {
+      throw new IllegalArgumentException("with --start, the load must end after its --duration");
+    }
+    Duties.Replay when = replayAfterwards ? Duties.Replay.AFTERWARDS : Duties.Replay.AT_ONCE;
+    return new Duties(
+        noReplay ? Duties.Replay.NEVER : when,
+        start == null ? null : new Duties.Span(start * 1000, start * 1000 + durationMs),
+        listeners);
+  }
 }

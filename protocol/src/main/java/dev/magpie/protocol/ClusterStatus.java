@@ -40,7 +40,17 @@ public record ClusterStatus(
       boolean draining,
       long cpuMs,
       long storedBytes,
-      int shortSegments) {}
+      int shortSegments,
+      Traffic traffic) {}
+
+  /**
+   * A node's dealings with the others, apart from storage. Requests count from its start.
+   *
+   * @param peerRequests sent and received
+   */
+  public record Traffic(int peerConnections, long peerRequests, long metadataRequests) {
+    public static final Traffic NONE = new Traffic(0, 0, 0);
+  }
 
   /**
    * The shards from {@code firstShard} to {@code lastShard}, which share a log.

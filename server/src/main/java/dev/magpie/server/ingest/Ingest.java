@@ -6,6 +6,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.cluster.Role;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Saves clients' batches. It keeps nothing, so a retry may come through any node. Thread-safe. */
 public final class Ingest {
-  private static final long MAX_UNANSWERED_BYTES = 96 << 20;
+  private static final long MAX_UNANSWERED_BYTES =
+      Math.min(96 << 20, Runtime.getRuntime().maxMemory() / 4);
 
   /** Roughly what a piece takes on its way, beside its bytes. */
   private static final int PIECE_OVERHEAD_BYTES = 400;
@@ -36,12 +38,14 @@ public final class Ingest {
   private final RegionRegistry regions;
   private final List<Courier> couriers;
   private final AtomicLong unansweredBytes = new AtomicLong();
+  private volatile Entrances entrances;
 
   public Ingest(Context context, List<Loop> loops, Groups groups, RegionRegistry regions) {
     this.context = context;
     this.layout = context.layout();
     this.groups = groups;
     this.regions = regions;
+    this.entrances = Entrances.of(context.directory().view());
     this.couriers =
         IntStream.range(0, layout.groups())
             .mapToObj(group -> new Courier(context, loops.get(group % loops.size()), group))
@@ -74,18 +78,30 @@ public final class Ingest {
     return answer;
   }
 
-  /** The URL of the node that owns all of the source's shards, if that is one other node. */
+  public Entrances entrances() {
+    ClusterView view = context.directory().view();
+    Entrances known = entrances;
+    if (!known.view().equals(view)) {
+      known = Entrances.of(view);
+      entrances = known;
+    }
+    return known;
+  }
+
+  /** If one group has all of the source's shards, the URL of another node that is nearer to it. */
   public @Nullable String betterNodeFor(String source) {
     int rowStart = layout.rowStartOf(source);
     int group = layout.groupOf(rowStart);
-    Member owner = context.directory().view().ownerOf(Context.groupLog(group));
-    boolean better =
-        group == layout.groupOf(rowStart + layout.columns() - 1)
-            && owner != null
-            && !owner.id().equals(context.self())
-            && owner.has(Role.INGEST)
-            && context.directory().view().stays(owner);
-    return owner != null && better ? owner.url() : null;
+    ClusterView view = context.directory().view();
+    Member owner = view.ownerOf(Context.groupLog(group));
+    if (owner == null || group != layout.groupOf(rowStart + layout.columns() - 1)) {
+      return null;
+    }
+    Member best =
+        owner.has(Role.INGEST) ? owner : entrances().forSource(source, group, layout.groups());
+    return best != null && !best.id().equals(context.self()) && view.stays(best)
+        ? best.url()
+        : null;
   }
 
   /**

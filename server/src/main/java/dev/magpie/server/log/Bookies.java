@@ -26,6 +26,7 @@ import org.apache.bookkeeper.proto.BookieAddressResolver;
 import org.apache.bookkeeper.proto.BookieClient;
 import org.apache.bookkeeper.proto.BookieClientImpl;
 import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.bookkeeper.proto.PerChannelBookieClientPool;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.ByteBufList;
 import org.apache.bookkeeper.util.EventLoopUtil;
@@ -72,10 +73,10 @@ final class Bookies implements AutoCloseable {
   private final EventLoopGroup sockets;
   private final OrderedExecutor callbacks;
   private final ScheduledExecutorService timeouts;
-  private final BookieClient client;
+  private final BookieClientImpl client;
   // Answers to adds are matched by entry alone. On a shared connection, a fenced writer could be
   // given the answer to the restoring of the same entry.
-  private final BookieClient restorer;
+  private final BookieClientImpl restorer;
 
   Bookies(BookieAddressResolver resolver, Function<String, byte[]> keyOf) {
     this.keyOf = keyOf;
@@ -185,6 +186,16 @@ final class Bookies implements AutoCloseable {
     return free.completeOnTimeout(-1L, TIMEOUT_SECONDS, SECONDS);
   }
 
+  /** Whatever is under way fails, and the next request connects again. */
+  void hangUp(String node) {
+    for (BookieClientImpl each : List.of(client, restorer)) {
+      PerChannelBookieClientPool connection = each.lookupClient(targetOf(node).id());
+      if (connection != null) {
+        connection.disconnect(false);
+      }
+    }
+  }
+
   @Override
   public void close() {
     client.close();
@@ -195,7 +206,7 @@ final class Bookies implements AutoCloseable {
         .addListener(stopped -> callbacks.shutdown());
   }
 
-  private BookieClient connect(ClientConfiguration conf, BookieAddressResolver resolver) {
+  private BookieClientImpl connect(ClientConfiguration conf, BookieAddressResolver resolver) {
     try {
       return new BookieClientImpl(
           conf,

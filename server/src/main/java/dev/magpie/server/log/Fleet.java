@@ -1,6 +1,8 @@
 package dev.magpie.server.log;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,11 @@ interface Fleet extends AutoCloseable {
   /** Whether these may become members of one of this manifest's segments. */
   default boolean admits(Manifest manifest, List<String> newcomers) {
     return true;
+  }
+
+  /** In a cluster too large for all to probe all, the nodes that have a session. */
+  default Optional<Set<String>> presentInCrowd() {
+    return Optional.empty();
   }
 
   CompletableFuture<Report> probe(String node);

@@ -2,6 +2,7 @@ package dev.magpie.server.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.log.Fleet.Report;
 import dev.magpie.server.log.Fleet.Site;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,12 +30,17 @@ import org.slf4j.LoggerFactory;
 /**
  * How each bookie seems from here, and so where new ledgers should go. It guides work, and nothing
  * relies on it for being right. Thread-safe.
+ *
+ * <p>In a crowd, a node is connected only to the bookies that it uses. It takes another to be well
+ * if its node has a session, unless the last probe said otherwise.
  */
 final class Health implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Health.class);
   private static final long PROBE_MS = 100;
   // Bookies that this node does not use are probed in turns, so that the cost does not grow.
   private static final int IDLE_PROBES_AT_ONCE = 4;
+  private static final int ROUNDS_PER_IDLE_PROBE_IN_CROWD = 10;
+  private static final Report PRESUMED = new Report(0, true);
   private static final long IN_USE_MS = 5000;
   private static final long LATE_MS = 150;
   private static final long DOWN_MS = 1000;
@@ -46,9 +53,13 @@ final class Health implements AutoCloseable {
     private volatile boolean leaving;
     private volatile boolean draining;
     private volatile boolean everHeard;
-    private volatile long probedAt;
+
     private volatile long heardAt = System.nanoTime();
-    private volatile long usedAt = System.nanoTime();
+    private volatile boolean doubted;
+    private boolean connected;
+    private final long metAt = System.nanoTime();
+    private volatile long usedAt = metAt - MILLISECONDS.toNanos(IN_USE_MS);
+    private volatile long probedAt = metAt;
     private volatile long slowUntil = System.nanoTime();
 
     boolean isUp() {
@@ -103,6 +114,7 @@ final class Health implements AutoCloseable {
   private volatile boolean zoned;
   private volatile String local = "";
   private int turn;
+  private long rounds;
 
   Health(Fleet fleet) {
     this.fleet = fleet;
@@ -228,28 +240,81 @@ final class Health implements AutoCloseable {
       List<Site> all = fleet.sites();
       sites = all;
       zoned = all.stream().anyMatch(site -> site.zone() != null);
-      turn = (turn + IDLE_PROBES_AT_ONCE) % Math.max(1, all.size());
-      for (int i = 0; i < all.size(); i++) {
-        Site site = all.get(i);
+      List<String> idle = new ArrayList<>();
+      for (Site site : all) {
         Node node = of(site.node());
         node.leaving = site.leaving();
         node.draining = site.draining();
         if (site.local()) {
           local = site.node();
         }
-        boolean due =
-            Futures.millisSince(node.usedAt) < IN_USE_MS
-                || Math.floorMod(i - turn, all.size()) < IDLE_PROBES_AT_ONCE;
-        if (due && !node.probing) {
+        if (Futures.millisSince(node.usedAt) < IN_USE_MS) {
           probe(site.node(), node);
+        } else {
+          idle.add(site.node());
         }
       }
+      fleet
+          .presentInCrowd()
+          .ifPresentOrElse(present -> presume(idle, present), () -> probeInTurns(idle));
     } catch (RuntimeException e) {
       LOG.warn("Could not probe the storage nodes", e);
     }
   }
 
+  private void probeInTurns(List<String> idle) {
+    turn = Math.floorMod(turn + IDLE_PROBES_AT_ONCE, Math.max(1, idle.size()));
+    for (int i = 0; i < idle.size(); i++) {
+      Node node = of(idle.get(i));
+      if (Futures.millisSince(node.metAt) < IN_USE_MS
+          || Math.floorMod(i - turn, idle.size()) < IDLE_PROBES_AT_ONCE) {
+        probe(idle.get(i), node);
+      }
+    }
+  }
+
+  /**
+   * Storage nodes still try each in turn, since they must replace one that is present but broken.
+   */
+  private void presume(List<String> idle, Set<String> present) {
+    List<String> worthAProbe = new ArrayList<>();
+    for (String name : idle) {
+      Node node = of(name);
+      if (node.probing) {
+        continue;
+      }
+      if (node.connected && !name.equals(local)) {
+        node.connected = false;
+        fleet.bookies().hangUp(name);
+      }
+      if (!present.contains(name)) {
+        node.report = null;
+        node.doubted = false;
+        continue;
+      }
+      if (!node.doubted) {
+        node.report = PRESUMED;
+        node.heardAt = System.nanoTime();
+      }
+      if (node.doubted || !local.isEmpty()) {
+        worthAProbe.add(name);
+      }
+    }
+    if (++rounds % ROUNDS_PER_IDLE_PROBE_IN_CROWD == 0 && !worthAProbe.isEmpty()) {
+      String next =
+          Collections.min(
+              worthAProbe,
+              Comparator.comparingLong((String name) -> of(name).probedAt - of(name).metAt)
+                  .thenComparingInt(name -> Crowd.scatter(name + local)));
+      probe(next, of(next));
+    }
+  }
+
   private void probe(String name, Node node) {
+    if (node.probing) {
+      return;
+    }
+    node.connected = true;
     node.probedAt = System.nanoTime();
     CompletableFuture<Report> answer = fleet.probe(name);
     node.probing = true;
@@ -263,6 +328,7 @@ final class Health implements AutoCloseable {
             node.everHeard = true;
           }
           node.report = report;
+          node.doubted = report == null || !report.hasRoom();
           node.probing = false;
         });
   }

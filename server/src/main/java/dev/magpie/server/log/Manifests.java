@@ -24,6 +24,11 @@ final class Manifests {
     this.documents = documents;
   }
 
+  /** The newest that was seen here, however long ago. */
+  Manifest known(String log) {
+    return newest.getOrDefault(log, ABSENT).manifest();
+  }
+
   /** May be stale. */
   CompletableFuture<Versioned> read(String log) {
     return documents.read(nameOf(log)).thenApply(document -> learn(log, document));
@@ -39,7 +44,7 @@ final class Manifests {
    */
   CompletableFuture<Manifest> covering(String log, long end) {
     long settled = settledBelow.getOrDefault(log, 0L);
-    Manifest known = newest.getOrDefault(log, ABSENT).manifest();
+    Manifest known = known(log);
     Segment open = known.open();
     if (open != null && end <= Math.max(settled, open.first())) {
       return completedFuture(known);

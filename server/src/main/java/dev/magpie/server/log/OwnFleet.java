@@ -5,12 +5,15 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.net.BookieId;
@@ -87,6 +90,12 @@ final class OwnFleet implements Fleet {
         && view.members().keySet().containsAll(newcomers)
         && newcomers.stream()
             .allMatch(node -> drains.getOrDefault(node, Long.MAX_VALUE) > manifest.drainsHeeded());
+  }
+
+  @Override
+  public Optional<Set<String>> presentInCrowd() {
+    ClusterView view = directory.view();
+    return view.members().size() > Crowd.SMALL ? Optional.of(view.present()) : Optional.empty();
   }
 
   @Override

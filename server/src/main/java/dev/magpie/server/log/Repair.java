@@ -38,6 +38,8 @@ final class Repair implements AutoCloseable {
   private static final int SEGMENTS_AT_ONCE = 6;
   private static final long SHORTEST_PAUSE_MS = 20;
   private static final long QUIET_MS = 20_000;
+  private static final int READS_A_ROUND_BY_ALL = 1000;
+  private static final int MAX_SHARES = 30;
 
   /**
    * A closed segment.
@@ -66,6 +68,7 @@ final class Repair implements AutoCloseable {
   private final Map<Long, Long> intactBelow = new ConcurrentHashMap<>();
   private final Map<Long, Setback> setbacks = new ConcurrentHashMap<>();
   private boolean surveyed;
+  private long rounds;
   private final AtomicLong bytesThisRound = new AtomicLong();
   private volatile long roundBegan;
   private long deletedAt = System.nanoTime();
@@ -126,11 +129,7 @@ final class Repair implements AutoCloseable {
 
   private void round() throws IOException {
     List<String> logs = await(fleet.ids().read(!surveyed)).logs();
-    Manifests all = store.manifests();
-    List<Manifest> manifests =
-        logs.stream().map(log -> surveyed ? all.read(log) : all.readLatest(log)).toList().stream()
-            .map(read -> await(read).manifest())
-            .toList();
+    List<Manifest> manifests = readManifests(logs).stream().map(this::await).toList();
     surveyed = true;
     collectGarbage(manifests);
     WriteOffs.Listing writeOffs = await(fleet.writeOffs().read());
@@ -177,6 +176,32 @@ final class Repair implements AutoCloseable {
     if (missing == 0) {
       Disk.delete(disk.setAside());
     }
+  }
+
+  /**
+   * In a large cluster, each round reads only the logs that this node is being sent and a share of
+   * the others. An older manifest delays a deletion or a copy, and cannot make either wrong.
+   */
+  private List<CompletableFuture<Manifest>> readManifests(List<String> logs) {
+    Manifests all = store.manifests();
+    long shares =
+        Math.min(
+            MAX_SHARES,
+            1 + (long) store.health().sites().size() * logs.size() / READS_A_ROUND_BY_ALL);
+    rounds++;
+    List<CompletableFuture<Manifest>> reads = new ArrayList<>();
+    for (String log : logs) {
+      Manifest known = all.known(log);
+      Segment open = known.open();
+      boolean due =
+          !surveyed || open == null || isMine(open) || (rounds + reads.size()) % shares == 0;
+      reads.add(
+          due
+              ? (surveyed ? all.read(log) : all.readLatest(log))
+                  .thenApply(Manifests.Versioned::manifest)
+              : CompletableFuture.completedFuture(known));
+    }
+    return reads;
   }
 
   private void collectGarbage(List<Manifest> manifests) throws IOException {

@@ -1,4 +1,5 @@
 package dev.magpie.server.node;
+import dev.magpie.server.runtime.NettyPeers;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
@@ -7,8 +8,6 @@ import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Nodes;
-import dev.magpie.server.cluster.ClusterView;
-import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.cluster.store.Metadata;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +50,12 @@ final class Services implements Backend {
   private static final long GIVE_UP_TIMEOUT_S = 20;
 
   private final NodeConfig config;
-  private final Peers peers;
+  private final NettyPeers peers;
   private final Franchise franchise;
   private final CompletableFuture<Joined> joined = new CompletableFuture<>();
   private volatile String obstacle = "is starting";
 
-  Services(NodeConfig config, Peers peers, Franchise franchise) {
+  Services(NodeConfig config, NettyPeers peers, Franchise franchise) {
     this.config = config;
     this.peers = peers;
     this.franchise = franchise;
@@ -75,8 +75,7 @@ final class Services implements Backend {
                     checkup.node().equals(config.id())
                         && isWell()
                         && parts.storage().shortSegments() == 0)));
-    peers.serve(
-        Survey.ReportQuery.class, query -> CompletableFuture.completedFuture(report(parts)));
+    Survey.serve(parts.core().context(), () -> report(parts));
   }
 
   @Nullable Joined partsIfJoined() {
@@ -105,12 +104,7 @@ final class Services implements Backend {
 
   @Override
   public List<String> ingestUrls() {
-    ClusterView view = parts().metadata().directory().view();
-    return view.members().values().stream()
-        .filter(
-            node -> node.has(Role.INGEST) && view.stays(node) && view.present().contains(node.id()))
-        .map(Member::url)
-        .toList();
+    return parts().core().ingest().entrances().someUrls(ThreadLocalRandom.current().nextInt());
   }
 
   @Override
@@ -225,6 +219,8 @@ final class Services implements Backend {
     return new Survey.Report(
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
         parts.storage().storedBytes(),
+        new ClusterStatus.Traffic(
+            peers.connections(), peers.requests(), parts.metadata().requests()),
         parts.storage().shortSegments(),
         waitingFor,
         keeper == null ? List.of() : keeper.states());

@@ -1,8 +1,10 @@
 package dev.magpie.server.node;
+import java.util.function.Supplier;
 
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Canvass;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
@@ -23,53 +25,61 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks every member how it is doing, and puts the answers together as the cluster's status. */
 final class Survey {
-  record ReportQuery() implements Peers.Request<Report> {
+  /** Asks a node for its report, and for those of these others. */
+  record ReportQuery(List<String> others) implements Peers.Request<Reports> {
     @Override
-    public Class<Report> replyType() {
-      return Report.class;
+    public Class<Reports> replyType() {
+      return Reports.class;
     }
   }
+
+  record Reports(Map<String, Report> byNode) implements Canvass.Answers<Report> {}
 
   /** One node's account of itself. */
   record Report(
       long cpuMs,
       long storedBytes,
+      ClusterStatus.Traffic traffic,
       int shortSegments,
       List<String> waitingFor,
       List<LogState> logs) {}
 
   private static final long TIMEOUT_MS = 700;
-  private static final Report SILENCE = new Report(0, 0, 0, List.of(), List.of());
+  private static final Report SILENCE =
+      new Report(0, 0, ClusterStatus.Traffic.NONE, 0, List.of(), List.of());
 
   private final Context context;
   private final Seating seating;
   private final ClusterView view;
-  private final Map<String, Report> reports = new ConcurrentHashMap<>();
+  private final Map<String, Report> reports;
   // The logs that share a trouble are named together.
   private final Map<String, List<String>> troubledLogs = new TreeMap<>();
   private final Set<String> troublesAsReported = new HashSet<>();
 
-  private Survey(Context context, Seating seating) {
-    this.seating = seating;
+  private Survey(Context context, Seating seating, Map<String, Report> reports) { this.reports = reports; this.seating = seating;
     this.context = context;
     this.view = context.directory().view();
   }
 
   static CompletableFuture<ClusterStatus> take(
       Core core, Seating seating, int copies, boolean selfReady) {
-    Survey survey = new Survey(core.context(), seating);
-    return CompletableFuture.allOf(
-            survey.view.members().values().stream()
-                .map(survey::ask)
-                .toArray(CompletableFuture<?>[]::new))
-        .handle((all, someFailed) -> survey.status(core.feed().latest(), copies, selfReady));
+    Context context = core.context();
+return canvass(context).ask(List.copyOf(context.directory().view().members().keySet())).thenApply(reports -> new Survey(context, seating, reports).status(core.feed().latest(), copies, selfReady));
   }
 
-  private CompletableFuture<?> ask(Member node) {
-    return context
+  static void serve(Context context, Supplier<Report> own) {
+    context
         .peers()
-        .ask(node.peerAddress(), new ReportQuery(), TIMEOUT_MS)
-        .thenAccept(report -> reports.put(node.id(), report));
+        .serve(
+            ReportQuery.class,
+            query ->
+                canvass(context)
+                    .answer(context.self(), own.get(), query.others())
+                    .thenApply(Reports::new));
+  }
+
+  private static Canvass<Report> canvass(Context context) {
+    return new Canvass<>(context.peers(), context.directory(), TIMEOUT_MS, ReportQuery::new);
   }
 
   private ClusterStatus status(long latest, int copies, boolean selfReady) {
@@ -161,6 +171,7 @@ final class Survey {
         view.guidance().isDraining(node.id()),
         report.cpuMs(),
         report.storedBytes(),
-        report.shortSegments());
+        report.shortSegments(),
+        report.traffic());
   }
 }

@@ -74,6 +74,10 @@ public final class Placement {
     return new Placement(view, logs).standbysOf(log).stream().map(Member::id).findFirst();
   }
 
+  List<Member> candidates() {
+    return candidates;
+  }
+
   ClusterView view() {
     return view;
   }

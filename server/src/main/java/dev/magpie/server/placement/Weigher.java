@@ -1,11 +1,11 @@
 package dev.magpie.server.placement;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Canvass;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import java.util.ArrayDeque;
@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -29,12 +28,15 @@ import org.slf4j.LoggerFactory;
  * it has been far off, the same way, for several rounds: noise and bursts move nothing.
  */
 public final class Weigher {
-  record Count() implements Peers.Request<Counts> {
+  /** Asks a node for its counts, and for those of these others. */
+  record Count(List<String> others) implements Peers.Request<AllCounts> {
     @Override
-    public Class<Counts> replyType() {
-      return Counts.class;
+    public Class<AllCounts> replyType() {
+      return AllCounts.class;
     }
   }
+
+  record AllCounts(Map<String, Counts> byNode) implements Canvass.Answers<Counts> {}
 
   /** By group, the events that have come to this node since it started. */
   record Counts(long atMs, List<Long> events) {}
@@ -54,6 +56,7 @@ public final class Weigher {
   private final Context context;
   private final Loop loop;
   private final int groups;
+  private final Canvass<Counts> canvass;
   private final Map<Integer, Reading> readings = new HashMap<>();
   private final Map<Integer, Double> rates = new HashMap<>();
   // The weights as measured in the last rounds, if each of those heard of every group.
@@ -63,6 +66,7 @@ public final class Weigher {
     this.context = context;
     this.loop = loop;
     this.groups = context.layout().groups();
+    this.canvass = new Canvass<>(context.peers(), context.directory(), ASK_MS, Count::new);
   }
 
   /** {@code events} counts what has come to this node for a group. */
@@ -72,11 +76,16 @@ public final class Weigher {
         .peers()
         .serve(
             Count.class,
-            count ->
-                completedFuture(
-                    new Counts(
-                        loop.nowMs(),
-                        IntStream.range(0, weigher.groups).mapToLong(events).boxed().toList())));
+            count -> {
+              Counts own =
+                  new Counts(
+                      loop.nowMs(),
+                      IntStream.range(0, weigher.groups).mapToLong(events).boxed().toList());
+              return weigher
+                  .canvass
+                  .answer(context.self(), own, count.others())
+                  .thenApply(AllCounts::new);
+            });
     loop.repeat(ROUND_MS, weigher::askOwners);
   }
 
@@ -88,23 +97,21 @@ public final class Weigher {
       rounds.clear();
       return;
     }
-    Map<String, CompletableFuture<Counts>> replies = new HashMap<>();
-    for (int i = 0; i < groups; i++) {
-      int group = i;
-      String log = Context.groupLog(group);
-      Member owner = view.ownerOf(log);
-      if (owner != null) {
-        loop.after(
-            replies.computeIfAbsent(
-                owner.peerAddress(), address -> context.peers().ask(address, new Count(), ASK_MS)),
-            counts ->
-                note(
-                    group,
-                    new Reading(view.epochOf(log), counts.atMs(), counts.events().get(group))),
-            silence -> {});
-      }
-    }
-    loop.schedule(ASK_MS, this::judge);
+    List<String> owners = view.owners().values().stream().map(Ownership::owner).distinct().toList();
+    loop.after(
+        canvass.ask(owners),
+        replies -> {
+          for (int group = 0; group < groups; group++) {
+            Ownership ownership = view.owners().get(Context.groupLog(group));
+            Counts counts = ownership == null ? null : replies.get(ownership.owner());
+            if (ownership != null && counts != null) {
+              note(
+                  group, new Reading(ownership.epoch(), counts.atMs(), counts.events().get(group)));
+            }
+          }
+          judge();
+        },
+        impossible -> {});
   }
 
   private void note(int group, Reading now) {

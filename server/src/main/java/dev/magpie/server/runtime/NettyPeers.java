@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +61,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
   private final @Nullable InetSocketAddress dialFrom;
   private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
   private final Map<Lane, PeerLink> links = new ConcurrentHashMap<>();
+  private final LongAdder requests = new LongAdder();
   private final ChannelGroup incoming;
   private final Channel listener;
   // Looking up a name blocks, so it is kept off the event loops.
@@ -80,6 +82,16 @@ public final class NettyPeers implements Peers, AutoCloseable {
             : new InetSocketAddress(listen.getAddress(), 0);
   }
 
+  /** Those that this node has dialled, and those that it has accepted. */
+  public int connections() {
+    return links.size() + incoming.size();
+  }
+
+  /** How many it has sent to other nodes and received from them. */
+  public long requests() {
+    return requests.sum();
+  }
+
   private void accept(Channel channel) {
     if (incoming.size() >= MAX_INCOMING) {
       channel.close();
@@ -94,7 +106,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
             new IdleStateHandler(INCOMING_IDLE_SECONDS, 0, 0),
             new FlushConsolidationHandler(64, true),
             PeerFrames.splitter(),
-            new PeerResponder(services));
+            new PeerResponder(requests, services));
   }
 
   @Override
@@ -117,6 +129,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
       } else {
         PeerLink link = link(new Lane(address, request.bulky()));
         link.send(request, reply);
+        requests.increment();
         timer = link.loop();
       }
       if (!reply.isDone()) {

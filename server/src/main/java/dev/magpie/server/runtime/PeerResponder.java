@@ -9,6 +9,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,10 +19,12 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(PeerResponder.class);
   private static final long HEARTBEAT_NANOS = 200_000_000;
 
+  private final LongAdder requests;
   private final Map<String, Service<?, ?>> services;
   private long lastHeartbeatNanos = System.nanoTime();
 
-  PeerResponder(Map<String, Service<?, ?>> services) {
+  PeerResponder(LongAdder requests, Map<String, Service<?, ?>> services) {
+    this.requests = requests;
     this.services = services;
   }
 
@@ -34,6 +37,7 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
     if (kind != PeerFrames.REQUEST) {
       throw new IOException("not a request");
     }
+    requests.increment();
     Channel channel = context.channel();
     long id = frame.readLong();
     String name = PeerFrames.readName(frame);

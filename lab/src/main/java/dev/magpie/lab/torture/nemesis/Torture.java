@@ -1,5 +1,4 @@
 package dev.magpie.lab.torture.nemesis;
-import dev.magpie.lab.torture.record.Duties;
 
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Target;
@@ -8,6 +7,7 @@ import dev.magpie.lab.local.LocalNode;
 import dev.magpie.lab.local.TemporaryCluster;
 import dev.magpie.lab.torture.history.Promise;
 import dev.magpie.lab.torture.history.RecordWriter;
+import dev.magpie.lab.torture.record.Duties;
 import dev.magpie.lab.torture.record.Notebook;
 import dev.magpie.lab.torture.record.Recorder;
 import dev.magpie.protocol.ClusterSettings;

@@ -1,5 +1,4 @@
 package dev.magpie.lab.torture.record;
-import java.util.concurrent.CountDownLatch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -20,11 +19,11 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Replays each window as soon as it is published, before its events expire, and holds the result
@@ -36,30 +35,36 @@ final class Auditor {
   // The machines of a run do not start and stop together, so each takes all windows at its ends.
   private static final int SHARED_AT_ENDS = 3;
   // Each holds a table of its merchants.
-private static final int REPLAYS_AT_ONCE = 16;
-private static final int SILENCE_MS = 4_000;
+  private static final int REPLAYS_AT_ONCE = 16;
+  private static final int SILENCE_MS = 4_000;
   private static final int RETRY_MS = 200;
 
   private final Layout layout;
   private final List<NodeApi> nodes;
   private final Part part;
-private final Duties duties;
+  private final Duties duties;
   private final Notebook notebook;
   private final List<BlockingQueue<Window>> queues = new ArrayList<>();
   private final Semaphore tallies = new Semaphore(TALLIES_AT_ONCE);
   private final Semaphore replays = new Semaphore(REPLAYS_AT_ONCE, true);
-private final CountDownLatch ended = new CountDownLatch(1);
-private final AtomicInteger replaysDue = new AtomicInteger();
+  private final CountDownLatch ended = new CountDownLatch(1);
+  private final AtomicInteger replaysDue = new AtomicInteger();
   private volatile long next;
   private volatile long lastWindow = Long.MAX_VALUE;
   private volatile long audited;
   private volatile String lastFailure = "";
 
-  Auditor(Layout layout, List<URI> urls, Part part, Duties duties, long firstWindow, Notebook notebook) {
+  Auditor(
+      Layout layout,
+      List<URI> urls,
+      Part part,
+      Duties duties,
+      long firstWindow,
+      Notebook notebook) {
     this.layout = layout;
     this.nodes = urls.stream().map(url -> new NodeApi(url, SILENCE_MS)).toList();
     this.part = part;
-this.duties = duties;
+    this.duties = duties;
     this.notebook = notebook;
     next = firstWindow;
     audited = firstWindow - 1;
@@ -77,11 +82,13 @@ this.duties = duties;
 
   void endWith(long window) {
     lastWindow = window;
-ended.countDown();
-}
+    ended.countDown();
+  }
 
-/** An event may be dated a window ahead, by a clock that is not quite ours. */
-static long lastWindowOf(Layout layout, long loadEndMs) { return layout.windowOf(loadEndMs + 1000) + 1; }
+  /** An event may be dated a window ahead, by a clock that is not quite ours. */
+  static long lastWindowOf(Layout layout, long loadEndMs) {
+    return layout.windowOf(loadEndMs + 1000) + 1;
+  }
 
   boolean isDone() {
     return next > lastWindow && replaysDue.get() == 0;
@@ -97,7 +104,10 @@ static long lastWindowOf(Layout layout, long loadEndMs) { return layout.windowOf
 
   private void follow(Readers readers) throws InterruptedException {
     long firstWindow = next;
-if (duties.replay() == Duties.Replay.AFTERWARDS) { ended.await(); readers.awaitShown(lastWindow); }
+    if (duties.replay() == Duties.Replay.AFTERWARDS) {
+      ended.await();
+      readers.awaitShown(lastWindow);
+    }
     for (long window = firstWindow; window <= lastWindow; next = ++window) {
       readers.awaitShown(window);
       if (duties.replay() == Duties.Replay.NEVER) {
@@ -114,12 +124,14 @@ if (duties.replay() == Duties.Replay.AFTERWARDS) { ended.await(); readers.awaitS
   }
 
   /** Whether the machine whose share this window is may not see it as part of the run. */
-private boolean isAtAnEnd(long window, long firstWindow) {
-Duties.Span span = duties.span();
-return span == null ? window <= firstWindow + SHARED_AT_ENDS || window >= lastWindow - SHARED_AT_ENDS - 2 : window > lastWindowOf(layout, span.endMs());
-}
+  private boolean isAtAnEnd(long window, long firstWindow) {
+    Duties.Span span = duties.span();
+    return span == null
+        ? window <= firstWindow + SHARED_AT_ENDS || window >= lastWindow - SHARED_AT_ENDS - 2
+        : window > lastWindowOf(layout, span.endMs());
+  }
 
-private byte[] fetch(long window) throws InterruptedException {
+  private byte[] fetch(long window) throws InterruptedException {
     for (long turn = window; ; turn++) {
       try {
         return nodes.get(Math.floorMod(turn, nodes.size())).get("/v1/windows/" + window);
@@ -138,7 +150,7 @@ private byte[] fetch(long window) throws InterruptedException {
       long window = job.result.window();
       while (true) {
         replays.acquire();
-GroupAudit audit = new GroupAudit(layout, group, job.result);
+        GroupAudit audit = new GroupAudit(layout, group, job.result);
         try {
           nodes.get(turn % nodes.size()).replay(group, window, window, audit);
           notebook.write(audit.finish(notebook.nowMs()));
@@ -152,8 +164,10 @@ GroupAudit audit = new GroupAudit(layout, group, job.result);
             break;
           }
           turn++;
-} finally { replays.release(); }
-Thread.sleep(RETRY_MS);
+        } finally {
+          replays.release();
+        }
+        Thread.sleep(RETRY_MS);
       }
       replaysDue.decrementAndGet();
       // Now and then another node, so that one which came back is tested too.

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Readers {
   private static final int NODES_READ = 8;
-private static final int POLL_MS = 250;
+  private static final int POLL_MS = 250;
   private static final int STATUS_MS = 1_000;
   private static final int SILENCE_MS = 3_000;
   // A stream sends a comment after five seconds.
@@ -47,12 +47,14 @@ private static final int POLL_MS = 250;
       notebook.start("stream of " + url, Promise.IN_ORDER, () -> listen(url));
       notebook.start("reader of " + url, Promise.NEVER_CHANGES, () -> poll(node, random));
       // A status asks every member.
-if (urls.size() <= NODES_READ || url.equals(urls.get(0))) { notebook.start("status of " + url, Promise.RESUMES, () -> watch(node)); }
-}
-for (int i = 0; i < listeners; i++) {
-URI url = urls.get(i % urls.size());
-notebook.start("listener " + i + " of " + url, Promise.IN_ORDER, () -> listen(url));
-}
+      if (urls.size() <= NODES_READ || url.equals(urls.get(0))) {
+        notebook.start("status of " + url, Promise.RESUMES, () -> watch(node));
+      }
+    }
+    for (int i = 0; i < listeners; i++) {
+      URI url = urls.get(i % urls.size());
+      notebook.start("listener " + i + " of " + url, Promise.IN_ORDER, () -> listen(url));
+    }
   }
 
   static Fact.Shown shown(String json) {

@@ -1,9 +1,4 @@
 package dev.magpie.lab.torture.record;
-import java.util.Random;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
-import java.net.URI;
 
 import dev.magpie.lab.http.ClusterApi;
 import dev.magpie.lab.http.NodeApi;
@@ -18,9 +13,14 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.BooleanSupplier;
 
 /** Loads and reads a cluster, whatever is done to it meanwhile, and writes the record. */
@@ -28,8 +28,8 @@ public final class Recorder implements AutoCloseable {
   private static final int SECOND_MS = 1_000;
   private static final int SECONDS_PER_LINE = 5;
   private static final int POLL_MS = 100;
-// As a real client, one is given a few nodes and learns of others.
-private static final int SEED_NODES = 32;
+  // As a real client, one is given a few nodes and learns of others.
+  private static final int SEED_NODES = 32;
 
   private final Layout layout;
   private final Notebook notebook;
@@ -42,26 +42,27 @@ private static final int SEED_NODES = 32;
   private final WrongClocks wrongClocks;
 
   /** Returns once the load has begun. */
-public Recorder(Target target, LoadPlan plan, Duties duties, Notebook notebook) throws IOException, InterruptedException {
-this.notebook = notebook;
-layout = target.settings().layout();
-long seed = plan.seed() + plan.part().number();
-awaitFirstResult(target);
-receipts = new Receipts(layout, notebook);
-List<URI> seedNodes = shuffled(target.ingestUrls(), seed).stream().limit(SEED_NODES).toList();
-fleet = new Fleet(seedNodes, plan.mix().sources() / plan.part().count(), receipts);
-pacer = new Pacer(plan, fleet);
-Duties.Span span = duties.span();
-long startMs = span == null ? notebook.nowMs() : awaitStart(span.startMs());
-long firstOpen = span == null ? awaitFirstResult(target) + 1 : layout.windowOf(startMs) - 1;
-notebook.write(new Fact.Began(startMs, target.settings(), plan.part(), plan.seed()));
-List<URI> readerUrls = shuffled(target.readerUrls(), seed);
-readers = new Readers(notebook);
-readers.start(readerUrls, duties.listeners(), plan.seed());
-auditor = new Auditor(layout, readerUrls, plan.part(), duties, firstOpen, notebook);
-auditor.start(readers);
-Traffic traffic = new Traffic(plan.mix(), plan.seed());
-httpSenders = new HttpSenders(layout, seedNodes, receipts, notebook);
+  public Recorder(Target target, LoadPlan plan, Duties duties, Notebook notebook)
+      throws IOException, InterruptedException {
+    this.notebook = notebook;
+    layout = target.settings().layout();
+    long seed = plan.seed() + plan.part().number();
+    awaitFirstResult(target);
+    receipts = new Receipts(layout, notebook);
+    List<URI> seedNodes = shuffled(target.ingestUrls(), seed).stream().limit(SEED_NODES).toList();
+    fleet = new Fleet(seedNodes, plan.mix().sources() / plan.part().count(), receipts);
+    pacer = new Pacer(plan, fleet);
+    Duties.Span span = duties.span();
+    long startMs = span == null ? notebook.nowMs() : awaitStart(span.startMs());
+    long firstOpen = span == null ? awaitFirstResult(target) + 1 : layout.windowOf(startMs) - 1;
+    notebook.write(new Fact.Began(startMs, target.settings(), plan.part(), plan.seed()));
+    List<URI> readerUrls = shuffled(target.readerUrls(), seed);
+    readers = new Readers(notebook);
+    readers.start(readerUrls, duties.listeners(), plan.seed());
+    auditor = new Auditor(layout, readerUrls, plan.part(), duties, firstOpen, notebook);
+    auditor.start(readers);
+    Traffic traffic = new Traffic(plan.mix(), plan.seed());
+    httpSenders = new HttpSenders(layout, seedNodes, receipts, notebook);
     httpSenders.start(traffic, seed);
     wrongClocks = new WrongClocks(layout, seedNodes, receipts);
     wrongClocks.start(traffic.generator(-plan.part().number()), notebook);
@@ -105,19 +106,21 @@ httpSenders = new HttpSenders(layout, seedNodes, receipts, notebook);
   }
 
   private static List<URI> shuffled(List<URI> urls, long seed) {
-List<URI> list = new ArrayList<>(urls);
-Collections.shuffle(list, new Random(seed));
-return list;
-}
+    List<URI> list = new ArrayList<>(urls);
+    Collections.shuffle(list, new Random(seed));
+    return list;
+  }
 
-private long awaitStart(long startMs) throws IOException, InterruptedException {
-long earlyMs = startMs - notebook.nowMs();
-if (earlyMs < 0) { throw new IOException("the sources were ready " + -earlyMs + " ms after the time to start"); }
-Thread.sleep(earlyMs);
-return startMs;
-}
+  private long awaitStart(long startMs) throws IOException, InterruptedException {
+    long earlyMs = startMs - notebook.nowMs();
+    if (earlyMs < 0) {
+      throw new IOException("the sources were ready " + -earlyMs + " ms after the time to start");
+    }
+    Thread.sleep(earlyMs);
+    return startMs;
+  }
 
-private long awaitFirstResult(Target target) throws IOException, InterruptedException {
+  private long awaitFirstResult(Target target) throws IOException, InterruptedException {
     ClusterApi cluster = new ClusterApi(target.readerUrls());
     long deadlineMs = notebook.nowMs() + 2 * layout.windowMs() + 60 * SECOND_MS;
     while (notebook.nowMs() < deadlineMs) {

@@ -2,6 +2,7 @@ package dev.magpie.server.cluster.store;
 
 import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
@@ -12,6 +13,7 @@ import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.runtime.Peers;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -39,10 +41,10 @@ public final class Metadata implements AutoCloseable {
   private final StoredDirectory directory;
   private final StoredRegions regions;
   private final Documents documents;
-  private final CuratorCache cache;
+  private final ViewWatcher watcher;
   private final Thread tender = Store.daemon("metadata-presence", this::tend);
   private final CompletableFuture<JoinRefused> evicted = new CompletableFuture<>();
-  private volatile boolean loaded;
+
   private boolean stamped;
 
   private interface Step<T> {
@@ -57,7 +59,16 @@ public final class Metadata implements AutoCloseable {
     directory = new StoredDirectory(store, config.id());
     regions = new StoredRegions(store, config.regionLimit());
     documents = new StoredDocuments(store);
-    cache = store.cacheOf("view");
+    watcher =
+        new ViewWatcher(
+            store,
+            directory,
+            Map.of(
+                StoredRegions.PATH,
+                regions::heard,
+                StoredDirectory.GUIDANCE,
+                directory::heardOfGuidance));
+    store.paceBy(() -> Crowd.stretch(directory.view()), this::ownsALog);
   }
 
   /**
@@ -107,6 +118,11 @@ public final class Metadata implements AutoCloseable {
     return regions;
   }
 
+  /** How many requests this node has sent to the store. */
+  public long requests() {
+    return store.requests();
+  }
+
   /** Whether this node is in touch with a server that has a quorum. */
   public boolean connected() {
     return store.connected();
@@ -124,7 +140,7 @@ public final class Metadata implements AutoCloseable {
   @Override
   public void close() {
     tender.interrupt();
-    cache.close();
+    watcher.close();
     store.close();
   }
 
@@ -166,20 +182,14 @@ public final class Metadata implements AutoCloseable {
     persist(() -> directory.announce(config.member()).get());
     stamp();
     tender.start();
-    cache
-        .listenable()
-        .addListener(
-            CuratorCacheListener.builder()
-                .forAll((type, old, entry) -> changed(entry == null ? old : entry, entry))
-                .forInitialized(() -> loaded = true)
-                .build());
-    cache.start();
+    CompletableFuture<Void> loaded = watcher.start();
     try {
-      while (!loaded || !inView()) {
+      while (!loaded.isDone() || !inView()) {
         Thread.sleep(5);
       }
     } catch (InterruptedException stop) {
       tender.interrupt();
+      watcher.close();
       throw stop;
     }
   }
@@ -189,20 +199,17 @@ public final class Metadata implements AutoCloseable {
     return view.present().contains(config.id()) && view.members().containsKey(config.id());
   }
 
-  private void changed(ChildData place, @Nullable ChildData entry) {
-    if (entry != null && entry.getPath().endsWith(StoredRegions.PATH)) {
-      regions.heard(new Document(entry.getData(), entry.getStat().getVersion()));
-    } else {
-      ZKPaths.PathAndNode split = ZKPaths.getPathAndNode(place.getPath());
-      directory.changed(split.getPath(), split.getNode(), entry);
-    }
+  private boolean ownsALog() {
+    return directory.view().owners().values().stream()
+        .anyMatch(log -> log.owner().equals(config.id()));
   }
 
   private void tend() {
     try {
-      while (true) {
+      for (long round = 1; ; round++) {
         Thread.sleep(TEND_MS);
-        if (!persist(presence::hold)) {
+        boolean due = !inView() || round % Crowd.stretch(directory.view()) == 0;
+        if (due && !persist(presence::hold)) {
           LOG.info("Renewed the session with the metadata store");
           persist(this::correctAddress);
         }

@@ -1,4 +1,5 @@
 package dev.magpie.server.cluster.store;
+import java.util.function.IntSupplier;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -43,16 +44,17 @@ final class ServerPicker implements HostProvider {
     SILENT
   }
 
-  private final Supplier<List<InetSocketAddress>> source;
+  private final IntSupplier stretch;
+private final Supplier<List<InetSocketAddress>> source;
   private volatile List<InetSocketAddress> servers;
   private final @Nullable NodeTls tls;
   private volatile CompletableFuture<InetSocketAddress> choice = new CompletableFuture<>();
   private volatile boolean connected;
   private volatile boolean closed;
 
-  /** The first is preferred. */
-  ServerPicker(Supplier<List<InetSocketAddress>> source, @Nullable NodeTls tls) {
-    this.tls = tls;
+  /** The first is preferred. After an election all nodes ask at once, so a crowd asks less often. */
+ServerPicker(IntSupplier stretch, Supplier<List<InetSocketAddress>> source, @Nullable NodeTls tls) {
+    this.stretch = stretch; this.tls = tls;
     this.source = source;
     this.servers = source.get();
   }
@@ -120,13 +122,14 @@ final class ServerPicker implements HostProvider {
   private void offerOnceServing(
       InetSocketAddress server, CompletableFuture<InetSocketAddress> round) {
     try {
-      Thread.sleep(server.equals(servers.get(0)) ? 0 : HEAD_START_MS);
+      int factor = stretch.getAsInt();
+      Thread.sleep(server.equals(servers.get(0)) ? 0 : HEAD_START_MS * factor);
       for (int pauseMs = HEAD_START_MS; !round.isDone(); pauseMs += pauseMs / 8) {
         if (probe(server, PROBE_MS) == Health.SERVING) {
           round.complete(resolve(server));
           return;
         }
-        Thread.sleep(Math.min(pauseMs, MAX_PAUSE_MS));
+        Thread.sleep((long) factor * Math.min(pauseMs, MAX_PAUSE_MS));
       }
     } catch (InterruptedException stop) {
       Thread.currentThread().interrupt();

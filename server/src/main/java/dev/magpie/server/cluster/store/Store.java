@@ -14,21 +14,30 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
-import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
@@ -52,6 +61,8 @@ final class Store implements AutoCloseable {
   private static final long OPERATION_MS = 5000;
   private static final long HEARTBEAT_MS = 100;
   private static final long LATE_MS = 200;
+  // Their answers must stay well below ZooKeeper's limit of 1 MB.
+  private static final int READS_AT_ONCE = 250;
 
   /** One of ZooKeeper's handles, which lives as long as its session. */
   private record Session(ZooKeeper zk, ServerPicker picker) {}
@@ -63,6 +74,11 @@ final class Store implements AutoCloseable {
   private final ScheduledExecutorService watchdog =
       Executors.newSingleThreadScheduledExecutor(task -> daemon("metadata-watchdog", task));
   private volatile @Nullable Session session;
+  private final AtomicLong requests = new AtomicLong();
+  private final AtomicInteger unanswered = new AtomicInteger();
+  private volatile IntSupplier stretch = () -> 1;
+  private volatile BooleanSupplier urgent = () -> false;
+  private long beats;
 
   Store(NodeConfig config, Supplier<List<Endpoint>> voters) {
     String external = config.zookeeper();
@@ -120,9 +136,101 @@ final class Store implements AutoCloseable {
     return session().zk().getSessionId();
   }
 
-  /** Not yet started. It catches up by itself after an outage or a new session. */
-  CuratorCache cacheOf(String path) {
-    return CuratorCache.build(curator, absolute(path));
+  long requests() {
+    return requests.get();
+  }
+
+  /**
+   * Sets by how much the pauses between heartbeats and probes are lengthened.
+   *
+   * @param urgent whether this node must notice a silent server as quickly as in a small cluster
+   */
+  void paceBy(IntSupplier stretch, BooleanSupplier urgent) {
+    this.stretch = stretch;
+    this.urgent = urgent;
+  }
+
+  /** Runs the task after each connection, to the same session or a new one. */
+  void whenConnected(Runnable task) {
+    curator
+        .getConnectionStateListenable()
+        .addListener(
+            (client, state) -> {
+              if (state.isConnected()) {
+                task.run();
+              }
+            });
+  }
+
+  Watch newWatch(Consumer<String> onChange) {
+    return new Watch(onChange);
+  }
+
+  /** Tells the paths that change, but only while there is a connection. */
+  final class Watch implements Watcher {
+    private final Consumer<String> onChange;
+
+    private Watch(Consumer<String> onChange) {
+      this.onChange = onChange;
+    }
+
+    /** Covers all below the path too, until the session ends. */
+    CompletableFuture<Boolean> forEver(String path) {
+      return call(
+          (zk, result) ->
+              zk.addWatch(
+                  absolute(path),
+                  this,
+                  AddWatchMode.PERSISTENT_RECURSIVE,
+                  (code, p, context) -> settle(result, code, Code.OK, () -> true),
+                  null));
+    }
+
+    /** The folder's path is told once, at the next change to this list. */
+    CompletableFuture<List<String>> childrenUntilChange(String path) {
+      return children(path, this);
+    }
+
+    @Override
+    public void process(WatchedEvent event) {
+      if (event.getPath() != null) {
+        onChange.accept(event.getPath().substring(root.length() + 1));
+      }
+    }
+  }
+
+  /** Reads many small entries of one folder, by their names. */
+  CompletableFuture<Map<String, Document>> readAll(String folder, List<String> names) {
+    Map<String, Document> all = new HashMap<>();
+    CompletableFuture<?> done = CompletableFuture.completedFuture(null);
+    for (int from = 0; from < names.size(); from += READS_AT_ONCE) {
+      List<String> some = names.subList(from, Math.min(names.size(), from + READS_AT_ONCE));
+      List<Op> reads =
+          some.stream().map(name -> Op.getData(absolute(folder + "/" + name))).toList();
+      done =
+          done.thenCompose(
+                  earlier ->
+                      this.<List<OpResult>>call(
+                          (zk, result) ->
+                              zk.multi(
+                                  reads,
+                                  (code, p, context, results) ->
+                                      settle(result, code, Code.NONODE, () -> results),
+                                  null)))
+              .thenAccept(
+                  results -> {
+                    for (int i = 0; i < some.size(); i++) {
+                      all.put(some.get(i), documentOf(results.get(i)));
+                    }
+                  });
+    }
+    return done.thenApply(unused -> all);
+  }
+
+  private static Document documentOf(OpResult result) {
+    return result instanceof OpResult.GetDataResult found
+        ? new Document(found.getData(), found.getStat().getVersion())
+        : new Document(new byte[0], Documents.ABSENT);
   }
 
   CompletableFuture<Document> read(String path) {
@@ -183,11 +291,15 @@ final class Store implements AutoCloseable {
   }
 
   CompletableFuture<List<String>> children(String path) {
+    return children(path, null);
+  }
+
+  private CompletableFuture<List<String>> children(String path, @Nullable Watcher watcher) {
     return call(
         (zk, result) ->
             zk.getChildren(
                 absolute(path),
-                false,
+                watcher,
                 (code, p, context, names) -> settle(result, code, Code.OK, () -> names),
                 null));
   }
@@ -245,6 +357,9 @@ final class Store implements AutoCloseable {
   private <T> CompletableFuture<T> call(BiConsumer<ZooKeeper, CompletableFuture<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
     operation.accept(session().zk(), result);
+    requests.incrementAndGet();
+    unanswered.incrementAndGet();
+    result.whenComplete((value, failure) -> unanswered.decrementAndGet());
     return result.orTimeout(OPERATION_MS, MILLISECONDS);
   }
 
@@ -271,7 +386,8 @@ final class Store implements AutoCloseable {
   }
 
   private ZooKeeper open(String names, Watcher watcher) throws IOException {
-    ServerPicker picker = new ServerPicker(servers, tls);
+
+    ServerPicker picker = new ServerPicker(() -> stretch.getAsInt(), servers, tls);
     ZKClientConfig settings = new ZKClientConfig();
     if (tls != null) {
       // Not ZooKeeper's own TLS: InnerPorts gives ours to every channel of Netty.
@@ -293,7 +409,9 @@ final class Store implements AutoCloseable {
    */
   private void leaveSilentServer() {
     Session now = session();
-    if (!connected() || answersInTime() || !now.picker().shouldMove()) {
+    boolean due =
+        ++beats % stretch.getAsInt() == 0 || unanswered.get() > 0 || urgent.getAsBoolean();
+    if (!due || !connected() || answersInTime() || !now.picker().shouldMove()) {
       return;
     }
     try {

@@ -7,17 +7,18 @@ import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Documents.Document;
 import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Ownership;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import org.apache.curator.framework.recipes.cache.ChildData;
-import org.jspecify.annotations.Nullable;
 
 /** A log's epoch is its entry's version plus one, so a claim is a single compare-and-set. */
 final class StoredDirectory implements Directory {
@@ -68,7 +69,17 @@ final class StoredDirectory implements Directory {
 
   @Override
   public CompletableFuture<Void> announce(Member self) {
-    return store.overwrite(MEMBERS + "/" + id, Json.toBytes(self)).thenAccept(written -> {});
+    String path = MEMBERS + "/" + id;
+    // Every node hears of a write, and most restarts change nothing.
+    return store
+        .readLatest(path)
+        .thenCompose(
+            stored ->
+                stored.version() != Documents.ABSENT
+                        && Json.read(stored.bytes(), Member.class).equals(self)
+                    ? completedFuture(true)
+                    : store.overwrite(path, Json.toBytes(self)))
+        .thenAccept(written -> {});
   }
 
   @Override
@@ -100,30 +111,47 @@ final class StoredDirectory implements Directory {
     return store.delete(MEMBERS + "/" + node).thenAccept(wasThere -> {});
   }
 
-  /** Takes in one change that the cache has seen. A removed entry is null. */
-  synchronized void changed(String folder, String name, @Nullable ChildData entry) {
-    if (folder.endsWith(PRESENT)) {
-      if (entry == null) {
-        present.remove(name);
-      } else {
-        present.add(name);
-      }
-    } else if (folder.endsWith(MEMBERS)) {
-      members.compute(
-          name, (key, old) -> entry == null ? null : Json.read(entry.getData(), Member.class));
-    } else if (folder.endsWith(OWNERS) && entry != null) {
-      String owner = new String(entry.getData(), UTF_8);
-      noteOwner(name, new Ownership(owner, entry.getStat().getVersion() + 1L));
-    } else if ((folder + "/" + name).endsWith(GUIDANCE) && entry != null) {
-      noteGuidance(Json.read(entry.getData(), Guidance.class), entry.getStat().getVersion());
-    }
+  /** An absent document means that the member was removed. */
+  synchronized void heardOfMembers(Map<String, Document> entries) {
+    entries.forEach(
+        (name, entry) ->
+            members.compute(
+                name,
+                (key, old) ->
+                    entry.version() == Documents.ABSENT
+                        ? null
+                        : Json.read(entry.bytes(), Member.class)));
     publish();
   }
 
-  /** The cache may lag behind our own claim, and must not undo it. */
-  private synchronized void noteOwner(String log, Ownership news) {
-    owners.merge(log, news, (old, fresh) -> fresh.epoch() > old.epoch() ? fresh : old);
+  synchronized void heardOfPresent(List<String> all) {
+    present.clear();
+    present.addAll(all);
     publish();
+  }
+
+  synchronized void heardOfOwners(Map<String, Document> entries) {
+    entries.forEach(
+        (log, entry) -> {
+          if (entry.version() != Documents.ABSENT) {
+            mergeOwner(log, new Ownership(new String(entry.bytes(), UTF_8), entry.version() + 1L));
+          }
+        });
+    publish();
+  }
+
+  void heardOfGuidance(Document entry) {
+    noteGuidance(Json.read(entry.bytes(), Guidance.class), entry.version());
+  }
+
+  private synchronized void noteOwner(String log, Ownership news) {
+    mergeOwner(log, news);
+    publish();
+  }
+
+  /** What is heard may lag behind our own claim, and must not undo it. */
+  private void mergeOwner(String log, Ownership news) {
+    owners.merge(log, news, (old, fresh) -> fresh.epoch() > old.epoch() ? fresh : old);
   }
 
   private synchronized Guidance noteGuidance(Guidance news, int version) {
