@@ -21,7 +21,7 @@ public final class Canvass<A> {
     Map<String, A> byNode();
   }
 
-  private static final int FAN_OUT = Crowd.SMALL;
+  private static final int FAN_OUT = 16;
 
   /** What a node that asks others needs, beyond its wait for them. */
   private static final long RELAY_MS = 300;
@@ -73,9 +73,10 @@ public final class Canvass<A> {
             .toList();
     Map<String, A> answers = new ConcurrentHashMap<>();
     List<CompletableFuture<?>> replies = new ArrayList<>();
-    for (int first = 0; first < Math.min(FAN_OUT, order.size()); first++) {
+    int shares = sharesOf(order.size());
+    for (int first = 0; first < shares; first++) {
       List<Member> share = new ArrayList<>();
-      for (int i = first; i < order.size(); i += FAN_OUT) {
+      for (int i = first; i < order.size(); i += shares) {
         share.add(order.get(i));
       }
       replies.add(askThroughFirst(share, 2).thenAccept(answers::putAll));
@@ -96,6 +97,10 @@ public final class Canvass<A> {
   }
 
   private long timeoutMs(int others) {
-    return others == 0 ? waitMs : RELAY_MS + timeoutMs((others - 1) / FAN_OUT);
+    return others == 0 ? waitMs : RELAY_MS + timeoutMs((others - 1) / sharesOf(others));
+  }
+
+  private static int sharesOf(int nodes) {
+    return nodes <= Crowd.SMALL ? nodes : FAN_OUT;
   }
 }

@@ -31,6 +31,9 @@ public final class Folder {
   /** A request with less time than this is not passed on, which also ends any cycle. */
   private static final long MIN_RELAY_WAIT_MS = 60;
 
+  /** Each level waits this much less than the one above, for its fold and its reply. */
+  private static final long REPLY_MS = 75;
+
   /** Asks for as many of these groups as are ready within the wait. */
   record Fetch(long window, List<Integer> groups, long waitMs) implements Peers.Request<Fetched> {
     @Override
@@ -112,7 +115,7 @@ public final class Folder {
       }
     }
     // Leaves time for the replies to come back before this node's own wait is over.
-    long relayWaitMs = request.waitMs() / 2;
+    long relayWaitMs = Math.max(request.waitMs() / 2, request.waitMs() - REPLY_MS);
     if (request.waitMs() >= MIN_RELAY_WAIT_MS) {
       for (Errand errand : errandsFor(elsewhere, context.directory().view())) {
         if (!errand.node().id().equals(context.self())) {
