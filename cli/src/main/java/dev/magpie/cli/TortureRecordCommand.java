@@ -80,6 +80,14 @@ final class TortureRecordCommand implements Callable<Integer> {
       description = "Further readers of the stream, spread over the nodes (0).")
   private int listeners;
 
+  @Option(
+      names = "--steps",
+      split = ",",
+      paramLabel = "PERCENT",
+      description =
+          "With --start: cuts the duration into equal steps, at these shares of the rate.")
+  private @Nullable List<Integer> steps;
+
   @Option(names = "--out", paramLabel = "DIR", description = "For the record and report (torture).")
   private Path out = Path.of("torture");
 
@@ -110,10 +118,16 @@ final class TortureRecordCommand implements Callable<Integer> {
     if (start != null && (until != null || durationMs == Durations.FOREVER_MS)) {
       throw new IllegalArgumentException("with --start, the load must end after its --duration");
     }
+    if (start == null && steps != null) {
+      throw new IllegalArgumentException("--steps needs --start");
+    }
     Duties.Replay when = replayAfterwards ? Duties.Replay.AFTERWARDS : Duties.Replay.AT_ONCE;
     return new Duties(
         noReplay ? Duties.Replay.NEVER : when,
-        start == null ? null : new Duties.Span(start * 1000, start * 1000 + durationMs),
+        start == null
+            ? null
+            : new Duties.Span(
+                start * 1000, start * 1000 + durationMs, steps == null ? List.of(100) : steps),
         listeners);
   }
 }

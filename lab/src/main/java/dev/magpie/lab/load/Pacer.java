@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -38,8 +39,8 @@ public final class Pacer implements AutoCloseable {
       owed = index * 0.6180339887 % 1;
     }
 
-    int tick(long startMs) {
-      owed += eventsPerTick;
+    int tick(long startMs, double share) {
+      owed += share * eventsPerTick;
       int count = (int) owed;
       owed -= count;
       for (long i = 0; i < count; i++) {
@@ -74,10 +75,15 @@ public final class Pacer implements AutoCloseable {
 
   /** Generates the events of {@code [startMs, endMs)}, by the wall clock, in the background. */
   public void start(long startMs, long endMs) {
+    start(startMs, endMs, timeMs -> 1);
+  }
+
+  /** Likewise, with the share of the plan's rate that is due at each time. */
+  public void start(long startMs, long endMs, LongToDoubleFunction share) {
     for (int i = 0; i < threadCount; i++) {
       List<Source> slice =
           sources.subList(sources.size() * i / threadCount, sources.size() * (i + 1) / threadCount);
-      Thread thread = new Thread(() -> run(slice, startMs, endMs), THREAD_NAME + "-" + i);
+      Thread thread = new Thread(() -> run(slice, startMs, endMs, share), THREAD_NAME + "-" + i);
       thread.setDaemon(true);
       threads.add(thread);
       thread.start();
@@ -118,13 +124,14 @@ public final class Pacer implements AutoCloseable {
     threads.forEach(Thread::interrupt);
   }
 
-  private void run(List<Source> slice, long startMs, long endMs) {
+  private void run(List<Source> slice, long startMs, long endMs, LongToDoubleFunction share) {
     try {
       for (long tickMs = startMs; tickMs < endMs && !stopped; tickMs += TICK_MS) {
         lagMs.accumulateAndGet(WallClock.sleepUntil(tickMs + TICK_MS), Math::max);
         long count = 0;
+        double due = share.applyAsDouble(tickMs);
         for (Source source : slice) {
-          count += source.tick(tickMs);
+          count += source.tick(tickMs, due);
         }
         generated.add(count);
       }

@@ -81,6 +81,7 @@ public final class ResultFeed {
 
   // These belong to the loop.
   private @Nullable CompletableFuture<Latest> following;
+  private final Relays relays;
   private long followedEpoch;
   private int followFailures;
 
@@ -89,6 +90,7 @@ public final class ResultFeed {
     this.loop = loop;
     this.keptWindows = retentionMs / context.layout().windowMs() + 1;
     this.latest = new AtomicLong(context.firstWindow() - 1);
+    this.relays = new Relays(context.self());
     this.confirmations = new Rounds<>(loop, this::confirm);
     this.proofs = new Rounds<>(loop, this::confirmAsPublisher);
     context.peers().serve(Follow.class, this::answer);
@@ -248,9 +250,7 @@ public final class ResultFeed {
     // While the parent fails, every other request goes to another node.
     boolean direct = followFailures % 2 == 0;
     Member source =
-        direct
-            ? Relays.parentOf(context.self(), view)
-            : Relays.helperOf(context.self(), view, followFailures / 2);
+        direct ? relays.parent(view, loop.nowMs()) : relays.helper(view, followFailures / 2);
     if (source != null) {
       following =
           context.peers().ask(source.peerAddress(), new Follow(latest()), FOLLOW_TIMEOUT_MS);
@@ -261,7 +261,10 @@ public final class ResultFeed {
             learn(reply.window(), reply.json());
             followFailures = firstHand || (direct && !isOverdue()) ? 0 : followFailures + 1;
           },
-          failure -> followFailures++);
+          failure -> {
+            relays.failed(source, loop.nowMs());
+            followFailures++;
+          });
     }
   }
 
@@ -286,9 +289,7 @@ public final class ResultFeed {
 
   private CompletableFuture<Latest> confirmOnce(int failures) {
     Member helper =
-        failures % 2 == 0
-            ? null
-            : Relays.helperOf(context.self(), context.directory().view(), failures / 2);
+        failures % 2 == 0 ? null : relays.helper(context.directory().view(), failures / 2);
     return helper == null
         ? askPublisher()
         : context.peers().ask(helper.peerAddress(), new Confirm(true), CONFIRM_TIMEOUT_MS);

@@ -17,6 +17,11 @@ import org.junit.jupiter.api.Test;
 class CrowdScenariosTest {
   private static final long MEASURED_MS = 8000;
 
+  /**
+   * The publisher's: 16 each in the fold, the canvass, two levels of relays, standbys and voters.
+   */
+  private static final long MOST_PARTNERS = 6 * 16;
+
   /** The most that any node had: requests a second, in and out, and partners other than voters. */
   private record Busiest(long requests, long partners) {}
 
@@ -25,7 +30,7 @@ class CrowdScenariosTest {
     Busiest small = busiestOf(64);
     Busiest large = busiestOf(256);
     assertThat(large.requests).isLessThanOrEqualTo(small.requests * 5 / 4);
-    assertThat(large.partners).isLessThanOrEqualTo(small.partners * 3 / 2);
+    assertThat(large.partners).isLessThanOrEqualTo(MOST_PARTNERS);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.magpie.lab.torture.record;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,22 @@ public record Duties(Replay replay, @Nullable Span span, int listeners) {
     NEVER
   }
 
-  /** The time of the load, which is the same for all parts of a run. */
-  public record Span(long startMs, long endMs) {}
+  /**
+   * The time of the load, which is the same for all parts of a run.
+   *
+   * @param steps the rate in stretches of equal length, in percent of the plan's
+   */
+  public record Span(long startMs, long endMs, List<Integer> steps) {
+    public Span {
+      if (endMs <= startMs || steps.isEmpty() || steps.stream().anyMatch(step -> step < 0)) {
+        throw new IllegalArgumentException("the load needs a duration, and steps of 0% or more");
+      }
+      steps = List.copyOf(steps);
+    }
+
+    double shareAt(long timeMs) {
+      long step = (timeMs - startMs) * steps.size() / (endMs - startMs);
+      return step < steps.size() ? steps.get((int) Math.max(0, step)) / 100.0 : 0;
+    }
+  }
 }

@@ -66,7 +66,10 @@ public final class Recorder implements AutoCloseable {
     httpSenders.start(traffic, seed);
     wrongClocks = new WrongClocks(layout, seedNodes, receipts);
     wrongClocks.start(traffic.generator(-plan.part().number()), notebook);
-    pacer.start(System.currentTimeMillis(), Durations.FOREVER_MS);
+    pacer.start(
+        System.currentTimeMillis(),
+        Durations.FOREVER_MS,
+        span == null ? timeMs -> 1 : span::shareAt);
     notebook.start("seconds", Promise.NONE_LOST, this::keepTime);
     notebook.say(fleet.size() + " sources start, with seed " + plan.seed());
   }
