@@ -1,5 +1,4 @@
 package dev.magpie.server.node;
-import dev.magpie.server.runtime.NettyPeers;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
@@ -20,6 +19,7 @@ import dev.magpie.server.placement.Drains;
 import dev.magpie.server.placement.Keeper;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.rollup.Rollups;
+import dev.magpie.server.runtime.NettyPeers;
 import dev.magpie.server.runtime.Peers;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,5 +1,4 @@
 package dev.magpie.server.node;
-import java.util.function.Supplier;
 
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
@@ -19,7 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +55,9 @@ final class Survey {
   private final Map<String, List<String>> troubledLogs = new TreeMap<>();
   private final Set<String> troublesAsReported = new HashSet<>();
 
-  private Survey(Context context, Seating seating, Map<String, Report> reports) { this.reports = reports; this.seating = seating;
+  private Survey(Context context, Seating seating, Map<String, Report> reports) {
+    this.reports = reports;
+    this.seating = seating;
     this.context = context;
     this.view = context.directory().view();
   }
@@ -64,7 +65,12 @@ final class Survey {
   static CompletableFuture<ClusterStatus> take(
       Core core, Seating seating, int copies, boolean selfReady) {
     Context context = core.context();
-return canvass(context).ask(List.copyOf(context.directory().view().members().keySet())).thenApply(reports -> new Survey(context, seating, reports).status(core.feed().latest(), copies, selfReady));
+    return canvass(context)
+        .ask(List.copyOf(context.directory().view().members().keySet()))
+        .thenApply(
+            reports ->
+                new Survey(context, seating, reports)
+                    .status(core.feed().latest(), copies, selfReady));
   }
 
   static void serve(Context context, Supplier<Report> own) {

@@ -197,8 +197,15 @@ public final class Keeper {
   }
 
   private void accept(Offer offer) {
+    if (stopped) {
+      return;
+    }
+    followView();
     boolean current = placement.view().epochOf(offer.log()) == offer.epoch();
-    if (current && !leaving && !stopped) {
+    // Two owners that planned at different moments may both have chosen this node.
+    boolean wanted =
+        offer.urgent() || placement.targetOf(offer.log()).filter(this::isSelf).isPresent();
+    if (current && wanted && !leaving) {
       claim(offer.log(), "its owner offers it");
     }
   }

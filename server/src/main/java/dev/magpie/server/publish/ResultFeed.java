@@ -7,7 +7,6 @@ import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.log.LogStore;
-import dev.magpie.server.placement.Placement;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;

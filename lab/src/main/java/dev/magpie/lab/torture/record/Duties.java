@@ -29,7 +29,8 @@ public record Duties(Replay replay, @Nullable Span span, int listeners) {
   public record Span(long startMs, long endMs, List<Integer> steps) {
     public Span {
       if (endMs <= startMs || steps.isEmpty() || steps.stream().anyMatch(step -> step < 0)) {
-        throw new IllegalArgumentException("the load needs a duration, and steps of 0% or more");
+        throw new IllegalArgumentException(
+            "the load needs a duration, and steps that are not negative");
       }
       steps = List.copyOf(steps);
     }

@@ -1,5 +1,4 @@
 package dev.magpie.server.cluster.store;
-import java.util.function.IntSupplier;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.apache.zookeeper.client.HostProvider;
 import org.jspecify.annotations.Nullable;
@@ -45,16 +45,20 @@ final class ServerPicker implements HostProvider {
   }
 
   private final IntSupplier stretch;
-private final Supplier<List<InetSocketAddress>> source;
+  private final Supplier<List<InetSocketAddress>> source;
   private volatile List<InetSocketAddress> servers;
   private final @Nullable NodeTls tls;
   private volatile CompletableFuture<InetSocketAddress> choice = new CompletableFuture<>();
   private volatile boolean connected;
   private volatile boolean closed;
 
-  /** The first is preferred. After an election all nodes ask at once, so a crowd asks less often. */
-ServerPicker(IntSupplier stretch, Supplier<List<InetSocketAddress>> source, @Nullable NodeTls tls) {
-    this.stretch = stretch; this.tls = tls;
+  /**
+   * The first is preferred. After an election all nodes ask at once, so a crowd asks less often.
+   */
+  ServerPicker(
+      IntSupplier stretch, Supplier<List<InetSocketAddress>> source, @Nullable NodeTls tls) {
+    this.stretch = stretch;
+    this.tls = tls;
     this.source = source;
     this.servers = source.get();
   }
