@@ -2,6 +2,7 @@ package dev.magpie.cli.e2e;
 
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.lab.http.NodeApi;
 import dev.magpie.lab.local.LocalNode;
@@ -60,6 +61,11 @@ class WaitingIT {
                 Cli.ok("verify", "--url", rig.node(1).url(), "--from", window, "--to", window)
                     .out())
             .contains("ok: partial");
+        assertThat(Cli.ok("verify", "--url", rig.node(1).url(), "--rollup", "--from", window).out())
+            .contains("ok: partial", "shards missing");
+        String whole = "/v1/windows/" + window + "?complete_only=true";
+        assertThatThrownBy(() -> rig.readers().read(node -> node.get(whole)))
+            .hasMessageContaining("would be partial: window " + window);
         senders.finishAndAudit();
       }
     }

@@ -7,7 +7,7 @@ import java.util.List;
 
 /** Collects consecutive ranges for one fold, in bounded memory. Not thread-safe. */
 final class Pile {
-  /** Parts beyond this are folded before more are taken. A day of 16 regions has half as much. */
+  /** Parts beyond this are folded before more are taken. A day of 16 regions has 10 MB. */
   private static final long MAX_BYTES = 32 << 20;
 
   private final FoldSettings settings;
