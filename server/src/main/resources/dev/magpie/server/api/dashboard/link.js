@@ -10,7 +10,7 @@ export const LIVE = { at: null, end: null, from: null, to: null };
 
 export function currentLink() {
   const fields = new URLSearchParams(location.hash.slice(1));
-  const number = (name) => (/^\d{1,12}$/.test(fields.get(name)) ? Number(fields.get(name)) : null);
+  const number = (name) => (/^\d{1,11}$/.test(fields.get(name)) ? Number(fields.get(name)) : null);
   const oneOf = (name, choices) =>
     Object.hasOwn(choices, fields.get(name)) ? fields.get(name) : null;
   const [from, to] = [number("from"), number("to")];

@@ -20,7 +20,7 @@ function change(now, { answer, previous }, before) {
   }
   if (!before || (before.upper === 0 && now.lower > 0))
     return h(
-      "span.new",
+      now.lower > previous.unlisted_upper ? "span.large" : "span.muted",
       { title: `At most ${whole(previous.unlisted_upper)} in the window before` },
       "new",
     );

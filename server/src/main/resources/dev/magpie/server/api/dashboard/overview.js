@@ -22,6 +22,20 @@ function accuracy(figures) {
   return widest ? `±${percent(Math.ceil(widest / unit) * unit)}` : "exact";
 }
 
+/** On flat traffic the counts are small, and a share of them would say little. */
+function countAccuracy(merchants) {
+  const widest = Math.max(
+    0,
+    ...merchants.map(({ count, lower, upper }) => Math.max(upper - count, count - lower)),
+  );
+  if (widest === 0) return "every count is exact";
+  const smallest = Math.min(
+    ...merchants.filter(({ lower, upper }) => lower < upper).map(({ count }) => count),
+  );
+  const relative = accuracy(merchants.map((merchant) => ({ ...merchant, value: merchant.count })));
+  return `counts within ${widest > smallest / 10 ? `±${whole(widest)}` : relative}`;
+}
+
 const blank = (label) => tile(label, "–", "\u00a0");
 
 function tiles({ answer, layout }) {
@@ -30,26 +44,25 @@ function tiles({ answer, layout }) {
   const missing = missingShardsOf(answer);
   const marks = marksOf(answer);
   const small = (text) => h("small", text);
-  const counts = accuracy(
-    top_merchants.map((merchant) => ({ ...merchant, value: merchant.count })),
-  );
+  const leftOut = answer.to - answer.from + 1 - (answer.windows ?? 1);
+  const gaps = [
+    missing.length && `${missing.length} missing`,
+    leftOut && `${counted(leftOut, "window")} left out`,
+  ].filter(Boolean);
   const rate = (events * 1000) / (Math.max(1, answer.windows ?? 1) * layout.window_ms);
   return [
     [[compact(rate), small("a second")], `${whole(events)} in all`],
     [
       [whole(layout.shards - missing.length), small(`of ${whole(layout.shards)}`)],
-      [
-        h("span", missing.length ? `${missing.length} missing` : "none missing"),
-        shardMap(layout.shards, missing),
-      ],
-      missing.length ? "partial" : "",
+      [h("span", gaps.join(", ") || "none missing"), shardMap(layout.shards, missing)],
+      gaps.length ? "partial" : "",
     ],
     [
       [
         top_merchants.filter((merchant) => merchant.certain).length,
         small(`of ${top_merchants.length} certain`),
       ],
-      counts === "exact" ? "every count is exact" : `counts within ${counts}`,
+      countAccuracy(top_merchants),
     ],
     [
       accuracy(regions.flatMap((region) => PERCENTILES.map(({ of }) => of(region)))),
