@@ -20,7 +20,8 @@ Escaping is not enough, though: a name can reverse the text after it, or differ 
 an invisible character. Those characters are spelt out.
 
 The tests use Selenium, whose own jars are 13 MB. Playwright's came to 200 MB, which Maven would fetch
-even for a first `./magpie demo` that runs no test.
+even for a first `./magpie demo` that runs no test. Three bugs were planted by hand, and each failed its
+test: a shifted shard map, no limit on silence, and a token that outlived its tab.
 
 ## What a page costs
 
