@@ -48,6 +48,8 @@ public final class Gathering {
   private final Consumer<List<Integer>> onArrival;
   private final Map<Integer, Search> missing = new TreeMap<>();
   private final List<WindowPart> parts = new ArrayList<>();
+  private final long beganMs;
+  private final List<String> arrivals = new ArrayList<>();
   private ShardSet covered = ShardSet.of();
 
   /** {@code onArrival} is told the groups of each part that is accepted. */
@@ -55,6 +57,7 @@ public final class Gathering {
     this.context = context;
     this.loop = loop;
     this.window = window;
+    this.beganMs = loop.nowMs();
     this.onArrival = onArrival;
     for (int group = 0; group < context.layout().groups(); group++) {
       missing.put(group, new Search());
@@ -75,6 +78,12 @@ public final class Gathering {
    */
   public boolean isUnheard() {
     return missing.values().stream().anyMatch(search -> search.unanswered > 2);
+  }
+
+  /** For the log: when the parts were first asked for, and when each came. */
+  public String account() {
+    return "Parts were asked for %d ms ago, and came after %s"
+        .formatted(loop.nowMs() - beganMs, String.join(", ", arrivals));
   }
 
   /** A copy, which later arrivals do not change. */
@@ -164,6 +173,7 @@ public final class Gathering {
               .filter(group -> shards.contains(layout.firstShardOf(group)))
               .toList();
       arrived.forEach(missing::remove);
+      arrivals.add((loop.nowMs() - beganMs) + " ms (groups " + arrived + ")");
       onArrival.accept(arrived);
     }
   }

@@ -2,6 +2,7 @@ package dev.magpie.server.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Documents;
@@ -27,6 +28,9 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private static final long RETRY_AFTER_MS = 50;
   private static final long GIVE_UP_MS = 20_000;
   private static final long PROBLEM_SHOWN_MS = 15_000;
+
+  // After this, an older first index will do: a standby replays while the voters may be electing.
+  private static final long FIRST_INDEX_MS = 30;
 
   private record Problem(String message, long at) {}
 
@@ -103,8 +107,19 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public void expectReads(String log, Mark mark) {
+    manifests.settleByWordOf(log, mark);
+  }
+
+  @Override
   public CompletableFuture<Long> firstIndex(String log) {
-    return manifests.read(log).thenApply(known -> known.manifest().firstIndex());
+    Manifest known = manifests.known(log);
+    CompletableFuture<Long> read =
+        manifests.read(log).thenApply(now -> now.manifest().firstIndex());
+    return known.open() == null
+        ? read
+        : read.exceptionally(failure -> known.firstIndex())
+            .completeOnTimeout(known.firstIndex(), FIRST_INDEX_MS, MILLISECONDS);
   }
 
   @Override

@@ -14,6 +14,9 @@ public interface LogWriter {
    */
   CompletableFuture<Void> append(byte[] entry);
 
+  /** Thread-safe. */
+  Mark mark();
+
   /** False while disks are so full that only the few entries which free space should be written. */
   boolean hasRoom();
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
@@ -19,6 +20,7 @@ final class Manifests {
   private final Map<String, Versioned> newest = new ConcurrentHashMap<>();
   // Invariant: the newest manifest seen is right about where each index below this one lives.
   private final Map<String, Long> settledBelow = new ConcurrentHashMap<>();
+  private final Set<String> refreshing = ConcurrentHashMap.newKeySet();
 
   Manifests(Documents documents) {
     this.documents = documents;
@@ -60,6 +62,18 @@ final class Manifests {
   /** For a writer on this node, whose segments are known here without asking. */
   void settle(String log, long end) {
     settledBelow.merge(log, end, Math::max);
+  }
+
+  /**
+   * For a writer elsewhere. A manifest that ends with the writer's segment is right about all that
+   * the writer has called durable. Any other is read again, in time for a later mark.
+   */
+  void settleByWordOf(String log, Mark mark) {
+    if (known(log).openLedger() == mark.segment()) {
+      settle(log, mark.end());
+    } else if (refreshing.add(log)) {
+      read(log).whenComplete((now, failure) -> refreshing.remove(log));
+    }
   }
 
   /** Compare-and-set. After a failure it may have taken effect. */

@@ -65,6 +65,7 @@ final class SegmentWriter implements LogWriter {
   private volatile @Nullable LogException failure;
   private volatile boolean hasRoom;
   private volatile int copies;
+  private volatile Mark mark;
 
   SegmentWriter(Context context, String log, Segment segment, LedgerWriter ledger) {
     this.context = context;
@@ -73,6 +74,7 @@ final class SegmentWriter implements LogWriter {
     this.reported = start;
     this.maxAge = context.settings().segmentAge().apply(log);
     this.current = new Open(segment, ledger);
+    this.mark = new Mark(start, segment.ledger());
     this.hasRoom = ledger.hasRoom();
     this.copies = ledger.reachedMembers();
     this.ticker =
@@ -95,6 +97,11 @@ final class SegmentWriter implements LogWriter {
       return Futures.failure("the log store is closed");
     }
     return append.durable();
+  }
+
+  @Override
+  public Mark mark() {
+    return mark;
   }
 
   @Override
@@ -145,6 +152,7 @@ final class SegmentWriter implements LogWriter {
       pending.remove().durable().complete(null);
       ticksWithoutProgress = 0;
     }
+    mark = new Mark(reported, current.segment().ledger());
     if (current.ledger().isFenced() || (next != null && next.ledger().isFenced())) {
       fail("was taken over");
     }

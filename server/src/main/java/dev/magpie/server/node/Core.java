@@ -4,7 +4,9 @@ import dev.magpie.server.Context;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.fold.Folder;
 import dev.magpie.server.ingest.Ingest;
+import dev.magpie.server.log.Mark;
 import dev.magpie.server.placement.Keeper;
+import dev.magpie.server.placement.Readiness;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.placement.Weigher;
 import dev.magpie.server.publish.Publisher;
@@ -16,6 +18,7 @@ import dev.magpie.server.shard.Replays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** All of a node's protocol logic, wired up and running. It does no I/O of its own. */
@@ -49,13 +52,14 @@ public final class Core {
       Loop rollupLoop,
       RegionRegistry regions,
       boolean ownsShards,
+      Readiness readiness,
       long resultsRetentionMs) {
     this.context = context;
     this.control = control;
     this.groupLoops = groupLoops;
     logs = Context.logsOf(context.layout());
     feed = new ResultFeed(context, control, resultsRetentionMs);
-    groups = new Groups(context, feed::latest);
+    groups = new Groups(context, control, feed::latest);
     ingest = new Ingest(context, groupLoops, groups, regions);
     replays = new Replays(context, control);
     rollups = new Rollups(context, rollupLoop, feed);
@@ -64,16 +68,7 @@ public final class Core {
     if (ownsShards) {
       Weigher.start(context, control, groups::eventsOf);
     }
-    keeper =
-        ownsShards
-            ? new Keeper(
-                context,
-                control,
-                logs,
-                this::beginTenure,
-                () -> feed.hasNewsWithin(CHEAP_MOVE_MS),
-                feed::probeStorage)
-            : null;
+    keeper = ownsShards ? new Keeper(context, control, logs, readiness, new Duties()) : null;
   }
 
   public Context context() {
@@ -101,19 +96,40 @@ public final class Core {
     return keeper;
   }
 
-  private Tenure beginTenure(String log, long epoch) {
-    if (log.equals(Context.RESULTS_LOG)) {
-      Tenure tenure = new Tenure(log, epoch, control);
-      Publisher.start(context, tenure, feed);
-      rollups.accompany(tenure);
+  private final class Duties implements Keeper.Duties {
+    @Override
+    public Tenure beginTenure(String log, long epoch) {
+      if (log.equals(Context.RESULTS_LOG)) {
+        Tenure tenure = new Tenure(log, epoch, control);
+        Publisher.start(context, tenure, feed);
+        rollups.accompany(tenure);
+        return tenure;
+      }
+      groupTenures.removeIf(Tenure::hasEnded);
+      Loop leastBusy =
+          groupLoops.stream().min(Comparator.comparing(Core.this::groupsOn)).orElseThrow();
+      Tenure tenure = new Tenure(log, epoch, leastBusy);
+      groupTenures.add(tenure);
+      groups.start(logs.indexOf(log), tenure);
       return tenure;
     }
-    groupTenures.removeIf(Tenure::hasEnded);
-    Loop leastBusy = groupLoops.stream().min(Comparator.comparing(this::groupsOn)).orElseThrow();
-    Tenure tenure = new Tenure(log, epoch, leastBusy);
-    groupTenures.add(tenure);
-    groups.start(logs.indexOf(log), tenure);
-    return tenure;
+
+    @Override
+    public CompletableFuture<?> catchUp(String log, Mark mark) {
+      return log.equals(Context.RESULTS_LOG)
+          ? CompletableFuture.completedFuture(null)
+          : groups.catchUp(logs.indexOf(log), mark);
+    }
+
+    @Override
+    public boolean isCheapToMove() {
+      return feed.hasNewsWithin(CHEAP_MOVE_MS);
+    }
+
+    @Override
+    public CompletableFuture<?> probeStorage() {
+      return feed.probeStorage();
+    }
   }
 
   private long groupsOn(Loop loop) {

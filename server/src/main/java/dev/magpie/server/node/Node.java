@@ -13,6 +13,7 @@ import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
 import dev.magpie.server.placement.Keeper;
+import dev.magpie.server.placement.Readiness;
 import dev.magpie.server.runtime.EventLoops;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.NettyPeers;
@@ -134,6 +135,7 @@ public final class Node implements AutoCloseable {
             loop("rollup"),
             member.regions(),
             config.has(Role.SHARD),
+            Readiness.valueOf(System.getProperty("standby", "EARLY")),
             config.resultsRetentionMs());
     services.begin(new Services.Joined(member, storage, core));
     LOG.info("{} has joined, and listens at {}", config.id(), config.url());

@@ -157,7 +157,8 @@ final class Holdings {
             trouble = tenure.whyStalled();
           }
           states.add(
-              new LogState(log, tenure.epoch(), stuck || poorLink, tenure.copies(), trouble));
+              new LogState(
+                  log, tenure.epoch(), stuck || poorLink, tenure.copies(), trouble, tenure.mark()));
         });
     return states;
   }

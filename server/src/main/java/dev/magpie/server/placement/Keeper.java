@@ -3,15 +3,14 @@ package dev.magpie.server.placement;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.log.Mark;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +23,8 @@ public final class Keeper {
   /**
    * An owner asks another node to take one of its logs. An urgent offer suits even an unfit one.
    */
-  public record Offer(String log, long epoch, boolean urgent) implements Peers.Request<Considered> {
+  public record Offer(String log, long epoch, boolean urgent, @Nullable Mark mark)
+      implements Peers.Request<Considered> {
     @Override
     public Class<Considered> replyType() {
       return Considered.class;
@@ -33,6 +33,20 @@ public final class Keeper {
 
   /** The owner learns the outcome from its view. */
   public record Considered() {}
+
+  /** What the node does with logs. Called on the keeper's loop. */
+  public interface Duties {
+    Tenure beginTenure(String log, long epoch);
+
+    /** Does, up to the mark, the replay that a tenure would begin with. May be called often. */
+    CompletableFuture<?> catchUp(String log, Mark mark);
+
+    /** True just after a result, when a new owner has the least to replay. */
+    boolean isCheapToMove();
+
+    /** Makes a small read from a log. */
+    CompletableFuture<?> probeStorage();
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
 
@@ -48,8 +62,7 @@ public final class Keeper {
   private final Context context;
   private final Loop loop;
   private final List<String> logs;
-  private final BooleanSupplier cheapToMove;
-  private final Supplier<CompletableFuture<?>> storageProbe;
+  private final Duties duties;
   private final Holdings holdings;
   private final Standby standby;
   private final long startMs;
@@ -60,27 +73,14 @@ public final class Keeper {
   private boolean stopped;
   private volatile List<LogState> states = List.of();
 
-  /**
-   * Starts at once.
-   *
-   * @param starter begins a tenure of a log at an epoch
-   * @param cheapToMove true just after a result, when a new owner has the least to replay
-   * @param storageProbe makes a small read from a log
-   */
-  public Keeper(
-      Context context,
-      Loop loop,
-      List<String> logs,
-      BiFunction<String, Long, Tenure> starter,
-      BooleanSupplier cheapToMove,
-      Supplier<CompletableFuture<?>> storageProbe) {
+  /** Starts at once. */
+  public Keeper(Context context, Loop loop, List<String> logs, Readiness readiness, Duties duties) {
     this.context = context;
     this.loop = loop;
     this.logs = logs;
-    this.cheapToMove = cheapToMove;
-    this.storageProbe = storageProbe;
-    this.holdings = new Holdings(context.self(), loop, starter);
-    this.standby = new Standby(context, loop);
+    this.duties = duties;
+    this.holdings = new Holdings(context.self(), loop, duties::beginTenure);
+    this.standby = new Standby(context, loop, readiness, duties::catchUp);
     this.startMs = loop.nowMs();
     this.placement = new Placement(context.directory().view(), logs);
     context
@@ -138,7 +138,7 @@ public final class Keeper {
       standby.tick(placement, logs, holdings.isFit()).forEach(log -> claim(log, "its owner fails"));
       claimUnowned();
     }
-    if (leaving || cheapToMove.getAsBoolean()) {
+    if (leaving || duties.isCheapToMove()) {
       states.forEach(this::offerIfMisplaced);
     }
     if (leaving && (states.isEmpty() || Placement.candidates(placement.view()).isEmpty())) {
@@ -174,7 +174,7 @@ public final class Keeper {
         .ifPresent(
             target -> {
               holdings.markOffered(state.log());
-              Offer offer = new Offer(state.log(), state.epoch(), leaving);
+              Offer offer = new Offer(state.log(), state.epoch(), leaving, state.mark());
               context.peers().ask(target.peerAddress(), offer, OFFER_TIMEOUT_MS);
             });
   }
@@ -186,7 +186,7 @@ public final class Keeper {
     } else if (holdings.isFit()) {
       long startedMs = loop.nowMs();
       loop.after(
-          storageProbe.get(),
+          duties.probeStorage(),
           read -> {
             if (loop.nowMs() - startedMs <= PROMPT_PROBE_MS) {
               accept(offer);
@@ -196,18 +196,33 @@ public final class Keeper {
     }
   }
 
+  /** Replays first, while the owner still serves. */
   private void accept(Offer offer) {
+    Runnable take =
+        () -> {
+          if (stands(offer)) {
+            claim(offer.log(), "its owner offers it");
+          }
+        };
+    if (offer.mark() == null) {
+      take.run();
+    } else if (stands(offer)) {
+      context.logs().expectReads(offer.log(), offer.mark());
+      loop.after(
+          duties.catchUp(offer.log(), offer.mark()), done -> take.run(), failed -> take.run());
+    }
+  }
+
+  private boolean stands(Offer offer) {
     if (stopped) {
-      return;
+      return false;
     }
     followView();
     boolean current = placement.view().epochOf(offer.log()) == offer.epoch();
     // Two owners that planned at different moments may both have chosen this node.
     boolean wanted =
         offer.urgent() || placement.targetOf(offer.log()).filter(this::isSelf).isPresent();
-    if (current && wanted && !leaving) {
-      claim(offer.log(), "its owner offers it");
-    }
+    return current && wanted && !leaving;
   }
 
   private void claim(String log, String reason) {

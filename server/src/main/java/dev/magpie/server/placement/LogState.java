@@ -1,5 +1,6 @@
 package dev.magpie.server.placement;
 
+import dev.magpie.server.log.Mark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +8,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stuck whether a standby should try its luck
  * @param trouble why it is not being served well, if it is not
+ * @param mark absent until the log is taken over
  */
 public record LogState(
-    String log, long epoch, boolean stuck, int copies, @Nullable String trouble) {}
+    String log,
+    long epoch,
+    boolean stuck,
+    int copies,
+    @Nullable String trouble,
+    @Nullable Mark mark) {}

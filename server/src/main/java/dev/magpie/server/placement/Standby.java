@@ -2,6 +2,7 @@ package dev.magpie.server.placement;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.log.Mark;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,10 +76,14 @@ final class Standby {
   private static final class Ward {
     long epoch;
     long attendedMs;
+    boolean first;
+    @Nullable Mark mark;
   }
 
   private final Context context;
   private final Loop loop;
+  private final Readiness readiness;
+  private final BiConsumer<String, Mark> catchUp;
   private final Map<String, Watch> owners = new HashMap<>();
   private final Map<String, Ward> wards = new HashMap<>();
   // Advances by ticks, not by the clock: what this node missed while paused is not others' silence.
@@ -87,7 +93,9 @@ final class Standby {
   private long lastTickMs;
   private final OwnLink ownLink = new OwnLink();
 
-  Standby(Context context, Loop loop) {
+  Standby(Context context, Loop loop, Readiness readiness, BiConsumer<String, Mark> catchUp) {
+    this.readiness = readiness;
+    this.catchUp = catchUp;
     this.context = context;
     this.loop = loop;
     this.lastTickMs = loop.nowMs();
@@ -127,6 +135,10 @@ final class Standby {
         ward.epoch = placement.view().epochOf(log);
         ward.attendedMs = watchedMs;
       }
+      ward.first = rank == 0;
+      if (ward.first && ward.mark != null && shouldCatchUp(ward, owner)) {
+        catchUp.accept(log, ward.mark);
+      }
       if (shouldClaim(ward, owner, rank, fit, placement)) {
         abandoned.add(log);
       }
@@ -159,6 +171,14 @@ final class Standby {
     return ownLink.isPoor(loop.nowMs());
   }
 
+  private boolean shouldCatchUp(Ward ward, Member owner) {
+    return switch (readiness) {
+      case REPLAY -> false;
+      case EARLY -> watchedMs - ward.attendedMs >= patienceFor(owner) / 2;
+      case FOLLOW -> true;
+    };
+  }
+
   private boolean shouldClaim(Ward ward, Member owner, int rank, boolean fit, Placement placement) {
     Watch watch = watchOf(owner);
     long turnMs = PATIENCE_MS * (fit ? rank : rank + 1);
@@ -168,7 +188,7 @@ final class Standby {
       boolean calm = patienceWith(context.self()) == PATIENCE_MS;
       return fit && calm && watchedMs - ward.attendedMs > 2 * PATIENCE_MS + turnMs;
     }
-    long patienceMs = Math.max(patienceWith(owner.id()), patienceWith(context.self()));
+    long patienceMs = patienceFor(owner);
     boolean witnessed = watchedMs - PATIENCE_MS < watch.silenceWitnessedMs;
     if (!witnessed && placement.view().present().contains(owner.id())) {
       // If all who have a session seem silent, the fault is here. If they are dead, it soon shows.
@@ -178,6 +198,10 @@ final class Standby {
     }
     return Math.min(silentMs, watchedMs - ward.attendedMs)
         > patienceMs + turnMs + (witnessed ? 0 : UNWITNESSED_PATIENCE_MS);
+  }
+
+  private long patienceFor(Member owner) {
+    return Math.max(patienceWith(owner.id()), patienceWith(context.self()));
   }
 
   private long patienceWith(String node) {
@@ -233,6 +257,10 @@ final class Standby {
       Ward ward = wards.get(state.log());
       if (ward != null && !state.stuck() && state.epoch() >= ward.epoch) {
         ward.attendedMs = watchedMs;
+      }
+      if (ward != null && ward.first && state.mark() != null) {
+        ward.mark = state.mark();
+        context.logs().expectReads(state.log(), state.mark());
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.magpie.server.placement;
 
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.log.Mark;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import java.util.ArrayDeque;
@@ -233,6 +234,11 @@ public final class Tenure {
 
   String whyStalled() {
     return Objects.requireNonNullElse(hindrance, "its entries are slow to become durable");
+  }
+
+  @Nullable Mark mark() {
+    LogWriter taken = writer;
+    return taken == null ? null : taken.mark();
   }
 
   int copies() {

@@ -37,6 +37,7 @@ public final class Publisher {
   /** A gap this long between ticks means that the publisher was away, not the shards. */
   private static final long PAUSED_MS = 1000;
 
+  private static final long LATE_MS = 500;
   private static final long TRIM_PAUSE_MS = 600_000;
 
   private record Prepared(byte[] json, SummaryRef summary) {}
@@ -153,11 +154,20 @@ public final class Publisher {
           if (window != context.firstWindow() + tenure.nextIndex()) {
             throw new IllegalStateException("window " + window + " is out of order");
           }
+          explainIfLate(gathering);
           tenure.append(
               ResultFeed.entryOf(window, json, prepared.summary()), () -> feed.learn(window, json));
           folding = false;
           tick();
         });
+  }
+
+  private void explainIfLate(Gathering gathering) {
+    long ageMs = context.timeMs() - layout.endOf(gathering.window());
+    // Not for each window of a backlog.
+    if (ageMs > context.settings().graceMs() + LATE_MS && ageMs < layout.windowMs()) {
+      LOG.info("Window {} ended {} ms ago. {}", gathering.window(), ageMs, gathering.account());
+    }
   }
 
   /** The result and the summary come from one root, and the summary is stored meanwhile. */

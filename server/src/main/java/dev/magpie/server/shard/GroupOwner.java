@@ -50,7 +50,7 @@ final class GroupOwner {
   private volatile long lastAppendMs;
 
   /** {@code published} gives the latest window that this node knows to have a result. */
-  GroupOwner(Context context, int group, Tenure tenure, LongSupplier published) {
+  GroupOwner(Context context, int group, Tenure tenure, Follower follower, LongSupplier published) {
     this.context = context;
     this.layout = context.layout();
     this.tenure = tenure;
@@ -59,7 +59,7 @@ final class GroupOwner {
     this.published = published;
     this.inbox = new Inbox(this::scheduleSave);
     this.lastAppendMs = loop.nowMs();
-    loop.execute(() -> start(group));
+    loop.execute(() -> start(follower));
   }
 
   /**
@@ -108,7 +108,7 @@ final class GroupOwner {
         loop);
   }
 
-  private void start(int group) {
+  private void start(Follower follower) {
     tenure.atEnd(
         () -> {
           serving.completeExceptionally(moved());
@@ -118,9 +118,7 @@ final class GroupOwner {
         context.logs(),
         () -> {
           long graceEndMs = loop.nowMs() + context.settings().graceMs();
-          tenure.after(
-              GroupState.recover(context, group, log, tenure),
-              state -> new Serving(state, graceEndMs).begin());
+          tenure.after(follower.finish(tenure), state -> new Serving(state, graceEndMs).begin());
         });
   }
 
@@ -248,7 +246,7 @@ final class GroupOwner {
 
     private void append(List<Batch> batches, OpenWindows open) {
       Entry entry = state.entryOf(batches, open);
-      tenure.append(entry.toBytes(), () -> state.summarise(entry.columns(), entry, open.oldest()));
+      tenure.append(entry.toBytes(), () -> state.summarise(entry.columns(), entry));
     }
 
     private void sealBelow(long window) {

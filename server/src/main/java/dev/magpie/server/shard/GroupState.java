@@ -4,14 +4,11 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.Context;
-import dev.magpie.server.placement.Tenure;
 import dev.magpie.summary.FoldSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * What a group's log implies: the saved batches, the open windows and their summaries. It makes the
@@ -25,64 +22,57 @@ final class GroupState {
   private final Context context;
   private final FoldSettings foldSettings;
   private final int group;
-  private final Sessions sessions;
+
   private final NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
+  // Invariant: the windows from this one on have all their durable events in the recorders.
+  private long recordedFrom;
+  private Sessions sessions;
   private long oldestOpen;
   private long reached;
   private long checkpoint;
 
-  private GroupState(Context context, int group) {
+  /** Empty, and will summarise the windows from this one on. */
+  GroupState(Context context, int group, long firstWindow) {
     this.context = context;
     this.foldSettings = context.foldSettings();
     this.group = group;
     this.sessions = new Sessions(context.settings());
     this.oldestOpen = context.firstWindow();
     this.reached = oldestOpen;
+    this.recordedFrom = firstWindow;
   }
 
-  /** Rebuilds the state at the end of a log that has just been taken over. */
-  static CompletableFuture<GroupState> recover(
-      Context context, int group, GroupLog log, Tenure tenure) {
-    GroupState state = new GroupState(context, group);
-    long end = tenure.nextIndex();
-    if (end == 0) {
-      return CompletableFuture.completedFuture(state);
-    }
-    return log.entryAt(end - 1)
-        .thenCompose(
-            last -> {
-              state.oldestOpen = last.open().oldest();
-              state.reached = last.reached();
-              state.checkpoint = last.checkpoint();
-              return log.startOf(state.oldestOpen, end);
-            })
-        .thenCompose(
-            firstOpen -> {
-              long from = Math.min(firstOpen, state.checkpoint);
-              return log.scan(from, end).forEach(state.new Replayer(from, tenure)::apply);
-            })
-        .thenApply(done -> state);
-  }
-
-  /** Sessions come from the checkpoint and what follows it; open windows may begin earlier. */
-  private final class Replayer {
-    private final Tenure tenure;
-    private long index;
+  /** Brings the state up to date with the entries of other tenures. */
+  final class Replayer {
+    // The parts of a checkpoint, by index. Those of a torn one are never loaded.
+    private final NavigableMap<Long, byte[]> parts = new TreeMap<>();
+    private long next;
     private boolean checkpointLoaded;
 
-    Replayer(long from, Tenure tenure) {
-      this.index = from;
-      this.tenure = tenure;
+    /** The entries from this index on must hold a whole checkpoint, and the windows to record. */
+    Replayer(long from) {
+      this.next = from;
     }
 
-    void apply(Entry entry) {
-      if (tenure.hasEnded()) {
-        throw new CancellationException();
+    long next() {
+      return next;
+    }
+
+    GroupState state() {
+      return GroupState.this;
+    }
+
+    void apply(Entry entry, long published) {
+      oldestOpen = entry.open().oldest();
+      reached = entry.reached();
+      checkpoint = entry.checkpoint();
+      // Of the sealed windows, only the last is worth its memory, and only until it is published.
+      dropRecordersBelow(published < oldestOpen - 1 ? oldestOpen - 1 : oldestOpen);
+      if (entry.kind() != Entry.Kind.BATCHES) {
+        parts.put(next, entry.items().get(0));
       }
-      tenure.noteProgress();
-      if (index++ >= checkpoint && !checkpointLoaded && entry.kind() != Entry.Kind.BATCHES) {
-        sessions.load(entry.items().get(0));
-        checkpointLoaded = entry.kind() == Entry.Kind.CHECKPOINT_END;
+      if (entry.kind() == Entry.Kind.CHECKPOINT_END) {
+        loadCheckpoint();
       }
       Columns columns = entry.columns();
       for (BatchHead batch : columns.heads()) {
@@ -90,7 +80,18 @@ final class GroupState {
           sessions.add(batch, entry.open());
         }
       }
-      summarise(columns, entry, oldestOpen);
+      summarise(columns, entry);
+      next++;
+    }
+
+    private void loadCheckpoint() {
+      // Otherwise the replay began in the middle of it, and a later one is still to come.
+      if (parts.containsKey(checkpoint)) {
+        sessions = new Sessions(context.settings());
+        parts.tailMap(checkpoint).values().forEach(sessions::load);
+        checkpointLoaded = true;
+      }
+      parts.clear();
     }
   }
 
@@ -138,13 +139,18 @@ final class GroupState {
     return entries;
   }
 
-  /** Adds the batches of a durable entry to their windows, from the given one on. */
-  void summarise(Columns columns, Entry entry, long fromWindow) {
-    for (long window = Math.max(fromWindow, entry.open().oldest());
+  /** Adds the batches of a durable entry to their windows. */
+  void summarise(Columns columns, Entry entry) {
+    for (long window = Math.max(recordedFrom, entry.open().oldest());
         window <= entry.reached();
         window++) {
       recorders.computeIfAbsent(window, this::newRecorder).add(columns, entry.open());
     }
+  }
+
+  /** The oldest window that can be released. */
+  long recordedFrom() {
+    return recordedFrom;
   }
 
   /** Gives up the recorder of a window whose seal is durable. */
@@ -154,6 +160,7 @@ final class GroupState {
   }
 
   void dropRecordersBelow(long window) {
+    recordedFrom = Math.max(recordedFrom, window);
     recorders.headMap(window).clear();
   }
 

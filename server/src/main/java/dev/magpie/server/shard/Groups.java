@@ -5,15 +5,19 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.log.Mark;
 import dev.magpie.server.placement.Tenure;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
-/** The groups that this node runs, which may be none. Thread-safe. */
+/** The groups that this node runs, which may be none. Thread-safe, except where it says. */
 public final class Groups {
   /** Asks an owner how far its group is sealed. */
   public record SealedQuery(int group) implements Peers.Request<Sealed> {
@@ -36,14 +40,22 @@ public final class Groups {
 
   public record Saved(boolean saved) {}
 
+  private record Following(Follower follower, long askedMs) {}
+
+  /** A follower that has not been needed for this long is not worth its memory. */
+  private static final long FOLLOWER_IDLE_MS = 3000;
+
   private final Context context;
+  private final Loop loop;
+  private final Map<Integer, Following> followers = new HashMap<>();
   private final LongSupplier published;
   private final AtomicReferenceArray<GroupOwner> owners;
   private final AtomicLongArray events;
 
   /** {@code published} gives the latest window that this node knows to have a result. */
-  public Groups(Context context, LongSupplier published) {
+  public Groups(Context context, Loop loop, LongSupplier published) {
     this.context = context;
+    this.loop = loop;
     this.published = published;
     this.owners = new AtomicReferenceArray<>(context.layout().groups());
     this.events = new AtomicLongArray(context.layout().groups());
@@ -52,11 +64,26 @@ public final class Groups {
     peers.serve(
         SavedQuery.class,
         query -> ask(query.group(), owner -> owner.hasSaved(query.id())).thenApply(Saved::new));
+    loop.repeat(
+        FOLLOWER_IDLE_MS / 4,
+        () -> followers.values().removeIf(one -> loop.nowMs() - one.askedMs() > FOLLOWER_IDLE_MS));
   }
 
-  /** Runs the group until the tenure ends. */
+  /** Replays a group that this node may soon run, as far as the mark. Call on the loop. */
+  public CompletableFuture<?> catchUp(int group, Mark mark) {
+    Follower follower = takeFollower(group);
+    followers.put(group, new Following(follower, loop.nowMs()));
+    return follower.catchUp(mark.end());
+  }
+
+  private Follower takeFollower(int group) {
+    Following following = followers.remove(group);
+    return following == null ? new Follower(context, group, published) : following.follower();
+  }
+
+  /** Runs the group until the tenure ends. Call on the loop. */
   public void start(int group, Tenure tenure) {
-    GroupOwner owner = new GroupOwner(context, group, tenure, published);
+    GroupOwner owner = new GroupOwner(context, group, tenure, takeFollower(group), published);
     owners.set(group, owner);
     tenure.loop().execute(() -> tenure.atEnd(() -> owners.compareAndSet(group, owner, null)));
   }

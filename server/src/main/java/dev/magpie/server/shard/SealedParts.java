@@ -44,8 +44,9 @@ final class SealedParts {
     this.tenure = tenure;
     this.log = log;
     this.state = state;
-    this.sealedBelow = state.oldestOpen();
-    this.sealEnd = tenure.nextIndex();
+    // The replay may have summarised a window that an earlier owner sealed.
+    this.sealedBelow = state.recordedFrom();
+    sealBelow(state.oldestOpen(), tenure.nextIndex());
     tenure.atEnd(
         () -> {
           Refusal moved = Groups.moved(tenure.log());

@@ -2,6 +2,7 @@ package dev.magpie.server.sim;
 
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.log.Mark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,6 +52,9 @@ final class Logs {
       public CompletableFuture<List<byte[]>> read(String log, long from, long to) {
         return call(life, () -> log(log).read((int) from, (int) to));
       }
+
+      @Override
+      public void expectReads(String log, Mark mark) {}
 
       @Override
       public CompletableFuture<Long> firstIndex(String log) {
@@ -170,6 +174,7 @@ final class Logs {
     private final long start;
     private final Queue<byte[]> onOneCopy = new ArrayDeque<>();
     private final Queue<CompletableFuture<Void>> untold = new ArrayDeque<>();
+    private long toldBelow;
     private boolean fenced;
     private boolean failed;
     private boolean torn;
@@ -178,6 +183,7 @@ final class Logs {
       this.log = log;
       this.life = life;
       this.start = log.durable.size();
+      this.toldBelow = start;
     }
 
     @Override
@@ -217,6 +223,7 @@ final class Logs {
 
     private void tellNext() {
       if (!untold.isEmpty()) {
+        toldBelow++;
         untold.remove().complete(null);
       }
     }
@@ -232,6 +239,11 @@ final class Logs {
 
     private void failSoon() {
       life.later(delayMs(life), this::close);
+    }
+
+    @Override
+    public Mark mark() {
+      return new Mark(toldBelow, start);
     }
 
     @Override

@@ -4,10 +4,16 @@ import static dev.magpie.protocol.Durations.FOREVER_MS;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
+import dev.magpie.server.placement.Readiness;
 import java.util.List;
 
 /** The cluster of one run. Its first nodes are the voters; its last may own no shards. */
-record Plan(int nodes, int shardNodes, ClusterSettings settings, long resultsRetentionMs) {
+record Plan(
+    int nodes,
+    int shardNodes,
+    ClusterSettings settings,
+    long resultsRetentionMs,
+    Readiness readiness) {
   static Plan random(Scheduler dice) {
     int nodes = dice.pick(List.of(1, 2, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6));
     int spread = dice.pick(List.of(1, 2, 3, 4));
@@ -25,7 +31,8 @@ record Plan(int nodes, int shardNodes, ClusterSettings settings, long resultsRet
             graceMs,
             dice.pick(List.of(graceMs + 1000, graceMs + 2500, 8000L, FOREVER_MS)),
             dice.pick(List.of(1L, 2000L, 8000L, FOREVER_MS))),
-        dice.pick(List.of(5000L, FOREVER_MS)));
+        dice.pick(List.of(5000L, FOREVER_MS)),
+        dice.pick(List.of(Readiness.values())));
   }
 
   /** The default grace, and eight groups. */
@@ -35,7 +42,8 @@ record Plan(int nodes, int shardNodes, ClusterSettings settings, long resultsRet
         nodes,
         nodes,
         new ClusterSettings(layout, "auto", "auto", 500, partialAfterMs, 60_000),
-        600_000);
+        600_000,
+        Readiness.EARLY);
   }
 
   int voters() {

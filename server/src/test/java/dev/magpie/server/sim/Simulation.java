@@ -126,6 +126,7 @@ final class Simulation {
             life.newLoop(),
             regions,
             life.host.member.has(Role.SHARD),
+            plan.readiness(),
             plan.resultsRetentionMs());
   }
 

@@ -1,0 +1,96 @@
+package dev.magpie.server.shard;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.placement.Tenure;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays a group's log as far as it is told. That can begin while another node still owns the
+ * group, which leaves little to do at a takeover. It reads only durable entries, and those are the
+ * same under every owner. Thread-safe.
+ */
+final class Follower {
+  private final Context context;
+  private final int group;
+  private final GroupLog log;
+  private final LongSupplier published;
+  // Each replay continues the one before. After a failure, the next starts afresh.
+  private CompletableFuture<GroupState.@Nullable Replayer> last =
+      CompletableFuture.completedFuture(null);
+  private volatile @Nullable Tenure tenure;
+
+  Follower(Context context, int group, LongSupplier published) {
+    this.context = context;
+    this.group = group;
+    this.log = new GroupLog(context, group);
+    this.published = published;
+  }
+
+  /** Replays the entries below this index, unless it is still busy with earlier ones. */
+  synchronized CompletableFuture<?> catchUp(long end) {
+    return last.isDone() && end > 0 ? extend(end, true) : last;
+  }
+
+  /** The state at the end of a log that has just been taken over. Must be the last call. */
+  synchronized CompletableFuture<GroupState> finish(Tenure taken) {
+    tenure = taken;
+    return extend(taken.nextIndex(), false).thenApply(GroupState.Replayer::state);
+  }
+
+  private CompletableFuture<GroupState.Replayer> extend(long end, boolean mayBeAhead) {
+    CompletableFuture<GroupState.Replayer> next =
+        last.exceptionally(failure -> null)
+            .thenCompose(
+                replayer ->
+                    replayer == null || (replayer.next() > end && !mayBeAhead)
+                        ? begin(end)
+                        : CompletableFuture.completedFuture(replayer))
+            .thenCompose(
+                replayer ->
+                    log.scan(replayer.next(), end)
+                        .forEach(entry -> apply(entry, replayer))
+                        .thenApply(done -> replayer));
+    last = next.thenApply(replayer -> replayer);
+    return next;
+  }
+
+  private CompletableFuture<GroupState.Replayer> begin(long end) {
+    if (end == 0) {
+      return CompletableFuture.completedFuture(replayer(context.firstWindow(), 0));
+    }
+    return log.entryAt(end - 1)
+        .thenCompose(
+            tail -> {
+              long oldestOpen = tail.open().oldest();
+              // The publisher is probably waiting for the window that was sealed last.
+              return published.getAsLong() < oldestOpen - 1
+                  ? beginAt(oldestOpen - 1, tail, end)
+                      .exceptionallyCompose(trimmed -> beginAt(oldestOpen, tail, end))
+                  : beginAt(oldestOpen, tail, end);
+            });
+  }
+
+  /** Sessions come from the checkpoint and what follows it; a window may begin earlier. */
+  private CompletableFuture<GroupState.Replayer> beginAt(long window, Entry tail, long end) {
+    return log.startOf(window, end)
+        .thenApply(start -> replayer(window, Math.min(start, tail.checkpoint())));
+  }
+
+  private GroupState.Replayer replayer(long window, long index) {
+    return new GroupState(context, group, window).new Replayer(index);
+  }
+
+  private void apply(Entry entry, GroupState.Replayer replayer) {
+    Tenure taken = tenure;
+    if (taken != null) {
+      if (taken.hasEnded()) {
+        throw new CancellationException();
+      }
+      taken.noteProgress();
+    }
+    replayer.apply(entry, published.getAsLong());
+  }
+}
