@@ -20,6 +20,9 @@ public interface Directory {
    */
   CompletableFuture<Boolean> claim(String log, long epoch);
 
+  /** Whether a claim would now be sent. */
+  boolean isInReach();
+
   /** Whether the log's epoch was this one at some instant during the call. Never a stale read. */
   CompletableFuture<Boolean> isCurrent(String log, long epoch);
 

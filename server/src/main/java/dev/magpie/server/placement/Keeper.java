@@ -8,7 +8,9 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +68,7 @@ public final class Keeper {
   private final Holdings holdings;
   private final Standby standby;
   private final long startMs;
+  private final Map<String, Long> unfitUntilMs = new TreeMap<>();
   private final Set<String> claiming = new HashSet<>();
   private final CompletableFuture<Void> emptied = new CompletableFuture<>();
   private Placement placement;
@@ -86,8 +89,7 @@ public final class Keeper {
     context
         .peers()
         .serve(
-            Standby.Ping.class,
-            ping -> CompletableFuture.supplyAsync(() -> new Standby.Pulse(states), loop));
+            Standby.Ping.class, ping -> CompletableFuture.supplyAsync(() -> pulseFor(ping), loop));
     context
         .peers()
         .serve(
@@ -126,6 +128,14 @@ public final class Keeper {
           holdings.endAll();
           states = List.of();
         });
+  }
+
+  private Standby.Pulse pulseFor(Standby.Ping ping) {
+    unfitUntilMs.values().removeIf(untilMs -> untilMs < loop.nowMs());
+    if (ping.unfit() != null) {
+      unfitUntilMs.put(ping.unfit(), loop.nowMs() + 3 * Standby.PING_MS);
+    }
+    return new Standby.Pulse(states, List.copyOf(unfitUntilMs.keySet()));
   }
 
   private void tick() {

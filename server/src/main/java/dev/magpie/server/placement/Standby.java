@@ -7,6 +7,7 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * machine that dies gives no such warning, and is given up as quickly as ever.
  */
 final class Standby {
-  /** Asks a node about its logs. */
-  public record Ping() implements Peers.Request<Pulse> {
+  /** Asks a node about its logs. A standby that is in no state to take one gives its id. */
+  public record Ping(@Nullable String unfit) implements Peers.Request<Pulse> {
     @Override
     public Class<Pulse> replyType() {
       return Pulse.class;
@@ -43,8 +44,12 @@ final class Standby {
     }
   }
 
-  /** No list means that the witness heard nothing either. */
-  public record Pulse(@Nullable List<LogState> logs) {}
+  /**
+   * @param logs absent if the witness heard nothing either
+   * @param unfit the standbys that have lately said so. They go last, so nobody waits for their
+   *     turn
+   */
+  public record Pulse(@Nullable List<LogState> logs, List<String> unfit) {}
 
   static final long PING_MS = 100;
   private static final long PING_TIMEOUT_MS = 2000;
@@ -60,6 +65,9 @@ final class Standby {
 
   private static final long MAX_DELAY_MS = 1200;
 
+  /** An owner that is so much slower than this node is not merely on a busy cluster. */
+  private static final long MAX_INDULGENCE_MS = 900;
+
   /** At each tick; a delay is half forgotten after five seconds. */
   private static final double DELAY_FADING = 0.986;
 
@@ -71,12 +79,13 @@ final class Standby {
     long heardMs;
     long heardDirectlyMs;
     long silenceWitnessedMs = Long.MIN_VALUE;
+    List<String> unfit = List.of();
   }
 
   private static final class Ward {
     long epoch;
     long attendedMs;
-    boolean first;
+    int rank;
     @Nullable Mark mark;
   }
 
@@ -91,6 +100,7 @@ final class Standby {
   // The longest recent round trip to each node; for this node itself, the latest tick.
   private final Map<String, Double> delaysMs = new HashMap<>();
   private long lastTickMs;
+  private long outOfReachMs = Long.MIN_VALUE;
   private final OwnLink ownLink = new OwnLink();
 
   Standby(Context context, Loop loop, Readiness readiness, BiConsumer<String, Mark> catchUp) {
@@ -109,8 +119,8 @@ final class Standby {
             request ->
                 context
                     .peers()
-                    .ask(request.address(), new Ping(), WITNESS_TIMEOUT_MS)
-                    .exceptionally(silence -> new Pulse(null)));
+                    .ask(request.address(), new Ping(null), WITNESS_TIMEOUT_MS)
+                    .exceptionally(silence -> new Pulse(null, List.of())));
   }
 
   /** To be called every {@link #PING_MS}. Returns the logs that this node should claim now. */
@@ -119,27 +129,23 @@ final class Standby {
     delaysMs.replaceAll((node, delayMs) -> delayMs * DELAY_FADING);
     noteDelay(context.self(), loop.nowMs() - lastTickMs - PING_MS);
     lastTickMs = loop.nowMs();
+    if (!context.directory().isInReach()) {
+      outOfReachMs = watchedMs;
+    }
     List<String> abandoned = new ArrayList<>();
     Map<String, Member> watched = new HashMap<>();
     for (String log : logs) {
       Member owner = placement.view().ownerOf(log);
-      int rank =
-          placement.standbysOf(log).stream().map(Member::id).toList().indexOf(context.self());
-      if (owner == null || rank < 0) {
+      Ward ward = owner == null ? null : wardOf(log, owner, placement);
+      if (owner == null || ward == null) {
         wards.remove(log);
         continue;
       }
       watched.put(owner.id(), owner);
-      Ward ward = wards.computeIfAbsent(log, unused -> new Ward());
-      if (ward.epoch != placement.view().epochOf(log)) {
-        ward.epoch = placement.view().epochOf(log);
-        ward.attendedMs = watchedMs;
-      }
-      ward.first = rank == 0;
-      if (ward.first && ward.mark != null && shouldCatchUp(ward, owner)) {
+      if (ward.rank == 0 && ward.mark != null && shouldCatchUp(ward, owner)) {
         catchUp.accept(log, ward.mark);
       }
-      if (shouldClaim(ward, owner, rank, fit, placement)) {
+      if (shouldClaim(ward, owner, fit, placement)) {
         abandoned.add(log);
       }
     }
@@ -153,7 +159,7 @@ final class Standby {
     }
     ownLink.tick(loop.nowMs(), watched.size() >= 2 && patienceWith(context.self()) == PATIENCE_MS);
     owners.keySet().retainAll(watched.keySet());
-    watched.values().forEach(owner -> ping(owner, placement));
+    watched.values().forEach(owner -> ping(owner, placement, fit));
     return abandoned;
   }
 
@@ -171,6 +177,32 @@ final class Standby {
     return ownLink.isPoor(loop.nowMs());
   }
 
+  /**
+   * Null unless this node stands by for the log. Once the owner is silent the ranks stand, though
+   * each claim changes the loads by which they were chosen.
+   */
+  private @Nullable Ward wardOf(String log, Member owner, Placement placement) {
+    long epoch = placement.view().epochOf(log);
+    Ward ward = wards.get(log);
+    boolean known = ward != null && ward.epoch == epoch;
+    if (known && watchedMs - watchOf(owner).heardMs >= SUSPECT_MS) {
+      return ward;
+    }
+    List<String> line =
+        new ArrayList<>(placement.standbysOf(log).stream().map(Member::id).toList());
+    if (!line.contains(context.self())) {
+      return null;
+    }
+    ward = wards.computeIfAbsent(log, unused -> new Ward());
+    if (!known) {
+      ward.epoch = epoch;
+      ward.attendedMs = watchedMs;
+    }
+    line.sort(Comparator.comparing(watchOf(owner).unfit::contains));
+    ward.rank = line.indexOf(context.self());
+    return ward;
+  }
+
   private boolean shouldCatchUp(Ward ward, Member owner) {
     return switch (readiness) {
       case REPLAY -> false;
@@ -179,9 +211,15 @@ final class Standby {
     };
   }
 
-  private boolean shouldClaim(Ward ward, Member owner, int rank, boolean fit, Placement placement) {
+  private boolean shouldClaim(Ward ward, Member owner, boolean fit, Placement placement) {
     Watch watch = watchOf(owner);
-    long turnMs = PATIENCE_MS * (fit ? rank : rank + 1);
+    boolean keepsItsTurn = fit || watch.unfit.contains(context.self());
+    long turnMs = PATIENCE_MS * (keepsItsTurn ? ward.rank : ward.rank + 1);
+    // While the voters elect a leader, those ahead cannot claim. They have replayed, and we have
+    // not.
+    if (ward.rank > 0 && outOfReachMs > watchedMs - turnMs) {
+      return false;
+    }
     long silentMs = watchedMs - watch.heardMs;
     if (silentMs < PATIENCE_MS) {
       // The owner is alive, so this node must be able to do better.
@@ -201,7 +239,8 @@ final class Standby {
   }
 
   private long patienceFor(Member owner) {
-    return Math.max(patienceWith(owner.id()), patienceWith(context.self()));
+    long ownMs = patienceWith(context.self());
+    return Math.max(ownMs, Math.min(patienceWith(owner.id()), ownMs + MAX_INDULGENCE_MS));
   }
 
   private long patienceWith(String node) {
@@ -223,12 +262,12 @@ final class Standby {
         });
   }
 
-  private void ping(Member owner, Placement placement) {
+  private void ping(Member owner, Placement placement, boolean fit) {
     Watch watch = watchOf(owner);
     Peers peers = context.peers();
     long sentMs = loop.nowMs();
     loop.after(
-        peers.ask(owner.peerAddress(), new Ping(), PING_TIMEOUT_MS),
+        peers.ask(owner.peerAddress(), new Ping(fit ? null : context.self()), PING_TIMEOUT_MS),
         pulse -> {
           noteDelay(owner.id(), loop.nowMs() - sentMs);
           ownLink.replied(loop.nowMs(), loop.nowMs() - sentMs);
@@ -253,12 +292,13 @@ final class Standby {
       return;
     }
     watch.heardMs = watchedMs;
+    watch.unfit = pulse.unfit();
     for (LogState state : pulse.logs()) {
       Ward ward = wards.get(state.log());
       if (ward != null && !state.stuck() && state.epoch() >= ward.epoch) {
         ward.attendedMs = watchedMs;
       }
-      if (ward != null && ward.first && state.mark() != null) {
+      if (ward != null && ward.rank == 0 && state.mark() != null) {
         ward.mark = state.mark();
         context.logs().expectReads(state.log(), state.mark());
       }

@@ -91,6 +91,11 @@ final class StorageCluster implements AutoCloseable {
     }
 
     @Override
+    public boolean isInReach() {
+      return true;
+    }
+
+    @Override
     public CompletableFuture<Boolean> isCurrent(String log, long epoch) {
       throw new UnsupportedOperationException();
     }

@@ -67,9 +67,7 @@ class FailureScenariosTest {
   @RepeatedTest(SEEDS)
   void nodesWithoutShardsAreWitnessesToo() {
     Plan small = Plan.of(3, 1000, 8000);
-    Simulation world =
-        settled(
-            seed, new Plan(8, 2, small.settings(), small.resultsRetentionMs(), small.readiness()));
+    Simulation world = settled(seed, new Plan(8, 2, small.settings(), small.resultsRetentionMs()));
     world.hosts.get(seed % 2).crash();
     assertCompleteFor(world, 10_000, FRESH_MS);
   }

@@ -161,6 +161,11 @@ final class Metadata {
     }
 
     @Override
+    public boolean isInReach() {
+      return isReachableFrom(life.host);
+    }
+
+    @Override
     public CompletableFuture<Boolean> isCurrent(String log, long epoch) {
       return call(losesReply(), () -> truth.epochOf(log) == epoch);
     }

@@ -14,6 +14,10 @@ record Plan(
     ClusterSettings settings,
     long resultsRetentionMs,
     Readiness readiness) {
+  Plan(int nodes, int shardNodes, ClusterSettings settings, long resultsRetentionMs) {
+    this(nodes, shardNodes, settings, resultsRetentionMs, Readiness.EARLY);
+  }
+
   static Plan random(Scheduler dice) {
     int nodes = dice.pick(List.of(1, 2, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6));
     int spread = dice.pick(List.of(1, 2, 3, 4));
@@ -42,8 +46,7 @@ record Plan(
         nodes,
         nodes,
         new ClusterSettings(layout, "auto", "auto", 500, partialAfterMs, 60_000),
-        600_000,
-        Readiness.EARLY);
+        600_000);
   }
 
   int voters() {

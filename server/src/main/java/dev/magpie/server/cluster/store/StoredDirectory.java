@@ -63,6 +63,11 @@ final class StoredDirectory implements Directory {
   }
 
   @Override
+  public boolean isInReach() {
+    return store.connected();
+  }
+
+  @Override
   public CompletableFuture<Boolean> isCurrent(String log, long epoch) {
     return store.readLatest(OWNERS + "/" + log).thenApply(entry -> entry.version() + 1L == epoch);
   }
