@@ -2,7 +2,9 @@ package dev.magpie.cli;
 
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Part;
+import dev.magpie.lab.load.Surges;
 import dev.magpie.lab.traffic.Mix;
+import dev.magpie.protocol.Durations;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -44,9 +46,17 @@ final class TrafficOptions {
       description = "The share of events for merchants that are seen only once (0).")
   private double newKeyShare = Mix.REFERENCE.newKeyShare();
 
+  @Option(
+      names = "--surge-every",
+      paramLabel = "D",
+      description =
+          "For a quarter of each such time, triples the rate, and gives 60%% to a new merchant.")
+  private @Nullable String surgeEvery;
+
   LoadPlan plan(Part part) {
+    Surges surges = surgeEvery == null ? Surges.NONE : new Surges(Durations.parseMs(surgeEvery));
     Mix mix = new Mix(sources, Mix.REFERENCE.regions(), merchants, exponent, hotShare, newKeyShare);
-    return new LoadPlan(LoadPlan.parseRate(rate), mix, seed == null ? newSeed : seed, part);
+    return new LoadPlan(LoadPlan.parseRate(rate), mix, seed == null ? newSeed : seed, part, surges);
   }
 
   void demandSeedFor(Part part) {

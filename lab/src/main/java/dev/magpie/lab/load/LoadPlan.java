@@ -6,13 +6,17 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Generated load. The rate, in events a second, and the mix are those of all parts together. */
-public record LoadPlan(long rate, Mix mix, long seed, Part part) {
+public record LoadPlan(long rate, Mix mix, long seed, Part part, Surges surges) {
   private static final Pattern RATE = Pattern.compile("(\\d{1,10}(?:\\.\\d{1,6})?)([km]?)");
 
   public LoadPlan {
     if (rate < 1) {
       throw new IllegalArgumentException("the rate must be at least one event a second");
     }
+  }
+
+  public LoadPlan(long rate, Mix mix, long seed, Part part) {
+    this(rate, mix, seed, part, Surges.NONE);
   }
 
   /** Reads {@code 3000000}, {@code 500k} or {@code 1.5M}. */
@@ -26,6 +30,6 @@ public record LoadPlan(long rate, Mix mix, long seed, Part part) {
   }
 
   public LoadPlan withRate(long eventsPerSecond) {
-    return new LoadPlan(eventsPerSecond, mix, seed, part);
+    return new LoadPlan(eventsPerSecond, mix, seed, part, surges);
   }
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records generated events on a fixed schedule. The loop is open: an event carries the time at
@@ -28,6 +29,7 @@ public final class Pacer implements AutoCloseable {
     final double eventsPerTick;
     // The fraction of an event that earlier ticks left over.
     double owed;
+    long sent;
 
     Source(int index, MagpieClient client, Traffic traffic, long rate) {
       this.index = index;
@@ -39,14 +41,17 @@ public final class Pacer implements AutoCloseable {
       owed = index * 0.6180339887 % 1;
     }
 
-    int tick(long startMs, double share) {
-      owed += share * eventsPerTick;
+    /** There is a newcomer during a surge. */
+    int tick(long startMs, double share, @Nullable String newcomer) {
+      owed += share * eventsPerTick * (newcomer == null ? 1 : Surges.FACTOR);
       int count = (int) owed;
       owed -= count;
       for (long i = 0; i < count; i++) {
         events.next(index);
         long timeMs = startMs + (2 * i + 1) * TICK_MS / (2L * count);
-        client.record(timeMs, events.merchant(), events.region(), events.latencyUs());
+        String merchant =
+            newcomer != null && Surges.isNewcomers(sent++) ? newcomer : events.merchant();
+        client.record(timeMs, merchant, events.region(), events.latencyUs());
       }
       return count;
     }
@@ -54,6 +59,8 @@ public final class Pacer implements AutoCloseable {
 
   private final List<Source> sources = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
+  private final Traffic traffic;
+  private final Surges surges;
   private final int threadCount;
   private final LongAdder generated = new LongAdder();
   private final AtomicLong lagMs = new AtomicLong();
@@ -61,15 +68,17 @@ public final class Pacer implements AutoCloseable {
 
   /** Adds the plan's sources to the fleet, and waits for them to connect. */
   public Pacer(LoadPlan plan, Fleet fleet) throws InterruptedException {
-    Traffic traffic = new Traffic(plan.mix(), plan.seed());
+    traffic = new Traffic(plan.mix(), plan.seed());
+    surges = plan.surges();
     int[] mine = IntStream.range(0, plan.mix().sources()).filter(plan.part()::has).toArray();
     double share = IntStream.of(mine).mapToDouble(traffic::sourceShare).sum();
     for (int i : mine) {
       MagpieClient client = fleet.add(traffic.sourceName(i), traffic.sourceShare(i) / share);
       sources.add(new Source(i, client, traffic, plan.rate()));
     }
+    long peakRate = plan.rate() * (surges.equals(Surges.NONE) ? 1 : Surges.FACTOR);
     int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-    threadCount = (int) Math.min(most, 1 + (long) (plan.rate() * share) / RATE_PER_THREAD);
+    threadCount = (int) Math.min(most, 1 + (long) (peakRate * share) / RATE_PER_THREAD);
     fleet.awaitConnected();
   }
 
@@ -128,10 +137,12 @@ public final class Pacer implements AutoCloseable {
     try {
       for (long tickMs = startMs; tickMs < endMs && !stopped; tickMs += TICK_MS) {
         lagMs.accumulateAndGet(WallClock.sleepUntil(tickMs + TICK_MS), Math::max);
+        String newcomer =
+            surges.isOnAt(tickMs) ? traffic.merchantName(surges.newcomerRankAt(tickMs)) : null;
         long count = 0;
         double due = share.applyAsDouble(tickMs);
         for (Source source : slice) {
-          count += source.tick(tickMs, due);
+          count += source.tick(tickMs, due, newcomer);
         }
         generated.add(count);
       }

@@ -5,6 +5,7 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.placement.Readiness;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ final class ConfigReader {
     file.only(
         ENDPOINT_KEYS
             + " machine zone roles data_dir listen insecure voters zookeeper security storage cluster"
-            + " otlp");
+            + " otlp standby");
     Table storage = file.table("storage").only("copies max_bytes replace_after bookkeeper");
     Table cluster =
         file.table("cluster")
@@ -47,6 +48,7 @@ final class ConfigReader {
         file.has("roles")
             ? Set.copyOf(file.list("roles", ConfigReader::role))
             : NodeConfig.possibleRoles(self, voters, bookkeeper),
+        file.parsed("standby", ConfigReader::readiness, Readiness.EARLY),
         folder.resolve(file.text("data_dir")),
         file.text("listen", self.host()),
         file.flag("insecure"),
@@ -133,14 +135,21 @@ final class ConfigReader {
         otlp.text("source_attribute", SpanAttributes.DEFAULT.source()));
   }
 
+  private static Readiness readiness(String name) {
+    return named(Readiness.values(), name, "early, follow or replay");
+  }
+
   private static Role role(String name) {
-    for (Role role : Role.values()) {
-      if (role.name().toLowerCase(Locale.ROOT).equals(name)) {
-        return role;
+    return named(Role.values(), name, "ingest, shard, storage, voter or api");
+  }
+
+  private static <E extends Enum<E>> E named(E[] choices, String name, String expected) {
+    for (E choice : choices) {
+      if (choice.name().toLowerCase(Locale.ROOT).equals(name)) {
+        return choice;
       }
     }
-    throw new IllegalArgumentException(
-        "'" + name + "' is not ingest, shard, storage, voter or api");
+    throw new IllegalArgumentException("'" + name + "' is not " + expected);
   }
 
   private static long bytes(String text) {

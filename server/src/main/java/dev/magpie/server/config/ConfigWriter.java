@@ -19,6 +19,7 @@ final class ConfigWriter {
     out.endpoint(config.self());
     out.text("machine", config.machine());
     out.text("zone", config.zone());
+    out.text("standby", config.standby().name().toLowerCase(Locale.ROOT));
     out.bare(
         "roles",
         config.roles().stream()

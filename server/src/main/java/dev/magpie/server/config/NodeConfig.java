@@ -4,6 +4,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.placement.Readiness;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -29,6 +30,7 @@ public record NodeConfig(
     String machine,
     @Nullable String zone,
     Set<Role> roles,
+    Readiness standby,
     Path dataDir,
     String listen,
     boolean insecure,
@@ -94,6 +96,7 @@ public record NodeConfig(
         self.id(),
         null,
         possibleRoles(self, voters, null),
+        Readiness.EARLY,
         dataDir,
         self.host(),
         false,
@@ -117,6 +120,7 @@ public record NodeConfig(
         machine,
         zone,
         roles,
+        standby,
         dataDir,
         listen,
         zookeeper != null || bookkeeper != null,

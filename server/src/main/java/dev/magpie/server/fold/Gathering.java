@@ -104,8 +104,11 @@ public final class Gathering {
           } else if (loop.nowMs() < search.nextAskMs) {
             return;
           }
-          boolean detour = search.unanswered++ % 2 == 1 || doubtsOwnView(group, search, view);
+          boolean detour = search.unanswered++ % 2 == 1;
           (detour ? roundabout : direct).add(group);
+          if (!detour && doubtsOwnView(group, search, view)) {
+            roundabout.add(group);
+          }
           search.epoch = epoch;
           search.nextAskMs = loop.nowMs() + OVERDUE_MS;
           search.asks++;
@@ -116,7 +119,8 @@ public final class Gathering {
 
   /**
    * A node that is cut off from the metadata may think that it still owns a group, and would ask
-   * itself for ever. Another node knows better.
+   * itself for ever. Another node knows better. It is asked as well, not instead: it may be the
+   * dead one.
    */
   private boolean doubtsOwnView(int group, Search search, ClusterView view) {
     Member owner = view.ownerOf(Context.groupLog(group));

@@ -13,7 +13,6 @@ import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
 import dev.magpie.server.placement.Keeper;
-import dev.magpie.server.placement.Readiness;
 import dev.magpie.server.runtime.EventLoops;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.NettyPeers;
@@ -135,7 +134,7 @@ public final class Node implements AutoCloseable {
             loop("rollup"),
             member.regions(),
             config.has(Role.SHARD),
-            Readiness.valueOf(System.getProperty("standby", "EARLY")),
+            config.standby(),
             config.resultsRetentionMs());
     services.begin(new Services.Joined(member, storage, core));
     LOG.info("{} has joined, and listens at {}", config.id(), config.url());

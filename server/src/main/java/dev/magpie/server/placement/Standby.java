@@ -45,6 +45,8 @@ final class Standby {
   }
 
   /**
+   * An owner's answer.
+   *
    * @param logs absent if the witness heard nothing either
    * @param unfit the standbys that have lately said so. They go last, so nobody waits for their
    *     turn

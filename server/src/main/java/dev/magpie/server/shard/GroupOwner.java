@@ -117,9 +117,21 @@ final class GroupOwner {
     tenure.takeOver(
         context.logs(),
         () -> {
-          long graceEndMs = loop.nowMs() + context.settings().graceMs();
-          tenure.after(follower.finish(tenure), state -> new Serving(state, graceEndMs).begin());
+          long takenMs = loop.nowMs();
+          tenure.after(
+              follower.finish(tenure),
+              state -> new Serving(state, takenMs + graceLeftMs(state)).begin());
         });
+  }
+
+  /** Senders are owed one grace in all, however many owners give it. */
+  private long graceLeftMs(GroupState state) {
+    long graceMs = context.settings().graceMs();
+    long endMs = layout.endOf(state.oldestOpen());
+    boolean onlyOneOverdue = context.currentWindow() == state.oldestOpen() + 1;
+    return onlyOneOverdue && state.servedUntilMs() > endMs
+        ? Math.max(0, graceMs - (state.servedUntilMs() - endMs))
+        : graceMs;
   }
 
   private void scheduleSave() {
@@ -146,7 +158,7 @@ final class GroupOwner {
   private final class Serving {
     private final GroupState state;
     private final SealedParts parts;
-    // Senders may have been unable to reach the group, so its overdue windows get a new grace.
+    // Senders may have been unable to reach the group, so its overdue windows get more time.
     private final long graceEndMs;
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
     private long durableCheckpoint;

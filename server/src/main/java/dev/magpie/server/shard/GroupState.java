@@ -19,6 +19,11 @@ import java.util.TreeMap;
  * durable, and the state is thrown away if one fails. Summaries hold durable events only.
  */
 final class GroupState {
+  /**
+   * It takes this many batches of one entry to tell the time, since a sender's clock may be wrong.
+   */
+  private static final int WITNESSES_OF_TIME = 8;
+
   private final Context context;
   private final FoldSettings foldSettings;
   private final int group;
@@ -30,6 +35,7 @@ final class GroupState {
   private long oldestOpen;
   private long reached;
   private long checkpoint;
+  private long servedUntilMs = Long.MIN_VALUE;
 
   /** Empty, and will summarise the windows from this one on. */
   GroupState(Context context, int group, long firstWindow) {
@@ -81,6 +87,12 @@ final class GroupState {
         }
       }
       summarise(columns, entry);
+      if (columns.heads().size() >= WITNESSES_OF_TIME) {
+        servedUntilMs =
+            Math.max(
+                servedUntilMs,
+                columns.heads().stream().mapToLong(BatchHead::latestMs).min().orElseThrow());
+      }
       next++;
     }
 
@@ -97,6 +109,11 @@ final class GroupState {
 
   Sessions sessions() {
     return sessions;
+  }
+
+  /** Earlier owners were still saving batches at this time of day, as far as the log shows. */
+  long servedUntilMs() {
+    return servedUntilMs;
   }
 
   long oldestOpen() {

@@ -15,6 +15,7 @@ import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.placement.Readiness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -150,6 +151,7 @@ public record Torture(
               self.id(),
               null,
               roles,
+              Readiness.EARLY,
               dataDir,
               self.host(),
               sandboxed,
