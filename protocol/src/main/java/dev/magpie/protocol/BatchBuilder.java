@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes events as a {@link Batch}, one at a time. Not thread-safe. */
 public final class BatchBuilder {
@@ -17,6 +18,10 @@ public final class BatchBuilder {
   private final Map<String, Integer> furtherRegions = new HashMap<>();
   private int size;
   private long previousTimeMs;
+  // Most events repeat the region before, which spares touching the list.
+  private @Nullable String previousRegion;
+  private int previousRegionIndex;
+  private int regionBytes;
 
   public void add(Event event) {
     byte[] merchant = event.merchant().getBytes(UTF_8);
@@ -26,9 +31,12 @@ public final class BatchBuilder {
   /** Adds an event whose fields the caller has checked. */
   public void add(
       long timeMs, byte[] merchant, int offset, int length, String region, long latencyUs) {
-    int regionIndex = indexOf(region);
+    if (!region.equals(previousRegion)) {
+      previousRegion = region;
+      previousRegionIndex = indexOf(region);
+    }
     events.unsigned(length).raw(merchant, offset, length);
-    events.unsigned(regionIndex).signed(timeMs - previousTimeMs).unsigned(latencyUs);
+    events.unsigned(previousRegionIndex).signed(timeMs - previousTimeMs).unsigned(latencyUs);
     previousTimeMs = timeMs;
     size++;
   }
@@ -46,6 +54,7 @@ public final class BatchBuilder {
       return known;
     }
     regions.add(region);
+    regionBytes += region.length() + 1;
     return count;
   }
 
@@ -58,8 +67,9 @@ public final class BatchBuilder {
     return events.size();
   }
 
-  public int regionCount() {
-    return regions.size();
+  /** About the bytes that the events and their regions take so far. */
+  public int bytes() {
+    return events.size() + regionBytes;
   }
 
   /** Starts another batch in the same memory. */
@@ -69,6 +79,8 @@ public final class BatchBuilder {
     furtherRegions.clear();
     size = 0;
     previousTimeMs = 0;
+    previousRegion = null;
+    regionBytes = 0;
   }
 
   /** See {@link Batch#settledBelow}. */
