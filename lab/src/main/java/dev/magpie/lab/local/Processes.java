@@ -63,6 +63,10 @@ final class Processes {
     // A pause of some hundred milliseconds looks like a failure and costs a takeover.
     options.add("-XX:+UseG1GC");
     options.add("-XX:MaxGCPauseMillis=50");
+    if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
+      // The summaries are touched at random, and on a virtual machine a miss in the TLB is dear.
+      options.add("-XX:+UseTransparentHugePages");
+    }
     options.add("-XX:+ExitOnOutOfMemoryError");
     Arrays.stream(System.getenv().getOrDefault("MAGPIE_NODE_JAVA_OPTS", "").split("\\s+"))
         .filter(option -> !option.isEmpty())

@@ -155,7 +155,9 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
     byte[] bytes = reply.toBytes();
     ByteBuf frame = channel.alloc().ioBuffer(Frames.LENGTH_BYTES + bytes.length);
     channel.write(frame.writeInt(bytes.length).writeBytes(bytes));
-    if (!flushDue) {
+    if (inFlight == 0 && reply instanceof Reply.Saved) {
+      channel.flush();
+    } else if (!flushDue) {
       // Replies that are ready together share one system call.
       flushDue = true;
       channel.eventLoop().execute(this::flush);

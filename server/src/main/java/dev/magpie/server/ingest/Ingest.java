@@ -135,6 +135,14 @@ public final class Ingest {
   }
 
   private CompletableFuture<Receipt> savePieces(Batch batch, List<Piece> pieces) {
+    if (pieces.size() == 1) {
+      CompletableFuture<OpenWindows> saved = savePiece(pieces.get(0));
+      return saved.thenApply(
+          dating ->
+              dating.equals(OpenWindows.ALL)
+                  ? new Receipt(batch.size(), List.of())
+                  : receiptOf(batch, pieces, List.of(saved)));
+    }
     List<CompletableFuture<OpenWindows>> datings = new ArrayList<>(pieces.size());
     pieces.forEach(piece -> datings.add(savePiece(piece)));
     return allOf(datings).thenApply(done -> receiptOf(batch, pieces, datings));

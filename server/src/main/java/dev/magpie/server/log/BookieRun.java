@@ -184,13 +184,13 @@ final class BookieRun implements AutoCloseable {
     // With any interface named, it binds the advertised address instead of all.
     conf.setListeningInterface("default").setAllowLoopback(true);
     conf.setNettyMaxFrameSizeBytes(Bookies.MAX_FRAME_BYTES);
-    conf.setServerNumIOThreads(Math.min(4, Runtime.getRuntime().availableProcessors()));
+    conf.setServerNumIOThreads(Bookies.socketThreads());
     conf.setNumAddWorkerThreads(0).setNumReadWorkerThreads(2).setNumHighPriorityWorkerThreads(4);
     // Throttling makes a read thread wait for its client, which may be paused.
     conf.setReadWorkerThreadsThrottlingEnabled(false);
 
     conf.setJournalDirName(folder.resolve("journal").toString());
-    conf.setJournalSyncData(true).setJournalMaxGroupWaitMSec(1);
+    conf.setJournalSyncData(true).setJournalMaxGroupWaitMSec(2);
     // Dropping its pages from the cache needs access to the insides of the JDK.
     conf.setJournalRemovePagesFromCache(false);
     conf.setMaxJournalSizeMB(fileMegabytes).setMaxBackupJournals(0);

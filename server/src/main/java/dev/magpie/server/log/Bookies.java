@@ -88,7 +88,7 @@ final class Bookies implements AutoCloseable {
         OrderedExecutor.newBuilder()
             .name("log-answers")
             .threadFactory(new DefaultThreadFactory("log-answers", true))
-            .numThreads(2)
+            .numThreads(socketThreads())
             .build();
     timeouts =
         Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-timeouts", true));
@@ -96,11 +96,16 @@ final class Bookies implements AutoCloseable {
     restorer = connect(conf, resolver);
   }
 
+  /** Few, since entries come in bursts, and a thread that takes a whole burst wakes only once. */
+  static int socketThreads() {
+    return Math.min(4, (Runtime.getRuntime().availableProcessors() + 3) / 4);
+  }
+
   static ClientConfiguration configuration() {
     ClientConfiguration conf = new ClientConfiguration();
     conf.setUseV2WireProtocol(true);
     conf.setNettyMaxFrameSizeBytes(MAX_FRAME_BYTES);
-    conf.setNumIOThreads(Math.min(2, (Runtime.getRuntime().availableProcessors() + 1) / 2));
+    conf.setNumIOThreads(socketThreads());
     conf.setAddEntryTimeout(TIMEOUT_SECONDS);
     conf.setReadEntryTimeout(TIMEOUT_SECONDS);
     conf.setTimeoutMonitorIntervalSec(1);

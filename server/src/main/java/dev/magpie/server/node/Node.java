@@ -21,6 +21,7 @@ import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.InnerPorts;
 import dev.magpie.server.shard.Packing;
 import dev.magpie.server.time.ClusterClock;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -82,7 +83,7 @@ public final class Node implements AutoCloseable {
       ApiSecurity security = files == null ? null : own(ApiSecurity.open(files));
       api =
           new ApiServer(
-              own(new EventLoops()), listenOn(config.ports().client()), services, security);
+              own(EventLoops.forClients()), listenOn(config.ports().client()), services, security);
     } catch (IOException | RuntimeException e) {
       closeResources();
       throw e;
@@ -94,6 +95,10 @@ public final class Node implements AutoCloseable {
     Context.foldSettings(config.settings()); // Checks the trees' names before they are stored.
     Packing.loadLibrary();
     InnerPorts.guard(config);
+    if (System.getProperty("io.netty.leakDetection.level") == null) {
+      // Its samples cost a stack trace each, and their wrappers slow all other buffers' code.
+      ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    }
     return new Node(config, wall);
   }
 

@@ -29,11 +29,27 @@ public final class EventLoops implements AutoCloseable {
   private static final int MAX_THREADS = 8;
   private static final boolean EPOLL = Epoll.isAvailable();
 
-  private final EventLoopGroup group =
-      new MultiThreadIoEventLoopGroup(
-          Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()),
-          new DefaultThreadFactory("magpie-io", true),
-          EPOLL ? EpollIoHandler.newFactory(0, Pacing::new) : NioIoHandler.newFactory());
+  private final EventLoopGroup group;
+
+  /** For the few messages between nodes, which should not wait. */
+  public EventLoops() {
+    this(Runtime.getRuntime().availableProcessors(), 2);
+  }
+
+  private EventLoops(int threads, int roundMs) {
+    group =
+        new MultiThreadIoEventLoopGroup(
+            Math.min(MAX_THREADS, threads),
+            new DefaultThreadFactory("magpie-io", true),
+            EPOLL
+                ? EpollIoHandler.newFactory(0, () -> new Pacing(roundMs))
+                : NioIoHandler.newFactory());
+  }
+
+  /** For thousands of small batches, which are cheaper the more of them one wake-up finds. */
+  public static EventLoops forClients() {
+    return new EventLoops((Runtime.getRuntime().availableProcessors() + 1) / 2, 4);
+  }
 
   public EventLoopGroup group() {
     return group;

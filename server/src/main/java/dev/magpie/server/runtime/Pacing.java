@@ -10,9 +10,12 @@ import java.util.concurrent.locks.LockSupport;
  * An idle loop still answers at once, and one with a backlog never sleeps.
  */
 final class Pacing implements SelectStrategy {
-  private static final long ROUND_NANOS = 2_000_000;
-
+  private final long roundNanos;
   private long roundEndNanos = System.nanoTime();
+
+  Pacing(int roundMs) {
+    roundNanos = roundMs * 1_000_000L;
+  }
 
   @Override
   public int calculateStrategy(IntSupplier poll, boolean hasTasks) throws Exception {
@@ -21,7 +24,7 @@ final class Pacing implements SelectStrategy {
       return ready;
     }
     LockSupport.parkNanos(roundEndNanos - System.nanoTime());
-    roundEndNanos = System.nanoTime() + ROUND_NANOS;
+    roundEndNanos = System.nanoTime() + roundNanos;
     return SELECT;
   }
 }

@@ -23,10 +23,14 @@ import java.util.function.LongSupplier;
  */
 final class GroupOwner {
   /**
-   * A busy group appends once in this time. All groups of a node keep the same beat, so that their
-   * entries share fsyncs and wake-ups.
+   * A busy group appends once in this time. All groups of the cluster keep the same beat, so that
+   * their entries share fsyncs and wake-ups. Receipts should still leave within the 40 ms after
+   * which TCP spends a packet on an acknowledgement of its own.
    */
-  private static final long LINGER_MS = 20;
+  private static final long LINGER_MS = 25;
+
+  /** An append this shortly before a beat counts as on it, since clocks are read to the ms. */
+  private static final long EARLY_MS = 2;
 
   private static final long TICK_MS = 100;
 
@@ -135,8 +139,9 @@ final class GroupOwner {
   }
 
   private void scheduleSave() {
-    long nextBeatMs = (Math.floorDiv(lastAppendMs, LINGER_MS) + 1) * LINGER_MS;
-    long waitMs = Math.max(0, nextBeatMs - loop.nowMs());
+    long sinceMs = loop.nowMs() - lastAppendMs - EARLY_MS;
+    long waitMs =
+        Math.max(0, LINGER_MS - Math.floorMod(context.timeMs() - sinceMs, LINGER_MS) - sinceMs);
     tenure.schedule(
         waitMs,
         () -> {
