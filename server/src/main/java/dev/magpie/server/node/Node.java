@@ -99,6 +99,7 @@ public final class Node implements AutoCloseable {
       // Its samples cost a stack trace each, and their wrappers slow all other buffers' code.
       ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     }
+    WarmUp.beginIfUseful(config);
     return new Node(config, wall);
   }
 

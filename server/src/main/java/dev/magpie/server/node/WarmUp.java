@@ -1,0 +1,44 @@
+package dev.magpie.server.node;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.publish.Results;
+import dev.magpie.server.shard.Rehearsal;
+import dev.magpie.server.shard.WindowPart;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Rehearsal} while a node joins. Nothing waits for it. */
+final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+  /** With shorter windows, the first real folds do the same job within seconds. */
+  private static final long MIN_WINDOW_MS = 5000;
+
+  /** A node with less is not meant for a load at which cold code matters. */
+  private static final long MIN_HEAP_BYTES = 600L << 20;
+
+  private static final AtomicBoolean BEGUN = new AtomicBoolean();
+
+  private WarmUp() {}
+
+  static void beginIfUseful(NodeConfig config) {
+    if (config.has(Role.SHARD)
+        && config.settings().layout().windowMs() >= MIN_WINDOW_MS
+        && Runtime.getRuntime().maxMemory() >= MIN_HEAP_BYTES
+        && !BEGUN.getAndSet(true)) {
+      Thread thread = new Thread(WarmUp::run, "warm-up");
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  private static void run() {
+    long beganNanos = System.nanoTime();
+    WindowPart root = Rehearsal.run();
+    Json.toBytes(Results.of(Rehearsal.LAYOUT, root.summaries(), root.redated()));
+    LOG.info("Warmed up in {} ms", (System.nanoTime() - beganNanos) / 1_000_000);
+  }
+}

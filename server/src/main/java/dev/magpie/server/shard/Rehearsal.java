@@ -1,0 +1,93 @@
+package dev.magpie.server.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.summary.Contribution;
+import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.Stage;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Takes made-up events through the code that real ones will take, so that the JIT has compiled it
+ * when they come. It has shards of its own, and touches no log.
+ *
+ * <p>The events are uneven on purpose. Compiled code is thrown away at the first branch that it has
+ * not seen taken, and a late event or a new window is just when a node has no time for that.
+ */
+public final class Rehearsal {
+  public static final Layout LAYOUT = new Layout(10_000, 64, 4, 4);
+
+  private static final FoldSettings FOLD = FoldSettings.of(LAYOUT.shards(), LAYOUT.spread());
+  private static final long WINDOW = 180_000_000;
+  private static final OpenWindows OPEN = new OpenWindows(WINDOW, WINDOW + 1);
+  private static final List<String> REGIONS = IntStream.range(0, 16).mapToObj(i -> "r" + i).toList();
+
+  // Enough calls for the last tier of the JIT, and enough events to fill a shard's tables.
+  private static final int ENTRIES_PER_GROUP = 400;
+  private static final int BATCHES_PER_ENTRY = 24;
+  private static final int FOLDS = 6;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final BatchBuilder builder = new BatchBuilder();
+
+  private Rehearsal() {}
+
+  /** Returns the root of the made-up window. */
+  public static WindowPart run() {
+    Rehearsal rehearsal = new Rehearsal();
+    List<WindowPart> parts =
+        IntStream.range(0, LAYOUT.groups()).mapToObj(rehearsal::playGroup).toList();
+    return WindowPart.fold(parts, FOLD, Stage.ROOT);
+  }
+
+  private WindowPart playGroup(int group) {
+    List<String> sources =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "source-" + i)
+            .filter(source -> LAYOUT.groupOf(LAYOUT.rowStartOf(source)) == group)
+            .limit(BATCHES_PER_ENTRY)
+            .toList();
+    WindowRecorder recorder = new WindowRecorder(LAYOUT, FOLD, group, WINDOW);
+    for (int sequence = 0; sequence < ENTRIES_PER_GROUP; sequence++) {
+      List<Batch> batches = new ArrayList<>();
+      for (String source : sources) {
+        batches.add(batchOf(new BatchId(source, "rehearsal", sequence)));
+      }
+      Entry entry = new Entry(Entry.Kind.BATCHES, OPEN, WINDOW + 1, 0, Columns.encode(batches));
+      recorder.add(Entry.parse(entry.toBytes()).columns(), OPEN);
+    }
+    for (int fold = 1; fold < FOLDS; fold++) {
+      sent(recorder.seal());
+    }
+    return sent(recorder.seal());
+  }
+
+  private static WindowPart sent(WindowPart part) {
+    return new WindowPart(Contribution.fromBytes(part.summaries().toBytes()), part.redated());
+  }
+
+  private Batch batchOf(BatchId id) {
+    long timeMs = LAYOUT.startOf(WINDOW) + random.nextLong(-200, LAYOUT.windowMs() + 200);
+    for (int left = 1 + random.nextInt(80); left > 0; left--) {
+      long rank = random.nextLong() >>> random.nextInt(36, Long.SIZE);
+      String prefix = rank % 16 == 15 ? "a-merchant-with-a-long-name-" : "m-";
+      byte[] name = (prefix + HexFormat.of().toHexDigits(rank)).getBytes(UTF_8);
+      String region = REGIONS.get(random.nextInt(1 << random.nextInt(5)));
+      long latencyUs = random.nextLong(1L << random.nextInt(10, 24));
+      timeMs += random.nextInt(1 << random.nextInt(8));
+      builder.add(timeMs, name, 0, name.length, region, latencyUs);
+    }
+    byte[] bytes = builder.toBytes(id, id.sequence());
+    builder.clear();
+    return Batch.parse(bytes);
+  }
+}
