@@ -17,9 +17,14 @@ import java.nio.ByteBuffer;
 public final class Packing {
   private static final int LEVEL = 1;
 
+  // A column gains by its symbols' frequencies. Looking hard for repeats only costs time.
+  private static final int MIN_MATCH = 7;
+  private static final int HASH_BITS = 9;
+
   // Setting one up costs as much as packing a small column.
   private static final ThreadLocal<ZstdCompressCtx> PACKER =
-      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL));
+      ThreadLocal.withInitial(
+          () -> new ZstdCompressCtx().setLevel(LEVEL).setMinMatch(MIN_MATCH).setHashLog(HASH_BITS));
   private static final ThreadLocal<ZstdDecompressCtx> UNPACKER =
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
 

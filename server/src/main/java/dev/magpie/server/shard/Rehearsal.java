@@ -29,7 +29,8 @@ public final class Rehearsal {
   private static final FoldSettings FOLD = FoldSettings.of(LAYOUT.shards(), LAYOUT.spread());
   private static final long WINDOW = 180_000_000;
   private static final OpenWindows OPEN = new OpenWindows(WINDOW, WINDOW + 1);
-  private static final List<String> REGIONS = IntStream.range(0, 16).mapToObj(i -> "r" + i).toList();
+  private static final List<String> REGIONS =
+      IntStream.range(0, 16).mapToObj(i -> "r" + i).toList();
 
   // Enough calls for the last tier of the JIT, and enough events to fill a shard's tables.
   private static final int ENTRIES_PER_GROUP = 400;
