@@ -18,7 +18,9 @@ import java.util.stream.Stream;
 /** What a local cluster needs of the operating system. */
 final class Processes {
   private static final long MIN_HEAP_MB = 512;
-  private static final long MAX_HEAP_MB = 4096;
+  // The collector takes what it is allowed. Under a fault, the limit is what keeps memory flat.
+  private static final long USUAL_HEAP_MB = 1024;
+  private static final long CLUSTER_HEAP_MB = 4096;
 
   private Processes() {}
 
@@ -54,7 +56,8 @@ final class Processes {
     long memoryMb =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     // A node needs about as much again outside its heap, and the load needs room too.
-    long heapMb = Math.max(MIN_HEAP_MB, Math.min(MAX_HEAP_MB, memoryMb / 3 / nodes));
+    long wantedMb = Math.max(USUAL_HEAP_MB, CLUSTER_HEAP_MB / nodes);
+    long heapMb = Math.max(MIN_HEAP_MB, Math.min(wantedMb, memoryMb / 3 / nodes));
     int cores = Math.max(2, Runtime.getRuntime().availableProcessors() / nodes);
     List<String> options = new ArrayList<>();
     options.add("-Xms" + MIN_HEAP_MB / 2 + "m");
