@@ -7,12 +7,25 @@ import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.Stage;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Summarises one window of one group, shard by shard. Not thread-safe. */
 final class WindowRecorder {
+  /**
+   * Entries are summarised in runs of about this many events, a few milliseconds of work. Between
+   * two entries the summaries would drop out of the processor's cache.
+   */
+  private static final int RUN_WEIGHT = 40_000;
+
+  /** The memory that a waiting batch or entry takes beside its events, in events. */
+  private static final int HEAD_WEIGHT = 12;
+
+  private record Waiting(Columns columns, OpenWindows open) {}
+
   private final Layout layout;
   private final FoldSettings foldSettings;
   private final long window;
@@ -20,6 +33,8 @@ final class WindowRecorder {
   private final ShardRecorder[] shards;
   // For each region, its handle in each shard that has seen it: one lookup an entry, not an event.
   private final Map<String, ShardRecorder.Region[]> regions = new HashMap<>();
+  private final List<Waiting> backlog = new ArrayList<>();
+  private int backlogWeight;
   private long redated;
 
   WindowRecorder(Layout layout, FoldSettings foldSettings, int group, long window) {
@@ -50,6 +65,21 @@ final class WindowRecorder {
         || columns.heads().stream().noneMatch(head -> mayCount(head, open))) {
       return;
     }
+    backlog.add(new Waiting(columns, open));
+    backlogWeight += HEAD_WEIGHT;
+    columns.heads().forEach(head -> backlogWeight += HEAD_WEIGHT + head.size());
+    if (backlogWeight >= RUN_WEIGHT) {
+      catchUp();
+    }
+  }
+
+  private void catchUp() {
+    backlog.forEach(entry -> summarise(entry.columns(), entry.open()));
+    backlog.clear();
+    backlogWeight = 0;
+  }
+
+  private void summarise(Columns columns, OpenWindows open) {
     long startMs = layout.startOf(window);
     long endMs = layout.endOf(window);
     Tally tally = new Tally(columns);
@@ -140,6 +170,7 @@ final class WindowRecorder {
 
   /** Folds the group's shards: the first stage of both trees. */
   WindowPart seal() {
+    catchUp();
     return new WindowPart(
         Contribution.fold(
             Arrays.stream(shards).map(shard -> shard.seal(window)).toList(),

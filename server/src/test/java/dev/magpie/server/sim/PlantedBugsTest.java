@@ -54,8 +54,8 @@ class PlantedBugsTest {
             List.of(COUNTED_ONCE),
             new Edit(
                 SERVER + "shard/WindowRecorder.java",
-                "WindowPart seal() {",
-                "WindowPart seal() { shards[0] = new ShardRecorder(foldSettings, firstShard);")),
+                "return new WindowPart(",
+                "shards[0] = new ShardRecorder(foldSettings, firstShard); return new WindowPart(")),
         new Bug(
             "skipping a group whose part must be made again",
             List.of(COUNTED_ONCE),
