@@ -91,7 +91,7 @@ final class DemoCommand implements Callable<Integer> {
       out.flush();
       Target target = Target.discover(cluster.urls());
       FutureTask<LoadReport> load =
-          new FutureTask<>(() -> Load.run(target, plan, durationMs, progress -> {}));
+          new FutureTask<>(() -> Load.run(target, plan, 0, durationMs, progress -> {}));
       new Thread(load, "load").start();
       try {
         return show(new ClusterApi(cluster.urls()), load, heading) && load.get().ok() ? 0 : 1;

@@ -36,6 +36,12 @@ final class LoadCommand implements Callable<Integer> {
   private String duration = "60s";
 
   @Option(
+      names = "--warmup",
+      paramLabel = "D",
+      description = "For how much of that time receipts are not timed (0s).")
+  private String warmup = "0s";
+
+  @Option(
       names = "--csv",
       paramLabel = "FILE",
       description =
@@ -61,7 +67,7 @@ final class LoadCommand implements Callable<Integer> {
     Consumer<String> progress = spec.commandLine().getErr()::println;
     LoadReport report =
         csv == null
-            ? Load.run(target, plan, durationMs, progress)
+            ? Load.run(target, plan, Durations.parseMs(warmup), durationMs, progress)
             : Load.send(target, csv, plan.part(), progress);
     spec.commandLine().getOut().println(Json.MAPPER.writeValueAsString(report));
     return report.ok() ? 0 : 1;

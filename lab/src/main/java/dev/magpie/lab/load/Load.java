@@ -36,14 +36,18 @@ public final class Load {
     this.progress = progress;
   }
 
-  /** Sends generated events. {@code progress} gets a line every few seconds. */
+  /**
+   * Sends generated events, and times their receipts after the warm-up. {@code progress} gets a
+   * line every few seconds.
+   */
   public static LoadReport run(
-      Target target, LoadPlan plan, long durationMs, Consumer<String> progress)
+      Target target, LoadPlan plan, long warmupMs, long durationMs, Consumer<String> progress)
       throws InterruptedException {
     Load load = new Load(target, plan.mix().sources() / plan.part().count(), progress);
     try (Fleet fleet = load.fleet;
         Pacer pacer = new Pacer(plan, fleet)) {
       long startMs = load.begin(System.currentTimeMillis() / Pacer.TICK_MS * Pacer.TICK_MS);
+      load.times.limitTo(startMs + warmupMs, Long.MAX_VALUE);
       pacer.start(startMs, startMs + durationMs);
       while (!pacer.awaitEnd(PROGRESS_MS / 10)) {
         load.reportIfDue();
