@@ -66,7 +66,7 @@ final class Processes {
     // A pause of some hundred milliseconds looks like a failure and costs a takeover.
     options.add("-XX:+UseG1GC");
     options.add("-XX:MaxGCPauseMillis=50");
-    if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
+    if (hasHugePages()) {
       // The summaries are touched at random, and on a virtual machine a miss in the TLB is dear.
       options.add("-XX:+UseTransparentHugePages");
     }
@@ -75,6 +75,15 @@ final class Processes {
         .filter(option -> !option.isEmpty())
         .forEach(options::add);
     return options;
+  }
+
+  private static boolean hasHugePages() {
+    try {
+      return !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+          .contains("[never]");
+    } catch (IOException notLinux) {
+      return false;
+    }
   }
 
   /** The running process that has exactly this argument. A zombie has no arguments. */
