@@ -2,7 +2,6 @@ package dev.magpie.server.runtime;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.magpie.server.security.InnerPorts;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -19,6 +18,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -26,6 +26,9 @@ import java.util.function.Consumer;
 
 /** Daemon threads for sockets to share. Close it after everything that uses it. */
 public final class EventLoops implements AutoCloseable {
+  /** Marks the channels that are dialled from here, all of which lead to nodes. */
+  public static final AttributeKey<Boolean> TO_NODE = AttributeKey.valueOf("to-node");
+
   private static final int MAX_THREADS = 8;
   private static final boolean EPOLL = Epoll.isAvailable();
 
@@ -77,7 +80,7 @@ public final class EventLoops implements AutoCloseable {
     return new Bootstrap()
         .group(loop)
         .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
-        .attr(InnerPorts.TO_NODE, true)
+        .attr(TO_NODE, true)
         .handler(initializer(setUp));
   }
 

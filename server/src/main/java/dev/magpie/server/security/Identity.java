@@ -17,6 +17,8 @@ import java.security.interfaces.ECKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,10 +41,17 @@ record Identity(List<X509Certificate> chain, PrivateKey key) {
     Instant end = identity.end();
     if (end.isBefore(Instant.now())) {
       throw new IllegalArgumentException(certificateFile + " expired at " + end);
-    } else if (end.isBefore(Instant.now().plus(NOTICE))) {
-      LOG.warn("{} expires at {}", certificateFile, end);
     }
+    warnDailyNearTheEnd(certificateFile, end);
     return identity;
+  }
+
+  private static void warnDailyNearTheEnd(Path file, Instant end) {
+    if (end.isBefore(Instant.now().plus(NOTICE))) {
+      LOG.warn("{} expires at {}; renew it and restart this node", file, end);
+    }
+    CompletableFuture.delayedExecutor(1, TimeUnit.DAYS)
+        .execute(() -> warnDailyNearTheEnd(file, end));
   }
 
   Instant end() {

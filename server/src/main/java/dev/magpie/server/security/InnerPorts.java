@@ -2,6 +2,7 @@ package dev.magpie.server.security;
 
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
+import dev.magpie.server.runtime.EventLoops;
 import io.netty.bootstrap.ChannelInitializerExtension;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -26,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * than open. A process runs one node, so the state is static.
  */
 public final class InnerPorts extends ChannelInitializerExtension {
-  /** Marks a channel that is sure to lead to a node. */
-  public static final AttributeKey<Boolean> TO_NODE = AttributeKey.valueOf("to-node");
-
   private static final int MAX_CONNECTIONS = 8192;
   private static final int IDLE_SECONDS = 600;
   private static final AttributeKey<Semaphore> SLOTS = AttributeKey.valueOf("slots");
@@ -106,7 +104,7 @@ public final class InnerPorts extends ChannelInitializerExtension {
    */
   private static boolean leadsToNode(NodeConfig node, Channel channel, SocketAddress remote) {
     return node.bookkeeper() == null
-        || channel.hasAttr(TO_NODE)
+        || channel.hasAttr(EventLoops.TO_NODE)
         || node.voters().stream().anyMatch(voter -> voter.ports().metadata() == portOf(remote));
   }
 
