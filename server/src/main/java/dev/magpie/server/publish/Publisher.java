@@ -29,7 +29,10 @@ public final class Publisher {
   private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
 
   private static final long TICK_MS = 20;
-  private static final int WINDOWS_AT_ONCE = 8;
+
+  /** While a backlog is worked off. The parts of one window may take 20 MB. */
+  private static final long WINDOWS_AT_ONCE =
+      Math.max(2, Math.min(8, Runtime.getRuntime().maxMemory() / (48 << 20)));
 
   /** Requests go out this long before the seal, so that they are waiting when it comes. */
   private static final long HEAD_START_MS = 40;

@@ -38,6 +38,10 @@ final class Link implements AutoCloseable {
     doomed.addAll(sockets);
   }
 
+  boolean isInUse() {
+    return !sockets.isEmpty();
+  }
+
   void resume() {
     flowing.complete(null);
   }

@@ -61,6 +61,10 @@ final class StorageCluster implements AutoCloseable {
                 false));
       }
 
+      for (int i = 0; i < bystanders; i++) {
+        members.put(
+            "api-" + i, new Member("api-" + i, "z", null, Set.of(Role.API), "", "", "", false));
+      }
       store = LedgerLogStore.embedded(id, ID, this, documents, settings);
     }
 
@@ -209,6 +213,8 @@ final class StorageCluster implements AutoCloseable {
   LogSettings settings = new LogSettings(3, LogSettings.SEGMENT_BYTES, log -> Duration.ofHours(1));
   final Map<String, String> zones = new HashMap<>();
   volatile Guidance guidance = Guidance.NONE;
+  // Members without storage.
+  int bystanders;
   Duration replaceAfter = Duration.ofMinutes(5);
 
   StorageCluster(Path folder) throws Exception {

@@ -81,8 +81,6 @@ class CrowdScenariosTest {
       mostRequests = Math.max(mostRequests, requests * 1000 / MEASURED_MS);
       mostPartners = Math.max(mostPartners, partners);
     }
-    Busiest busiest = new Busiest(mostRequests, mostPartners);
-    System.out.println(nodes + " nodes: " + busiest);
-    return busiest;
+    return new Busiest(mostRequests, mostPartners);
   }
 }
