@@ -2,8 +2,8 @@ package dev.magpie.server.node;
 
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
+import dev.magpie.server.Canvass;
 import dev.magpie.server.Context;
-import dev.magpie.server.cluster.Canvass;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;

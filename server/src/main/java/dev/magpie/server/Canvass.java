@@ -1,5 +1,9 @@
-package dev.magpie.server.cluster;
+package dev.magpie.server;
 
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Crowd;
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Member;
 import dev.magpie.server.runtime.Peers;
 import java.util.ArrayList;
 import java.util.Comparator;
