@@ -39,6 +39,12 @@ final class BridgeCommand {
         "Feeds a Kafka topic of JSON events in, exactly once.",
         "Run several with one group to share the partitions. Prints the group's counts as JSON"
             + " whenever they have changed, at most every 10 s."
+      },
+      footer = {
+        "",
+        "Examples:",
+        "  magpie bridge kafka --bootstrap-server k1:9092 --topic requests --since now",
+        "  magpie bridge kafka --bootstrap-server k1:9092 --topic requests --counts"
       })
   @SuppressWarnings("NullAway.Init")
   static final class Kafka implements Callable<Integer> {

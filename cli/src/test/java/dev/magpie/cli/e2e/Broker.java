@@ -13,12 +13,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -68,7 +71,18 @@ final class Broker implements AutoCloseable {
     return "127.0.0.1:" + ports.first();
   }
 
-  void crashAndRestart() throws Exception {
+  /**
+   * First waits for the markers of the topic's last transaction. A lone broker that restarts
+   * without them can skip them for good, and then no reader of committed records ever gets past it.
+   */
+  void crashAndRestart(String topic, int partitions) throws Exception {
+    for (int i = 0; i < partitions; i++) {
+      TopicPartition partition = new TopicPartition(topic, i);
+      Eventually.eventually(
+          () ->
+              assertThat(endOf(partition, IsolationLevel.READ_COMMITTED))
+                  .isEqualTo(endOf(partition, IsolationLevel.READ_UNCOMMITTED)));
+    }
     process.destroyForcibly().waitFor();
     process = java("kafka.Kafka", config);
   }
@@ -100,6 +114,14 @@ final class Broker implements AutoCloseable {
       }
       return records;
     }
+  }
+
+  private long endOf(TopicPartition partition, IsolationLevel level) throws Exception {
+    return admin
+        .listOffsets(Map.of(partition, OffsetSpec.latest()), new ListOffsetsOptions(level))
+        .partitionResult(partition)
+        .get()
+        .offset();
   }
 
   private Map<String, Object> with(Map<String, Object> settings) {

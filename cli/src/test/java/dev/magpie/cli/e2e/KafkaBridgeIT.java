@@ -14,6 +14,8 @@ import dev.magpie.lab.csv.EventCsv.Row;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
+import dev.magpie.server.security.Scope;
+import dev.magpie.server.security.Secrets;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -56,6 +58,7 @@ class KafkaBridgeIT {
   private Broker broker;
   private LossyProxy proxy;
   private Path logs;
+  private String url;
   private long firstWindow;
   private final List<Process> bridges = new ArrayList<>();
   private final List<Event> expected = new ArrayList<>();
@@ -70,6 +73,7 @@ class KafkaBridgeIT {
     rig = new Rig(3, 4);
     broker = new Broker(folder, logs.resolve("broker.log"));
     proxy = new LossyProxy(rig.cluster.nodes());
+    url = proxy.url();
     rig.cluster.start();
     firstWindow = rig.now() - 1;
     byte[] regions = Json.toBytes(Map.of("regions", List.of("eu", "us"), "fixed", true));
@@ -95,6 +99,7 @@ class KafkaBridgeIT {
         CompletableFuture.runAsync(() -> transact(producing), task -> new Thread(task).start());
     try {
       withholdAnAnswerAndSignal(() -> bridge(options), "KILL");
+      awaitMembers(0);
       Process bridge = withholdAnAnswerAndSignal(() -> bridge(options), "STOP");
       Process second = bridge(options);
       awaitProgress();
@@ -118,7 +123,7 @@ class KafkaBridgeIT {
       traffic.join();
 
       // The bridges must outlive their broker.
-      broker.crashAndRestart();
+      broker.crashAndRestart(TOPIC, 4);
       produce("after", 200);
       awaitCounts(new Counts(expected.size(), badRecords, 0));
       assertThat(List.of(bridge, second)).allMatch(Process::isAlive);
@@ -189,6 +194,7 @@ class KafkaBridgeIT {
       Rig.edit(rig.node(i), toml -> toml.replaceFirst("(?m)^retention = .*", "retention = \"1h\""));
     }
     rig.cluster.start();
+    url = rig.node(1).url().toString();
     ObjectNode old =
         ((ObjectNode) mark()).put("planned_ms", System.currentTimeMillis() - 7_200_000);
     awaitMembers(0);
@@ -203,6 +209,26 @@ class KafkaBridgeIT {
     produce("c", 5);
 
     awaitCounts(new Counts(25, 0, 10));
+    assertSavedOnce();
+  }
+
+  @Test
+  void aSecuredClusterTakesRecordsOnlyWithAnIngestToken() throws Exception {
+    rig.cluster.stop();
+    rig.cluster.secure();
+    rig.cluster.start();
+    url = rig.node(1).url().toString();
+    Secrets secrets = rig.cluster.secrets();
+    broker.createTopic(TOPIC, 2, Map.of());
+    produce("a", 40);
+
+    Cli reader =
+        Cli.run(arguments("--ca", secrets.ca(), "--token-file", secrets.token(Scope.READ)));
+    assertThat(reader.exit()).as(reader.err()).isOne();
+    assertThat(reader.err()).contains("ingest");
+    bridge("--ca", secrets.ca(), "--token-file", secrets.token(Scope.INGEST));
+
+    awaitCounts(new Counts(40, 0, 0));
     assertSavedOnce();
   }
 
@@ -266,7 +292,7 @@ class KafkaBridgeIT {
             "bridge",
             "kafka",
             "--url",
-            proxy.url(),
+            url,
             "--bootstrap-server",
             broker.address(),
             "--topic",

@@ -15,7 +15,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
-/** Gives each connection to the next node, and can lose the answers that say "saved". */
+/**
+ * Gives each connection to the next node, and can lose the answers that say "saved". It hangs up on
+ * a GET, so that a sender cannot learn of a way around it.
+ */
 final class LossyProxy implements AutoCloseable {
   enum Fate {
     PASS,
@@ -53,6 +56,9 @@ final class LossyProxy implements AutoCloseable {
       threads.submit(() -> forward(caller, node, request));
       byte[] bytes = new byte[1 << 16];
       for (int count; (count = node.getInputStream().read(bytes)) >= 0; ) {
+        if (request.toString(ISO_8859_1).startsWith("GET")) {
+          break;
+        }
         boolean saved =
             request.toString(ISO_8859_1).startsWith("POST")
                 && new String(bytes, 0, count, ISO_8859_1).startsWith("HTTP/1.1 200");

@@ -12,9 +12,12 @@ import dev.magpie.lab.csv.EventCsv.Row;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
+import dev.magpie.server.security.Scope;
+import dev.magpie.server.security.Secrets;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
+import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporterBuilder;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
@@ -46,7 +49,10 @@ class OpenTelemetryIT {
 
   @Test
   void theJavaSdkIsCountedOnce() throws Exception {
-    check(16, javaSdk("none"), javaSdk("gzip"));
+    check(
+        16,
+        javaSdk(OtlpHttpSpanExporter.builder()),
+        javaSdk(OtlpHttpSpanExporter.builder().setCompression("gzip")));
   }
 
   @Test
@@ -55,14 +61,40 @@ class OpenTelemetryIT {
     check(4, nodeSdk("json"), nodeSdk("protobuf"));
   }
 
+  @Test
+  void aSecuredClusterTakesExportsWithAnIngestToken() throws Exception {
+    try (Rig rig = new Rig(3, 16)) {
+      rig.cluster.secure();
+      start(rig);
+      long first = rig.now() - 1;
+      Secrets secrets = rig.cluster.secrets();
+      String token = Files.readString(secrets.token(Scope.INGEST)).strip();
+      List<Event> events = events(new Random(1));
+
+      javaSdk(
+              OtlpHttpSpanExporter.builder()
+                  .setTrustedCertificates(Files.readAllBytes(secrets.ca()))
+                  .addHeader("Authorization", "Bearer " + token))
+          .export(rig.node(1).url() + "/v1/traces", "api", List.of(events));
+
+      assertThat(rig.replaySince(first))
+          .map(Row::event)
+          .containsExactlyInAnyOrderElementsOf(events);
+    }
+  }
+
+  private static void start(Rig rig) throws Exception {
+    for (LocalNode node : rig.cluster.nodes()) {
+      Rig.edit(node, toml -> toml.replace("merchant.id", "payment.account"));
+    }
+    rig.cluster.start();
+    rig.awaitWhole();
+  }
+
   private static void check(int spread, Service... services) throws Exception {
     try (Rig rig = new Rig(3, spread);
         LossyProxy proxy = new LossyProxy(rig.cluster.nodes())) {
-      for (LocalNode node : rig.cluster.nodes()) {
-        Rig.edit(node, toml -> toml.replace("merchant.id", "payment.account"));
-      }
-      rig.cluster.start();
-      rig.awaitWhole();
+      start(rig);
       long first = rig.now() - 1;
       AtomicInteger answers = new AtomicInteger();
       proxy.fate = () -> answers.getAndIncrement() % 2 == 0 ? Fate.RESET : Fate.PASS;
@@ -109,14 +141,9 @@ class OpenTelemetryIT {
     }
   }
 
-  private static Service javaSdk(String compression) {
+  private static Service javaSdk(OtlpHttpSpanExporterBuilder settings) {
     return (url, source, exports) -> {
-      OtlpHttpSpanExporter exporter =
-          OtlpHttpSpanExporter.builder()
-              .setEndpoint(url)
-              .setCompression(compression)
-              .setTimeout(PATIENCE)
-              .build();
+      OtlpHttpSpanExporter exporter = settings.setEndpoint(url).setTimeout(PATIENCE).build();
       try (SdkTracerProvider provider =
           SdkTracerProvider.builder()
               .setResource(Resource.builder().put("service.instance.id", source).build())

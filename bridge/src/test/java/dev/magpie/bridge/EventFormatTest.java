@@ -1,0 +1,50 @@
+package dev.magpie.bridge;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Refusal;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EventFormatTest {
+  private static final String RECORD =
+      "{\"time_ms\":5,\"to\":{\"id\":\"acct\"},\"region\":\"eu\",\"latency_us\":77,\"x\":[]}";
+
+  private final EventFormat format = new EventFormat(Map.of("merchant", "/to/id"));
+
+  @Test
+  void readsFieldsWhereTheyLieAndIgnoresTheRest() {
+    assertThat(format.read(RECORD.getBytes(ISO_8859_1))).isEqualTo(new Event(5, "acct", "eu", 77));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          77     | 77.0                 | /latency_us
+          77     | "77"                 | /latency_us
+          77     | -1                   | latency_us must lie
+          77     | 18446744073709551693 | /latency_us
+          "acct" | 7                    | /to/id
+          acct   | \\ud800              | merchant must be
+          acct   | À¯                   | UTF-8
+          "x"    | "region"             | not valid JSON
+          []}    | []} {}               | not valid JSON
+          """)
+  void convertsNothing(String good, String bad, String reason) {
+    assertThatThrownBy(() -> format.read(RECORD.replace(good, bad).getBytes(ISO_8859_1)))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining(reason);
+  }
+
+  @Test
+  void aTombstoneIsNoEvent() {
+    assertThatThrownBy(() -> format.read(null)).isInstanceOf(Refusal.class);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.magpie.bridge;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.bridge.BridgeSettings.InDoubt;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LaneTest {
+  private static final TopicPartition PARTITION = new TopicPartition("t", 0);
+  private static final long END = 400_000;
+
+  /** Fetches have any size, offsets have gaps, and the bridge dies between any two steps. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aNameAlwaysMeansTheSameRecordsAndEachRecordHasOneName(long seed) {
+    Random random = new Random(seed);
+    Map<Long, List<Long>> saved = new HashMap<>();
+    Mark stored = Mark.startingAt(0);
+    while (stored.offset() < END) {
+      Lane lane = new Lane(PARTITION, Mark.of(stored.toCommit()), InDoubt.STOP);
+      long position = stored.offset();
+      while (random.nextInt(8) > 0) {
+        long next = Math.min(END, position + random.nextInt(1 << random.nextInt(15)));
+        if (!lane.isFull()) {
+          lane.read(records(position, next), next);
+          position = next;
+        }
+        Mark mark = lane.nextCommit(0, true);
+        if (mark == null) {
+          continue;
+        } else if (random.nextInt(8) == 0) {
+          stored = random.nextBoolean() ? mark : stored;
+          break;
+        }
+        stored = mark;
+        List<ConsumerRecord<byte[], byte[]>> batch = lane.committed();
+        if (batch != null) {
+          assertThat(offsetsOf(batch))
+              .hasSizeLessThanOrEqualTo(Lane.BATCH_RECORDS)
+              .isEqualTo(saved.computeIfAbsent(mark.sequence(), unused -> offsetsOf(batch)));
+          lane.delivered(Optional.of(new Counts(batch.size(), 0, 0)), 0);
+        }
+      }
+    }
+    List<Long> all = new ArrayList<>();
+    saved.values().forEach(all::addAll);
+    all.sort(null);
+    assertThat(all).isEqualTo(offsetsOf(records(0, END)));
+    assertThat(stored.counts().saved()).isEqualTo(all.size());
+  }
+
+  @Test
+  void doubtStopsOnlyABridgeThatStillOwnsThePartition() {
+    Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.STOP);
+    lane.read(records(0, 10), 10);
+    Mark plan = requireNonNull(lane.nextCommit(0, true));
+    lane.committed();
+    lane.delivered(Optional.empty(), 0);
+
+    assertThat(lane.nextCommit(1, true)).isEqualTo(plan);
+    assertThatThrownBy(lane::committed).hasMessageContaining("--in-doubt");
+  }
+
+  @Test
+  void anOffsetThatWasResetBeginsANewSession() {
+    Mark mark = Mark.startingAt(7).planning(9, 0);
+
+    for (String metadata : List.of("", mark.toCommit().metadata())) {
+      Mark reset = Mark.of(new OffsetAndMetadata(3, metadata));
+      assertThat(reset.session()).isNotEqualTo(mark.session());
+      assertThat(List.of(reset.offset(), reset.end())).containsOnly(3L);
+    }
+    assertThatThrownBy(() -> Mark.of(new OffsetAndMetadata(3, "theirs")))
+        .hasMessageContaining("--group");
+  }
+
+  private static List<ConsumerRecord<byte[], byte[]>> records(long from, long to) {
+    return LongStream.range(from, to)
+        .filter(offset -> offset % 7 != 0 && offset / 900 % 5 != 4)
+        .mapToObj(offset -> new ConsumerRecord<>("t", 0, offset, new byte[0], new byte[0]))
+        .toList();
+  }
+
+  private static List<Long> offsetsOf(List<ConsumerRecord<byte[], byte[]>> records) {
+    return records.stream().map(ConsumerRecord::offset).toList();
+  }
+}
