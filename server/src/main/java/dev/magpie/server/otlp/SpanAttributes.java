@@ -10,4 +10,8 @@ public record SpanAttributes(String merchant, String region, String source) {
       throw new IllegalArgumentException("the keys of otlp's attributes must not be empty");
     }
   }
+
+  boolean contains(String key) {
+    return key.equals(merchant) || key.equals(region) || key.equals(source);
+  }
 }

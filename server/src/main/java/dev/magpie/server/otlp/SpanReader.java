@@ -108,7 +108,9 @@ final class SpanReader {
           if (field == Field.KEY) {
             attribute.key = in.text();
           } else {
-            in.message(VALUE, type -> attribute.value = readValue(type));
+            // Most attributes are of no interest, and the key usually comes first.
+            boolean wanted = attribute.key.isEmpty() || keys.contains(attribute.key);
+            in.message(wanted ? VALUE : List.of(), type -> attribute.value = readValue(type));
           }
         });
     if (attribute.key.equals(keys.merchant())) {

@@ -1,0 +1,59 @@
+# Exactly once from Kafka
+
+## The problem
+
+Kafka's offsets and Magpie's log share no transaction. Committing after sending repeats a batch after a
+crash, which Magpie absorbs only if the repeat has the same name *and the same records*. But a second
+reader's fetches end elsewhere. If it sends offsets 0 to 150 under the name of a saved 0 to 100, it gets a
+receipt, and 50 events are lost without a sign.
+
+## Options
+
+| Where a batch ends | Why not |
+|---|---|
+| One record a batch, its offset as the sequence | A batch's overhead for each event, and 1,024 events under way at most. |
+| At each multiple of N offsets | A quiet partition waits without end for its N-th record. |
+| At each tick of the records' timestamps | Those need not rise, and only a later record proves a tick closed. |
+| Anywhere; Magpie drops offsets that it has seen | The most robust, but an offset for each event in the protocol and the log, for one kind of sender. |
+| **Anywhere, but written down first** | Chosen. It costs a commit before each batch, which also records that the last is done. |
+
+Only the last was built.
+
+## Where it is written
+
+In the metadata of the group's committed offset. That needs no topic, disk or store of ours, lag shows in
+Kafka's usual tools, and above all Kafka refuses commits from a member that was replaced. The counts lie
+there too, so they survive crashes exactly.
+
+- **A commit can land late.** `commitSync` retries on a new connection, and the first try might then overwrite
+  a later plan, which brings back the problem above. So commits are asynchronous, and one without a clear answer
+  makes the bridge leave and join as a new member. Asking for a rebalance would not do: a member that rejoins
+  unchanged can keep its generation. This is reasoned, not seen; no test delays a commit.
+- **Compaction** cannot be undone, so "the same records" cannot always hold. It need not: the plan is a range of
+  offsets, so a retry can only lack records, and none can move to another batch. The alternative, stopping
+  whenever a hash of the batch differs, would call an operator for a case in which nothing is wrong.
+- **A refused region** is handled by the same argument: the same name, without those records. Splitting the
+  batch under new names would have needed a second plan.
+- **The source is the partition**, not the record's server. A batch has one source, so 6,000 servers would
+  cut each fetch into thousands of batches.
+- **409 is not the only doubt.** Later still, Magpie forgets the session and would save the batch again, so
+  a plan carries its time. And a paused bridge can hear 409 about a batch that others finished long ago, so it
+  commits once more, as proof that the partition is still its own, before it stops for an operator.
+
+## Speed
+
+Batches go as JSON over HTTP, one under way for each partition. The Java client would be cheaper, but it chooses
+its own boundaries and names. One bridge with a 256 MB heap took a backlog of 3,000,000 records in 8 partitions
+to a single node within 9 s of its start, and a replay held each once. That was one run, on a busy machine.
+
+## What went wrong
+
+The fault test once ended with 207 records unread, after it killed the broker just behind a transaction's commit.
+The broker's log said that it had skipped that transaction's markers, taking the partitions for deleted. With
+no bridge at all, each of three lone brokers had its last stable offset stuck within two such kills. Readers of
+committed records must wait there, and the bridge did. The test now waits for the markers before it kills the broker.
+
+## That the tests can fail
+
+A bridge that ignores the plan it inherits loses 52 of 153 events in the compaction test, gets its counts wrong
+in the fault test, and fails all six seeds of `LaneTest`.
