@@ -32,8 +32,8 @@ there too, so they survive crashes exactly.
 - **Compaction** cannot be undone, so "the same records" cannot always hold. It need not: the plan is a range of
   offsets, so a retry can only lack records, and none can move to another batch. The alternative, stopping
   whenever a hash of the batch differs, would call an operator for a case in which nothing is wrong.
-- **A refused region** is handled by the same argument: the same name, without those records. Splitting the
-  batch under new names would have needed a second plan.
+- **A refused region** is added to the plan, which is committed again and sent under the same name without those
+  records. If the names outgrow a commit, half the records get a new plan.
 - **The source is the partition**, not the record's server. A batch has one source, so 6,000 servers would
   cut each fetch into thousands of batches.
 - **409 is not the only doubt.** Later still, Magpie forgets the session and would save the batch again, so
@@ -48,12 +48,17 @@ to a single node within 9 s of its start, and a replay held each once. That was 
 
 ## What went wrong
 
-The fault test once ended with 207 records unread, after it killed the broker just behind a transaction's commit.
+At first a refused region's records were simply left out of the next try, on the argument that holds for
+compaction. The fault test then counted 11 bad records as saved. A successor had sent the whole plan, and a node
+does not refuse a batch whose name is already saved, so the *larger* try got the smaller one's receipt. Hence
+the second commit, and a test that forces the case.
+
+The fault test also once ended with 207 records unread, after it killed the broker just behind a transaction's commit.
 The broker's log said that it had skipped that transaction's markers, taking the partitions for deleted. With
 no bridge at all, each of three lone brokers had its last stable offset stuck within two such kills. Readers of
 committed records must wait there, and the bridge did. The test now waits for the markers before it kills the broker.
 
 ## That the tests can fail
 
-A bridge that ignores the plan it inherits loses 52 of 153 events in the compaction test, gets its counts wrong
-in the fault test, and fails all six seeds of `LaneTest`.
+A bridge that ignores the plan it inherits loses 52 of 153 events in the compaction test,
+and fails all six seeds of `LaneTest`.

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -35,39 +34,33 @@ record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters)
 
   private record Body(String source, String session, long sequence, List<Event> events) {}
 
-  private record Parsed(ConsumerRecord<byte[], byte[]> record, Event event) {}
-
-  /** Tries until the outcome is known. Empty if the cluster can no longer tell. */
-  Optional<Counts> deliver(
-      TopicPartition partition, Mark plan, List<ConsumerRecord<byte[], byte[]>> records)
+  /** Tries until there is an answer. */
+  Outcome deliver(TopicPartition partition, Mark plan, List<ConsumerRecord<byte[], byte[]>> records)
       throws InterruptedException {
-    List<Parsed> good = new ArrayList<>();
+    List<Event> events = new ArrayList<>();
     List<Letter> bad = new ArrayList<>();
     for (ConsumerRecord<byte[], byte[]> record : records) {
       try {
-        good.add(new Parsed(record, format.read(record.value())));
+        Event event = format.read(record.value());
+        if (plan.refused().contains(event.region())) {
+          throw Refusal.invalid("region", "'" + event.region() + "' is refused by the cluster");
+        }
+        events.add(event);
       } catch (Refusal refusal) {
         bad.add(new Letter(record, refusal.detail()));
       }
     }
-    while (!good.isEmpty()) {
-      List<Event> events = good.stream().map(Parsed::event).toList();
-      try {
+    try {
+      if (!events.isEmpty()) {
         save(new Body(sourceOf(partition), plan.session(), plan.sequence(), events), plan);
-        break;
-      } catch (Refusal refusal) {
-        if (refusal.status() == Refusal.TOO_OLD) {
-          return Optional.empty();
-        }
-        String region = regionBlamedBy(refusal, events);
-        good.stream()
-            .filter(parsed -> parsed.event.region().equals(region))
-            .forEach(parsed -> bad.add(new Letter(parsed.record, refusal.detail())));
-        good.removeIf(parsed -> parsed.event.region().equals(region));
       }
+    } catch (Refusal refusal) {
+      return refusal.status() == Refusal.TOO_OLD
+          ? new Outcome.Doubt()
+          : new Outcome.RegionRefused(regionBlamedBy(refusal, events));
     }
     deadLetters.setAside(bad);
-    return Optional.of(new Counts(good.size(), bad.size(), 0));
+    return new Outcome.Settled(new Counts(events.size(), bad.size(), 0));
   }
 
   private void save(Body body, Mark plan) throws InterruptedException {

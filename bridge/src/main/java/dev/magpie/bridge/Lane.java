@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -115,14 +114,16 @@ final class Lane {
   }
 
   /**
-   * Takes the batch's outcome, which is empty if the cluster cannot tell. A bridge that was paused
-   * hears that of a batch that others settled long ago, so even a stop waits for one more commit.
+   * A bridge that was paused can hear doubt about a batch that others settled long ago, so even a
+   * stop waits for one more commit.
    */
-  void delivered(Optional<Counts> outcome, long nowMs) {
+  void delivered(Outcome outcome, long nowMs) {
     state = State.READY;
     markCommitted = false;
-    if (outcome.isPresent()) {
-      settle(outcome.get());
+    if (outcome instanceof Outcome.Settled settled) {
+      settle(settled.counts());
+    } else if (outcome instanceof Outcome.RegionRefused refused) {
+      leaveOut(refused.region(), nowMs);
     } else if (inDoubt == InDoubt.STOP) {
       stuck = true;
     } else {
@@ -131,6 +132,23 @@ final class Lane {
       if (inDoubt == InDoubt.SKIP) {
         settle(new Counts(0, 0, batch.size()));
       }
+    }
+  }
+
+  /**
+   * This is committed before the next try. A successor that sent the whole plan would get the
+   * receipt of the smaller batch, and count the refused records as saved.
+   */
+  private void leaveOut(String region, long nowMs) {
+    mark = mark.without(region);
+    if (!mark.fitsACommit()) {
+      // Half the records get a plan of their own. One record's region always fits.
+      int kept = Math.max(1, batch.size() / 2);
+      while (batch.size() > kept) {
+        buffer.addFirst(batch.remove(batch.size() - 1));
+        bufferBytes += bytesOf(buffer.getFirst());
+      }
+      mark = mark.renamed(nowMs).planning(batch.get(kept - 1).offset() + 1, nowMs);
     }
   }
 

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -52,7 +51,7 @@ final class Membership implements AutoCloseable {
   private final Delivery delivery;
   private final ExecutorService senders;
   private final Map<TopicPartition, Lane> lanes = new HashMap<>();
-  private final Map<Lane, Future<Optional<Counts>>> sending = new HashMap<>();
+  private final Map<Lane, Future<Outcome>> sending = new HashMap<>();
   private final Queue<Commit> answeredCommits = new ArrayDeque<>();
   private final Set<TopicPartition> unopened = new HashSet<>();
 
@@ -156,7 +155,7 @@ final class Membership implements AutoCloseable {
 
   private void collectOutcomes() throws InterruptedException {
     for (Lane lane : lanes.values()) {
-      Future<Optional<Counts>> outcome = sending.get(lane);
+      Future<Outcome> outcome = sending.get(lane);
       if (outcome != null && outcome.isDone()) {
         sending.remove(lane);
         try {

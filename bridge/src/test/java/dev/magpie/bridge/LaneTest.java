@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -52,7 +51,7 @@ class LaneTest {
           assertThat(offsetsOf(batch))
               .hasSizeLessThanOrEqualTo(Lane.BATCH_RECORDS)
               .isEqualTo(saved.computeIfAbsent(mark.sequence(), unused -> offsetsOf(batch)));
-          lane.delivered(Optional.of(new Counts(batch.size(), 0, 0)), 0);
+          lane.delivered(new Outcome.Settled(new Counts(batch.size(), 0, 0)), 0);
         }
       }
     }
@@ -69,10 +68,34 @@ class LaneTest {
     lane.read(records(0, 10), 10);
     Mark plan = requireNonNull(lane.nextCommit(0, true));
     lane.committed();
-    lane.delivered(Optional.empty(), 0);
+    lane.delivered(new Outcome.Doubt(), 0);
 
     assertThat(lane.nextCommit(1, true)).isEqualTo(plan);
     assertThatThrownBy(lane::committed).hasMessageContaining("--in-doubt");
+  }
+
+  @Test
+  void refusedRegionsAreCommittedAndTooManyOfThemHalveThePlan() {
+    Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.STOP);
+    List<ConsumerRecord<byte[], byte[]>> all = records(0, 400);
+    lane.read(all, 400);
+    List<ConsumerRecord<byte[], byte[]>> settled = new ArrayList<>();
+    for (Mark mark; (mark = lane.nextCommit(0, true)) != null; ) {
+      assertThat(mark.toCommit().metadata()).hasSizeLessThan(4096);
+      List<ConsumerRecord<byte[], byte[]>> batch = lane.committed();
+      if (batch == null) {
+        continue;
+      }
+      assertThat(batch.get(batch.size() - 1).offset()).isEqualTo(mark.end() - 1);
+      // Each record has a long region of its own, and all are refused.
+      if (mark.refused().size() < batch.size()) {
+        lane.delivered(new Outcome.RegionRefused("r".repeat(120) + mark.refused().size()), 0);
+      } else {
+        settled.addAll(batch);
+        lane.delivered(new Outcome.Settled(new Counts(0, batch.size(), 0)), 0);
+      }
+    }
+    assertThat(settled).isEqualTo(all);
   }
 
   @Test

@@ -168,6 +168,20 @@ class KafkaBridgeIT {
   }
 
   @Test
+  void aRefusedRegionStaysSetAsideWhenItsBatchIsRetried() throws Exception {
+    broker.createTopic(TOPIC, 1, Map.of());
+    try (Producer<String, String> producer = broker.producer(Map.of())) {
+      BAD.forEach(value -> producer.send(new ProducerRecord<>(TOPIC, value)));
+    }
+    produce("a", 30);
+    withholdAnAnswerAndSignal(() -> bridge(), "KILL");
+    bridge();
+
+    awaitCounts(new Counts(30, BAD.size(), 0));
+    assertSavedOnce();
+  }
+
+  @Test
   void aBatchInDoubtStopsTheBridgeUntilAnOperatorDecides() throws Exception {
     broker.createTopic(TOPIC, 1, Map.of());
     produce("before", 30);
