@@ -43,6 +43,7 @@ final class BenchCommand implements Callable<Integer> {
           "--window",
           "--shards",
           "--spread",
+          "--groups",
           "--counter-tree",
           "--latency-tree",
           "--grace",

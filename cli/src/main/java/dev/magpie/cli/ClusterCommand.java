@@ -7,7 +7,6 @@ import dev.magpie.lab.local.LocalCluster;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
-import dev.magpie.protocol.Layout;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
 import dev.magpie.server.security.Scope;
@@ -71,12 +70,6 @@ final class ClusterCommand {
     @Mixin private LayoutOptions layoutOptions;
 
     @Option(
-        names = "--groups",
-        paramLabel = "N",
-        description = "The number of logs among which the shards are bundled (16).")
-    private @Nullable Integer groups;
-
-    @Option(
         names = "--grace",
         paramLabel = "D",
         description = "How long after its end a window still takes events (500ms).")
@@ -137,12 +130,9 @@ final class ClusterCommand {
       if (nodes < 1) {
         throw new IllegalArgumentException("--nodes must be at least 1");
       }
-      Layout usual = layoutOptions.layout();
       FoldSettings trees = layoutOptions.foldSettings();
       return new ClusterSettings(
-          groups == null
-              ? usual
-              : new Layout(usual.windowMs(), usual.shards(), usual.spread(), groups),
+          layoutOptions.layout(),
           trees.counterTree(),
           trees.latencyTree(),
           Durations.parseMs(grace),

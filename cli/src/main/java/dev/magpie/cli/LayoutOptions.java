@@ -22,6 +22,12 @@ final class LayoutOptions {
   private @Nullable Integer spread;
 
   @Option(
+      names = "--groups",
+      paramLabel = "N",
+      description = "The number of logs among which the shards are bundled (16).")
+  private @Nullable Integer groups;
+
+  @Option(
       names = "--counter-tree",
       paramLabel = "SHAPE",
       description = "The tree for counts: auto (the default), " + TreeShape.NAMES + ".")
@@ -35,8 +41,12 @@ final class LayoutOptions {
 
   /** Throws {@link IllegalArgumentException} if the options do not fit together. */
   Layout layout() {
-    return Layout.of(
-        Durations.parseMs(window), shards, spread == null ? Layout.defaultSpread(shards) : spread);
+    Layout usual =
+        Layout.of(
+            Durations.parseMs(window),
+            shards,
+            spread == null ? Layout.defaultSpread(shards) : spread);
+    return groups == null ? usual : new Layout(usual.windowMs(), shards, usual.spread(), groups);
   }
 
   /** Throws {@link IllegalArgumentException} for an unknown shape, too. */

@@ -54,6 +54,7 @@ public final class Magpie {
   static CommandLine commandLine() {
     // Names are UTF-8 whatever the locale, which in a container is often ASCII.
     return new CommandLine(new Magpie())
+        .setCaseInsensitiveEnumValuesAllowed(true)
         .setOut(new PrintWriter(System.out, true, UTF_8))
         .setErr(new PrintWriter(System.err, true, UTF_8))
         .setExecutionExceptionHandler(Magpie::report);

@@ -47,6 +47,13 @@ final class TrafficOptions {
   private double newKeyShare = Mix.REFERENCE.newKeyShare();
 
   @Option(
+      names = "--latencies",
+      paramLabel = "KIND",
+      description =
+          "reference (the default); narrow, 100 to 101 ms; or cliff, where 1%% take 10 s.")
+  private Mix.Latency latency = Mix.Latency.REFERENCE;
+
+  @Option(
       names = "--surge-every",
       paramLabel = "D",
       description =
@@ -55,7 +62,9 @@ final class TrafficOptions {
 
   LoadPlan plan(Part part) {
     Surges surges = surgeEvery == null ? Surges.NONE : new Surges(Durations.parseMs(surgeEvery));
-    Mix mix = new Mix(sources, Mix.REFERENCE.regions(), merchants, exponent, hotShare, newKeyShare);
+    Mix mix =
+        new Mix(
+            sources, Mix.REFERENCE.regions(), merchants, exponent, hotShare, newKeyShare, latency);
     return new LoadPlan(LoadPlan.parseRate(rate), mix, seed == null ? newSeed : seed, part, surges);
   }
 

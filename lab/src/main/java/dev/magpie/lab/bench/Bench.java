@@ -55,12 +55,16 @@ public final class Bench {
 
   public BenchReport run(BenchPlan plan, @Nullable NodeFaults faults) throws InterruptedException {
     AckTimes times = new AckTimes();
+    Stalls stalls = new Stalls();
     int tallyThreads = (int) (1 + plan.load().rate() / TALLY_RATE_PER_THREAD);
     ExecutorService background = Executors.newCachedThreadPool();
     try (ResultFeed feed = ResultFeed.live(target.readerUrls());
         ReceiptTally tally = new ReceiptTally(layout, tallyThreads);
         Fleet fleet =
-            new Fleet(target.ingestUrls(), plan.load().mix().sources(), both(times, tally));
+            new Fleet(
+                target.ingestUrls(),
+                plan.load().mix().sources(),
+                both(both(times, stalls), tally));
         Pacer pacer = new Pacer(plan.load(), fleet)) {
       Schedule schedule = Schedule.after(System.currentTimeMillis(), layout, plan);
       progress.accept(announce(plan, schedule));
@@ -97,6 +101,7 @@ public final class Bench {
       if (tally.misplaced() > 0) {
         problems.add(tally.misplaced() + " events got a receipt for a window already published");
       }
+      List<BenchReport.Fault> done = faults == null ? List.of() : faults.done();
       return new BenchReport(
           problems.isEmpty(),
           problems,
@@ -115,12 +120,16 @@ public final class Bench {
           score.tightness(),
           cost.cpuSecondsPerMillion(),
           cost.cores(),
+          cost.busiestNodeCores(),
           cost.peakMemoryMb(),
           cost.storedBytesPerEvent(),
           cost.generatorLagMs(),
           stats.retries(),
           stats.moves(),
-          faults == null ? List.of() : faults.done());
+          done,
+          done.stream()
+              .map(fault -> stalls.sourcesHeldUpAt(layout.endOf(fault.window()) + fault.offsetMs()))
+              .toList());
     } catch (ExecutionException e) {
       throw new IllegalStateException("the costs could not be measured: " + e.getCause(), e);
     } finally {

@@ -25,12 +25,14 @@ public record BenchReport(
     Tightness tightness,
     Cpu cpuSecondsPerMillion,
     Cpu cores,
+    double busiestNodeCores,
     Memory peakMemoryMb,
     @Nullable Double storedBytesPerEvent,
     long generatorLagMs,
     long retries,
     long moves,
-    List<Fault> faults) {
+    List<Fault> faults,
+    List<Long> stalledSources) {
 
   /** {@code first} and {@code last} bound the measured windows; the counts include the warm-up. */
   public record Windows(

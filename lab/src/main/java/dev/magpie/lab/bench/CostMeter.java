@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Samples what the nodes and this process use, from the load's start to the measurement's end. */
@@ -25,17 +26,22 @@ final class CostMeter implements Callable<CostMeter.Cost> {
   private record Sample(
       long atMs,
       long saved,
-      long serverCpuMs,
+      List<Long> nodeCpuMs,
       long storedBytes,
       long processCpuMs,
       long checkerCpuMs,
-      long senderCpuMs) {}
+      long senderCpuMs) {
+    long serverCpuMs() {
+      return nodeCpuMs.stream().mapToLong(ms -> ms).sum();
+    }
+  }
 
   /** See docs/benchmark.md. */
   record Cost(
       long savedPerSecond,
       BenchReport.Cpu cpuSecondsPerMillion,
       BenchReport.Cpu cores,
+      double busiestNodeCores,
       BenchReport.Memory peakMemoryMb,
       @Nullable Double storedBytesPerEvent,
       long generatorLagMs) {}
@@ -82,14 +88,21 @@ final class CostMeter implements Callable<CostMeter.Cost> {
       end = sampleAt(atMs);
       untrimmed = end.atMs - idle.atMs < retentionMs ? end : untrimmed;
     }
+    Sample last = end;
     long saved = end.saved - start.saved;
     long tookMs = Math.max(1, end.atMs - start.atMs);
     // A disk that shrank was being cleared of an earlier run.
     long grownBytes = untrimmed.storedBytes - idle.storedBytes;
+    long busiestMs =
+        IntStream.range(0, nodes.size())
+            .mapToLong(i -> last.nodeCpuMs.get(i) - start.nodeCpuMs.get(i))
+            .max()
+            .orElse(0);
     return new Cost(
         saved * 1000 / tookMs,
         cpu(start, end, Math.max(1, saved) / 1000.0),
         cpu(start, end, (double) tookMs),
+        BenchReport.round((double) busiestMs / tookMs),
         new BenchReport.Memory(nodePeakMb > 0 ? nodePeakMb : null, peakMb(ProcessHandle.current())),
         grownBytes > 0 && untrimmed.saved > 0
             ? BenchReport.round((double) grownBytes / untrimmed.saved)
@@ -100,7 +113,7 @@ final class CostMeter implements Callable<CostMeter.Cost> {
   private static BenchReport.Cpu cpu(Sample start, Sample end, double divisor) {
     long checkerMs = end.checkerCpuMs - start.checkerCpuMs;
     return new BenchReport.Cpu(
-        BenchReport.round((end.serverCpuMs - start.serverCpuMs) / divisor),
+        BenchReport.round((end.serverCpuMs() - start.serverCpuMs()) / divisor),
         BenchReport.round((end.processCpuMs - start.processCpuMs - checkerMs) / divisor),
         BenchReport.round((end.senderCpuMs - start.senderCpuMs) / divisor),
         BenchReport.round(checkerMs / divisor));
@@ -129,7 +142,7 @@ final class CostMeter implements Callable<CostMeter.Cost> {
     return new Sample(
         atMs,
         saved,
-        nodes.stream().mapToLong(NodeMeter::cpuMs).sum(),
+        nodes.stream().map(NodeMeter::cpuMs).toList(),
         nodes.stream().mapToLong(NodeMeter::storedBytes).sum(),
         processMs,
         checkerMs,

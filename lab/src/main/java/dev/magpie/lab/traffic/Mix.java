@@ -9,8 +9,23 @@ package dev.magpie.lab.traffic;
  * @param newKeyShare the share of all events whose merchant is seen once and never again
  */
 public record Mix(
-    int sources, int regions, int merchants, double exponent, double hotShare, double newKeyShare) {
-  public static final Mix REFERENCE = new Mix(6000, 16, 1_000_000, 1.1, 0.2, 0);
+    int sources,
+    int regions,
+    int merchants,
+    double exponent,
+    double hotShare,
+    double newKeyShare,
+    Latency latency) {
+  public static final Mix REFERENCE = new Mix(6000, 16, 1_000_000, 1.1, 0.2, 0, Latency.REFERENCE);
+
+  /** How latencies are spread. */
+  public enum Latency {
+    REFERENCE,
+    /** All lie between 100 and 101 ms. */
+    NARROW,
+    /** As the reference, but one request in a hundred times out at 10 s. */
+    CLIFF
+  }
 
   public Mix {
     if (sources < 1 || regions < 1 || merchants < 1) {
@@ -25,14 +40,14 @@ public record Mix(
   }
 
   public Mix withSources(int count) {
-    return new Mix(count, regions, merchants, exponent, hotShare, newKeyShare);
+    return new Mix(count, regions, merchants, exponent, hotShare, newKeyShare, latency);
   }
 
   public Mix withMerchants(int count, double zipfExponent) {
-    return new Mix(sources, regions, count, zipfExponent, hotShare, newKeyShare);
+    return new Mix(sources, regions, count, zipfExponent, hotShare, newKeyShare, latency);
   }
 
   public Mix withShares(double hot, double newKeys) {
-    return new Mix(sources, regions, merchants, exponent, hot, newKeys);
+    return new Mix(sources, regions, merchants, exponent, hot, newKeys, latency);
   }
 }

@@ -124,7 +124,15 @@ public final class Traffic {
               ? LATENCY_SIGMA * sigmas
               : LATENCY_SIGMA * TAIL_START_SIGMAS + random.nextExponential() / TAIL_ALPHA;
       long drawnUs = (long) (medianLatenciesUs[region] * Math.exp(logRatio));
-      latencyUs = Math.min(drawnUs, Event.LATENCY_LIMIT_US - 1);
+      latencyUs =
+          switch (mix.latency()) {
+            case REFERENCE -> Math.min(drawnUs, Event.LATENCY_LIMIT_US - 1);
+            case NARROW -> 100_000 + drawnUs % 1000;
+            case CLIFF ->
+                random.nextInt(100) == 0
+                    ? 10_000_000 + drawnUs % 1000
+                    : Math.min(drawnUs, 10_000_000);
+          };
       return this;
     }
 

@@ -64,7 +64,8 @@ class TrafficTest {
 
   @Test
   void latencyHasAParetoTail() {
-    Traffic.Generator generator = new Traffic(new Mix(1, 1, 1, 1, 0, 0), 6).generator(0);
+    Traffic.Generator generator =
+        new Traffic(new Mix(1, 1, 1, 1, 0, 0, Mix.Latency.REFERENCE), 6).generator(0);
     long[] sorted = new long[EVENTS];
     Arrays.setAll(sorted, i -> generator.next().latencyUs());
     Arrays.sort(sorted);
