@@ -16,8 +16,10 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.slf4j.Logger;
@@ -37,6 +39,7 @@ public final class NodeTls {
   private final SslContext client;
   private final SSLContext forSockets;
   private final Lobby strangers = new Lobby(MAX_STRANGERS);
+  private long nextWarningNanos = System.nanoTime();
 
   public NodeTls(SecurityFiles files) throws IOException {
     Identity self = Identity.read(files.certificate(), files.key());
@@ -68,7 +71,24 @@ public final class NodeTls {
   }
 
   void dial(Channel channel) {
-    channel.pipeline().addFirst(new Abrupt(client.newEngine(channel.alloc())));
+    SslHandler tls = new Abrupt(client.newEngine(channel.alloc()));
+    channel.pipeline().addFirst(tls);
+    tls.handshakeFuture()
+        .addListener(
+            done -> {
+              // Otherwise a node of another authority would look merely silent.
+              if (done.cause() instanceof SSLException e
+                  && e.getCause() instanceof CertificateException bad) {
+                warnSparingly(channel, bad);
+              }
+            });
+  }
+
+  private synchronized void warnSparingly(Channel channel, CertificateException bad) {
+    if (System.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+      LOG.warn("security.ca does not vouch for {}: {}", channel.remoteAddress(), bad.getMessage());
+    }
   }
 
   /** Or the node would start, and every other would hang up on it without saying why. */
