@@ -85,6 +85,11 @@ public final class ShardRecorder {
     counters.add(merchant, offset, length, events);
   }
 
+  /** See {@link CounterTable#prefetch}. */
+  public void prefetch() {
+    counters.prefetch();
+  }
+
   /** One event, for callers that can spare an allocation and a lookup for each event. */
   public void add(String merchant, String region, long latencyMicros) {
     byte[] name = merchant.getBytes(UTF_8);

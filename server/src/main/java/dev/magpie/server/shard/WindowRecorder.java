@@ -31,6 +31,7 @@ final class WindowRecorder {
   private final long window;
   private final int firstShard;
   private final ShardRecorder[] shards;
+  private final CountQueue[] counts;
   // For each region, its handle in each shard that has seen it: one lookup an entry, not an event.
   private final Map<String, ShardRecorder.Region[]> regions = new HashMap<>();
   private final List<Waiting> backlog = new ArrayList<>();
@@ -44,6 +45,7 @@ final class WindowRecorder {
     this.firstShard = layout.firstShardOf(group);
     this.shards = new ShardRecorder[layout.firstShardOf(group + 1) - firstShard];
     Arrays.setAll(shards, i -> new ShardRecorder(foldSettings, firstShard + i));
+    this.counts = Arrays.stream(shards).map(CountQueue::new).toArray(CountQueue[]::new);
   }
 
   /** The latest window in which any of the batch's events counts. */
@@ -145,7 +147,7 @@ final class WindowRecorder {
     }
 
     private void count(int merchant) {
-      shards[waitingFor[merchant]].addCount(
+      counts[waitingFor[merchant]].add(
           columns.names(),
           columns.offsetOf(merchant),
           columns.lengthOf(merchant),
@@ -171,6 +173,7 @@ final class WindowRecorder {
   /** Folds the group's shards: the first stage of both trees. */
   WindowPart seal() {
     catchUp();
+    Arrays.stream(counts).forEach(CountQueue::drain);
     return new WindowPart(
         Contribution.fold(
             Arrays.stream(shards).map(shard -> shard.seal(window)).toList(),

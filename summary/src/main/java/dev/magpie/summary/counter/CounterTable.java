@@ -39,6 +39,9 @@ public final class CounterTable {
   private int survivors;
   private long total;
 
+  @SuppressWarnings("UnusedVariable") // Java has no prefetch, and drops a read that goes nowhere.
+  private long swept;
+
   /**
    * Starts empty, and grows as keys arrive.
    *
@@ -72,6 +75,14 @@ public final class CounterTable {
       addAbsent(key, offset, length, events);
     }
     total += events;
+  }
+
+  /**
+   * Brings the table into the processor's cache, before some thousand additions. Reading all of it
+   * in order takes as long as a few hundred misses at random.
+   */
+  public void prefetch() {
+    swept = store.sweep();
   }
 
   public long total() {

@@ -19,6 +19,7 @@ final class KeyStore {
   private static final int LENGTH_BITS = 8;
   private static final int LENGTH_MASK = 0xFF;
   private static final int ENTRY_MASK = 2 * MAX_CAPACITY - 1;
+  private static final int CACHE_LINE_BYTES = 64;
   private static final int FIRST_ROOM = 8;
 
   private final int capacity;
@@ -54,6 +55,18 @@ final class KeyStore {
       }
     }
     return false;
+  }
+
+  /** Reads a word of each cache line in use. */
+  long sweep() {
+    long sum = 0;
+    for (int i = 0; i < size * STRIDE; i += CACHE_LINE_BYTES / Long.BYTES) {
+      sum += entries[i];
+    }
+    for (int i = 0; i < index.length; i += CACHE_LINE_BYTES / Integer.BYTES) {
+      sum += index[i];
+    }
+    return sum;
   }
 
   boolean holds(int entry, byte[] key, int offset, int length) {
