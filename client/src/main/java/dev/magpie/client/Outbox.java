@@ -44,15 +44,21 @@ final class Outbox {
 
     /** Returns the bytes that the event added. */
     int add(long timeMs, byte[] merchant, int offset, int length, String region, long latencyUs) {
+      int eventBytes = events.eventBytes();
+      int regions = events.regionCount();
       events.add(timeMs, merchant, offset, length, region, latencyUs);
       earliestMs = Math.min(earliestMs, timeMs);
-      int added = events.bytes() - bytes;
+      int added = events.eventBytes() - eventBytes;
+      if (events.regionCount() > regions) {
+        added += region.length() + 1;
+      }
       bytes += added;
       return added;
     }
   }
 
   private final long limitBytes;
+  private final byte[] asciiName = new byte[Names.MAX_BYTES];
   private final Deque<Draft> ready = new ArrayDeque<>();
   private @Nullable Draft open;
   private @Nullable Draft spare;
@@ -74,25 +80,25 @@ final class Outbox {
   }
 
   /** Throws a {@link Refusal} for a bad field, after counting the event as invalid. */
-  Admission add(long timeMs, @Nullable String merchant, @Nullable String region, long latencyUs) {
+  synchronized Admission add(
+      long timeMs, @Nullable String merchant, @Nullable String region, long latencyUs) {
+    byte[] name = asciiName;
+    int length;
     try {
       if (merchant == null || region == null) {
         throw Refusal.invalid(merchant == null ? "merchant" : "region", "must not be null");
       }
       Event.checkNumbers(timeMs, latencyUs);
       Names.check("region", region);
-      Names.check("merchant", merchant);
-    } catch (Refusal bad) {
-      synchronized (this) {
-        invalid++;
+      length = merchant.length();
+      if (!copyAscii(merchant)) {
+        name = Names.check("merchant", merchant).getBytes(UTF_8);
+        length = name.length;
       }
+    } catch (Refusal bad) {
+      invalid++;
       throw bad;
     }
-    // A fresh array is in the processor's cache, where one that is kept for this seldom is.
-    return admit(timeMs, merchant.getBytes(UTF_8), region, latencyUs);
-  }
-
-  private synchronized Admission admit(long timeMs, byte[] name, String region, long latencyUs) {
     if (closed || bufferedBytes >= limitBytes) {
       dropped++;
       return Admission.DROPPED;
@@ -101,7 +107,7 @@ final class Outbox {
       open = (spare == null ? new Draft() : spare).start(accepted);
       spare = null;
     }
-    bufferedBytes += open.add(timeMs, name, 0, name.length, region, latencyUs);
+    bufferedBytes += open.add(timeMs, name, 0, length, region, latencyUs);
     accepted++;
     pending++;
     if (open.events.size() < FULL_EVENTS && open.bytes < FULL_BYTES) {
@@ -109,6 +115,20 @@ final class Outbox {
     }
     cut();
     return Admission.FILLED;
+  }
+
+  /** The usual name needs no allocation. False if this one is not valid ASCII. */
+  private boolean copyAscii(String name) {
+    if (name.isEmpty() || name.length() > asciiName.length) {
+      return false;
+    }
+    int allBits = 0;
+    for (int i = 0; i < name.length(); i++) {
+      char letter = name.charAt(i);
+      asciiName[i] = (byte) letter;
+      allBits |= letter;
+    }
+    return allBits < 0x80;
   }
 
   /** Makes everything that was accepted so far ready to be taken. */

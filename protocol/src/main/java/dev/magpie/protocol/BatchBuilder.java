@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes events as a {@link Batch}, one at a time. Not thread-safe. */
 public final class BatchBuilder {
@@ -18,10 +17,6 @@ public final class BatchBuilder {
   private final Map<String, Integer> furtherRegions = new HashMap<>();
   private int size;
   private long previousTimeMs;
-  // Most events repeat the region before, which spares touching the list.
-  private @Nullable String previousRegion;
-  private int previousRegionIndex;
-  private int regionBytes;
 
   public void add(Event event) {
     byte[] merchant = event.merchant().getBytes(UTF_8);
@@ -31,12 +26,9 @@ public final class BatchBuilder {
   /** Adds an event whose fields the caller has checked. */
   public void add(
       long timeMs, byte[] merchant, int offset, int length, String region, long latencyUs) {
-    if (!region.equals(previousRegion)) {
-      previousRegion = region;
-      previousRegionIndex = indexOf(region);
-    }
+    int regionIndex = indexOf(region);
     events.unsigned(length).raw(merchant, offset, length);
-    events.unsigned(previousRegionIndex).signed(timeMs - previousTimeMs).unsigned(latencyUs);
+    events.unsigned(regionIndex).signed(timeMs - previousTimeMs).unsigned(latencyUs);
     previousTimeMs = timeMs;
     size++;
   }
@@ -54,7 +46,6 @@ public final class BatchBuilder {
       return known;
     }
     regions.add(region);
-    regionBytes += region.length() + 1;
     return count;
   }
 
@@ -67,9 +58,8 @@ public final class BatchBuilder {
     return events.size();
   }
 
-  /** About the bytes that the events and their regions take so far. */
-  public int bytes() {
-    return events.size() + regionBytes;
+  public int regionCount() {
+    return regions.size();
   }
 
   /** Starts another batch in the same memory. */
@@ -79,8 +69,6 @@ public final class BatchBuilder {
     furtherRegions.clear();
     size = 0;
     previousTimeMs = 0;
-    previousRegion = null;
-    regionBytes = 0;
   }
 
   /** See {@link Batch#settledBelow}. */

@@ -14,9 +14,6 @@ public final class Names {
 
   /** Returns the name, or throws a {@link Refusal} that blames the field. */
   public static String check(String field, String name) {
-    if (isShortAscii(name)) {
-      return name;
-    }
     int bytes = 0;
     for (int i = 0; i < name.length(); ) {
       int point = name.codePointAt(i);
@@ -31,17 +28,6 @@ public final class Names {
       throw Refusal.invalid(field, RULE);
     }
     return name;
-  }
-
-  private static boolean isShortAscii(String name) {
-    if (name.isEmpty() || name.length() > MAX_BYTES) {
-      return false;
-    }
-    int allBits = 0;
-    for (int i = 0; i < name.length(); i++) {
-      allBits |= name.charAt(i);
-    }
-    return allBits < 0x80;
   }
 
   static boolean isValid(byte[] bytes, int offset, int length) {
