@@ -1,0 +1,84 @@
+# Securing six ports
+
+A node listens on six ports. Two are ours, one is BookKeeper's and three are ZooKeeper's. All had to
+turn strangers away, and a takeover had to stay as quick as it was.
+
+## One hook instead of each library's TLS
+
+| Option | Why not, or why |
+|---|---|
+| BookKeeper's own TLS | A connection starts in the clear and asks to upgrade, so a stranger reaches the frame decoder, which buffers megabytes. |
+| ZooKeeper's own, for its clients | A second configuration, with its own defaults, to keep in step. |
+| A TLS proxy before plain loopback ports | Those ports stay open to every user of the machine. |
+| Netty's `ChannelInitializerExtension` | Chosen. It sees every channel of the process, so the peer links, the bookie, its client and ZooKeeper's client port get the same TLS from the first byte. The log's code did not change. |
+
+These were weighed by reading; only the last was built. Its best property is its default: a Netty port
+that is added later is closed until someone opens it. Its danger is that Netty looks for extensions once,
+and only logs their failures. So a secured node refuses to start if the hook was not loaded, and the work
+is done in a channel initializer, whose failure closes the channel. The price is static state: one
+node to a process.
+
+The quorum and election ports use blocking sockets, so there ZooKeeper's TLS is given our keys. Its code
+showed two traps. It shakes hands on the one thread that accepts votes, so a stranger who drips bytes
+could stop elections. And closing a JDK TLS socket waits for its writer, who may be waiting for a paused
+peer. `VoterTls` shakes hands first, on other threads, and closes without lingering.
+
+From stopping the leading voter to the next write through another node, on a busy machine:
+
+| | Plain | Secured |
+|---|---|---|
+| Paused | 0.74, 0.74, 0.80, 0.87 s | 0.78, 0.82, 0.90, 0.92 s |
+| Killed | 0.28, 0.41, 0.43 s | 0.48, 0.52, 0.69 s |
+
+Between nodes, names are not checked. Any node may read and write any log, so telling one from another
+would protect nothing, and would break when a machine changes its address.
+
+## Tokens in a file
+
+Tokens in ZooKeeper would spread by themselves. But `give-up` and `status` are needed most when there is
+no quorum, and a node that has just started would then know no token. Signed tokens need no list, but
+cannot be revoked without one. A file is also what secret managers deliver.
+
+The scope follows from the method, and the few public routes say so. A route whose author never thought of
+tokens is therefore closed. The check comes before the body, or strangers could fill the room for bodies.
+
+I first also took the token as a Basic password, so that a browser would ask for it. The dashboard got
+its own form, and a browser sends such a password with requests that other pages make, so it went.
+
+## Strangers
+
+A limit on connections is itself a way in: fill it with idle ones. So connections wait in a `Lobby` until they
+have shown a token or a certificate, and when that is full the oldest goes.
+
+## Handshakes and cost
+
+When one of five nodes dies, 1,200 clients connect anew. Resumption is on (`openssl s_client` reports
+`Reused`), but is little help then, because a ticket is good only at the node that gave it. Sharing ticket
+keys was not worth weakening forward secrecy. So the full handshake has to be cheap: ECDSA P-256,
+one certificate in the chain, and BoringSSL, which the libraries already brought along. One node of
+`SecurityIT` runs on the JDK's engine, which is the fallback; its cost was not measured.
+
+Five nodes and 6,000 clients on a 32-core machine that ran nothing else, plain and secured in turn:
+
+```sh
+./magpie bench [--secure] --nodes 5 --window 5s --warmup 15s --duration 15s
+./magpie bench [--secure] --nodes 5 --window 5s --warmup 10s --duration 15s --rate 1M --mode kill
+```
+
+| | Plain | Secured |
+|---|---|---|
+| Nodes' CPU s per million | 2.97, 2.18, 2.44 | 2.86, 2.81, 3.08 |
+| Clients' sending threads | 0.87, 0.61, 0.70 | 0.92, 0.93, 0.98 |
+| Median freshness, ms | 658, 607, 614 | 632, 628, 655 |
+| Ack p99, ms | 345, 34, 36 | 47, 46, 53 |
+| Largest node, MB | 1,790, 940, 925 | 974, 1,162, 1,145 |
+| Freshness after a kill, ms | 1,367, 1,716, 1,562, 1,972, 1,525, 2,075 | 1,937, 1,721, 1,695 |
+| Slowest ack in a kill run, ms | 1,345, 1,053, 1,057 | 1,263, 1,194, 1,082 |
+
+The first plain run was disturbed by another tenant of the host. By the medians TLS adds 17% to the nodes' CPU,
+and against the two quiet runs about a quarter; three short runs cannot say more. Every answer was right, and
+no event was redated.
+
+The secured runs had time for only one kill each, because the restarted node was not ready before the last
+window. That first kill, of the same node, took 1.70 to 1.94 s against 1.37 to 1.56 s. So a takeover seems
+to cost 0.2 to 0.3 s more, and a restart is slower too, by how much I did not measure.
