@@ -188,11 +188,15 @@ final class SegmentWriter implements LogWriter {
     next = successor;
     ledger.onChange(this::report);
     pending.forEach(append -> ledger.add(append.entry()));
-    record(current.segment(), successor);
+    record(current.segment(), successor, false);
   }
 
-  /** Only the writer of the open segment can continue it, so a deposed one never gets back in. */
-  private void record(Segment old, Open successor) {
+  /**
+   * Only the writer of the open segment can continue it, so a deposed one never gets back in.
+   *
+   * @param inDoubt an earlier try may yet take effect
+   */
+  private void record(Segment old, Open successor, boolean inDoubt) {
     if (failure != null) {
       return;
     }
@@ -208,7 +212,15 @@ final class SegmentWriter implements LogWriter {
         .whenCompleteAsync(
             (manifest, problem) -> {
               if (manifest == null) {
-                context.thread().schedule(() -> record(old, successor), TICK_MS, MILLISECONDS);
+                context
+                    .thread()
+                    .schedule(() -> record(old, successor, true), TICK_MS, MILLISECONDS);
+              } else if (manifest.openLedger() == old.ledger() && !inDoubt) {
+                // A member has begun to drain since it was chosen. No manifest will list this
+                // ledger.
+                next = null;
+                rolling = false;
+                report();
               } else if (manifest.openLedger() != successor.segment().ledger()) {
                 fail("was taken over");
               } else {

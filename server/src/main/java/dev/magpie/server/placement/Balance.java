@@ -23,9 +23,7 @@ import java.util.Optional;
 final class Balance {
   private static final int HOT = 2 * Guidance.EVEN;
 
-  /**
-   * A move must bring the heavier of two nodes down by this much, or it is not worth its replay.
-   */
+  /** A log's new node must end this much lighter than its old one was, to be worth a replay. */
   private static final int MARGIN = Guidance.EVEN / 2;
 
   /** Wider, since machines may differ in size. */

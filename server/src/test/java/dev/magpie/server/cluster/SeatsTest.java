@@ -178,6 +178,19 @@ class SeatsTest {
   }
 
   @Test
+  void anHeirThatDiesAtOnceCanHandTheSeatBack() throws Exception {
+    Node heir = other("x");
+    heir.askToReplace("v2");
+    heir.close();
+    founders.get(0).write();
+
+    await("v2 has heard", () -> !founders.get(2).franchise.seating().isVoter("v2"));
+    founders.get(2).replace("x");
+    founders.get(0).close();
+    founders.get(1).write();
+  }
+
+  @Test
   void noSeatPassesWhileAnotherVoterIsAway() throws Exception {
     Node heir = other("x");
     founders.get(1).close();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +73,32 @@ class DrainTest extends StorageFixture {
   }
 
   @Test
+  void aWriterWhoseNextSegmentIsTurnedDownGoesOnAndRollsOverLater() throws Exception {
+    cluster.segmentBytes(20_000);
+    cluster.add("d");
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    StorageCluster.await(
+        () -> Stream.of("a", "b", "c").allMatch(node -> client.store.health().of(node).isUp()));
+    LogWriter writer = writeToThree(client, 1);
+    client.stale = Guidance.NONE;
+    drain("d");
+    awaitReleased(client, "d");
+
+    long before = client.manifest(LOG).openLedger();
+    written.append(writer, 50);
+    long taken = idsTaken(client);
+    StorageCluster.await(() -> idsTaken(client) >= taken + 2);
+    written.append(writer, 50);
+    assertThat(client.manifest(LOG).openLedger()).isEqualTo(before);
+
+    client.stale = null;
+    StorageCluster.await(() -> client.manifest(LOG).openLedger() > before);
+    written.append(writer, 50);
+    written.check(cluster.client().store, 0);
+  }
+
+  @Test
   void copiesGoToDifferentZonesAndReturnToOneThatWasAway() throws Exception {
     cluster.zones.putAll(Map.of("a", "x", "b", "x", "c", "x", "d", "y", "e", "y", "f", "z"));
     cluster.add("f");
@@ -89,6 +116,10 @@ class DrainTest extends StorageFixture {
     awaitReleased(client, leaver);
     assertThat(client.manifest(LOG).segments()).allMatch(each -> zonesOf(each) == 3);
     written.check(client.store, 0);
+  }
+
+  private static long idsTaken(Client client) {
+    return ((OwnFleet) client.store.fleet()).ids().read(true).join().next();
   }
 
   private void drain(String... nodes) {

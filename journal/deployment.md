@@ -1,0 +1,30 @@
+# Setting up many machines
+
+## The problem
+
+Fifty machines need fifty files that agree on the voters and the layout, fifty certificates, and a way
+to be started and kept running. Written by hand, one of them will differ.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A command that logs in to the hosts | Everybody already has a way to do that, with its own keys and rules. Folders work with all of them. |
+| Roles for one configuration manager, or a container image | Each serves a part of the users, and none could be tested here. Both can wrap the generated folders. |
+| One file for all, in which a node finds itself | Adding a host would change every host's file. |
+| **One list, and a folder for each host** | Chosen. Each node's file goes through the node's own parser first, so a mistake shows before anything is copied. |
+
+Certificates and tokens are on unless the list says otherwise, since the easy way is the one that gets
+used. Ids follow from host and port, and not from a place in the list, so removing a host renames no
+other. The voters must be named: a default of "the first three" would change them when a line is deleted.
+
+## What was checked
+
+- A cluster ran from the archive on a runtime made with `jlink` from `java.se`, `jdk.crypto.ec`,
+  `jdk.management`, `jdk.net` and `jdk.unsupported`. `ReleaseIT` limits the JVM to the same modules.
+- `systemd-analyze verify` has no complaint, and `systemd-analyze security` rates the unit's exposure
+  at 1.7 of 10. `MemoryDenyWriteExecute` is left off, as the JVM compiles code.
+- The unit has not been started by a real systemd, nor the last part of `install.sh` run, which makes
+  the user. Instead a node with every role ran under `strace`, through a doubling and a halving, and made no
+  system call outside the unit's filter.
+- The heap sizes by role are generous guesses, not measured minima.
