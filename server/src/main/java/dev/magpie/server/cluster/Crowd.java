@@ -18,6 +18,11 @@ public final class Crowd {
     return Math.min(MAX_STRETCH, 1 + Math.max(0, view.members().size() - 1) / SMALL);
   }
 
+  /** For a node that does not know the cluster yet: a long wait may be the work of a crowd. */
+  public static int stretchAfterWaiting(long waitedMs) {
+    return (int) Math.min(MAX_STRETCH, 2 + waitedMs / 200);
+  }
+
   /** The same number on every node. Ids that are alike, as on one machine, land far apart. */
   public static int scatter(String id) {
     int mixed = id.hashCode() * 0x9E37_79B9;

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class LedgerIds {
   private static final String NAME = "storage/ledger-ids";
   private static final int MAX_LOGS = 100_000;
+  private static final int BACK_OFF_GROWTH = 2;
+  private static final int MAX_BACK_OFF_MS = 1000;
 
   /**
    * The stored counter.
@@ -161,7 +163,10 @@ final class LedgerIds {
         .thenCompose(
             written -> {
               if (!written) {
-                return Futures.after(ThreadLocalRandom.current().nextInt(Math.min(attempt, 50)))
+                // Hundreds may be trying at once, and each lost try costs the store a vote.
+                int longestMs =
+                    (int) Math.min(MAX_BACK_OFF_MS, Math.pow(BACK_OFF_GROWTH, attempt) + 1);
+                return Futures.after(ThreadLocalRandom.current().nextInt(longestMs))
                     .thenCompose(unused -> serve(requests, attempt + 1));
               }
               learn(advanced);

@@ -61,6 +61,7 @@ public final class Node implements AutoCloseable {
   private final Services services;
   private final ApiServer api;
   private volatile @Nullable Metadata metadata;
+  private volatile boolean founding;
 
   private Node(NodeConfig config, InstantSource wall) throws IOException {
     this.config = config;
@@ -178,6 +179,10 @@ public final class Node implements AutoCloseable {
   /** The voters, who are known before there is a cluster; without any, the first few members. */
   private List<String> timeReferences() {
     Metadata member = metadata;
+    if (member == null && !founding && !config.has(Role.VOTER)) {
+      // It has no use for the time yet, and the voters may be busy with a crowd and an election.
+      return List.of();
+    }
     if (!config.voters().isEmpty() || member == null) {
       return seating.holders().stream().map(Endpoint::peerAddress).toList();
     }
@@ -192,6 +197,7 @@ public final class Node implements AutoCloseable {
   }
 
   private long currentWindow() {
+    founding = true;
     long timeMs =
         config.voters().isEmpty()
             ? wall.millis()

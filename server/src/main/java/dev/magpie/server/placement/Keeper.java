@@ -2,6 +2,7 @@ package dev.magpie.server.placement;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.log.Mark;
 import dev.magpie.server.runtime.Loop;
@@ -67,7 +68,8 @@ public final class Keeper {
   private final Duties duties;
   private final Holdings holdings;
   private final Standby standby;
-  private final long startMs;
+  // When this node last saw the cluster grow.
+  private long grownMs;
   private final Map<String, Long> unfitUntilMs = new TreeMap<>();
   private final Set<String> claiming = new HashSet<>();
   private final CompletableFuture<Void> emptied = new CompletableFuture<>();
@@ -84,7 +86,7 @@ public final class Keeper {
     this.duties = duties;
     this.holdings = new Holdings(context.self(), loop, duties::beginTenure);
     this.standby = new Standby(context, loop, readiness, duties::catchUp);
-    this.startMs = loop.nowMs();
+    this.grownMs = loop.nowMs();
     this.placement = new Placement(context.directory().view(), logs);
     context
         .peers()
@@ -159,6 +161,9 @@ public final class Keeper {
   private void followView() {
     ClusterView view = context.directory().view();
     if (!view.equals(placement.view())) {
+      if (view.members().size() > placement.view().members().size()) {
+        grownMs = loop.nowMs();
+      }
       placement = new Placement(view, logs);
     }
     view.owners().forEach(holdings::follow);
@@ -166,11 +171,17 @@ public final class Keeper {
   }
 
   private void claimUnowned() {
-    long upMs = loop.nowMs() - startMs;
+    long quietMs = loop.nowMs() - grownMs;
+    // News is slower in a crowd, and not all may step in for a missing node at once.
+    int more = Crowd.stretch(placement.view()) - 1;
+    long settleMs = SETTLE_MS + more * SETTLE_MS / 5;
+    long patienceMs =
+        UNOWNED_PATIENCE_MS
+            + more * (SETTLE_MS + Crowd.scatter(context.self()) % UNOWNED_PATIENCE_MS);
     for (String log : logs) {
       if (placement.view().epochOf(log) == 0) {
         boolean mine = placement.targetOf(log).filter(this::isSelf).isPresent();
-        if (upMs >= (mine ? SETTLE_MS : UNOWNED_PATIENCE_MS)) {
+        if (quietMs >= (mine ? settleMs : patienceMs)) {
           claim(log, "it is new");
         }
       }

@@ -48,7 +48,7 @@ public final class ClusterClock {
   private final Supplier<List<String>> references;
   private final Map<String, Sample> samples = new HashMap<>();
   private final CompletableFuture<Void> agreed = new CompletableFuture<>();
-  private final long startMs;
+  private long startMs;
   private volatile long offsetMs;
   private int skippedPolls;
 
@@ -76,7 +76,10 @@ public final class ClusterClock {
     loop.repeat(
         POLL_MS,
         () -> {
-          if (!agreed.isDone() || ++skippedPolls >= stretch.getAsInt()) {
+          if (references.get().isEmpty()) {
+            // Patience counts from the first poll.
+            startMs = loop.nowMs();
+          } else if (!agreed.isDone() || ++skippedPolls >= stretch.getAsInt()) {
             skippedPolls = 0;
             references.get().forEach(this::poll);
           }

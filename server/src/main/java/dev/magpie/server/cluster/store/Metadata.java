@@ -63,7 +63,6 @@ public final class Metadata implements AutoCloseable {
                 regions::heard,
                 StoredDirectory.GUIDANCE,
                 directory::heardOfGuidance));
-    store.paceBy(() -> Crowd.stretch(directory.view()), this::ownsALog);
   }
 
   /**
@@ -182,6 +181,7 @@ public final class Metadata implements AutoCloseable {
       while (!loaded.isDone() || !inView()) {
         Thread.sleep(5);
       }
+      store.paceBy(() -> Crowd.stretch(directory.view()), this::ownsALog);
     } catch (InterruptedException stop) {
       tender.interrupt();
       watcher.close();

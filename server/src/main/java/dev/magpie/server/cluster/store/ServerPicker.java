@@ -126,14 +126,18 @@ final class ServerPicker implements HostProvider {
   private void offerOnceServing(
       InetSocketAddress server, CompletableFuture<InetSocketAddress> round) {
     try {
-      int factor = stretch.getAsInt();
-      Thread.sleep(server.equals(servers.get(0)) ? 0 : HEAD_START_MS * factor);
+      // In a crowd the servers are asked in turns, which also spreads the sessions over them.
+      int turnMs = HEAD_START_MS * stretch.getAsInt();
+      boolean inTurns = turnMs > HEAD_START_MS;
+      List<InetSocketAddress> all = servers;
+      int place = Math.max(0, all.indexOf(server));
+      Thread.sleep((long) turnMs * (inTurns ? place : Math.min(1, place)));
       for (int pauseMs = HEAD_START_MS; !round.isDone(); pauseMs += pauseMs / 8) {
         if (probe(server, PROBE_MS) == Health.SERVING) {
           round.complete(resolve(server));
           return;
         }
-        Thread.sleep((long) factor * Math.min(pauseMs, MAX_PAUSE_MS));
+        Thread.sleep(inTurns ? (long) turnMs * all.size() : Math.min(pauseMs, MAX_PAUSE_MS));
       }
     } catch (InterruptedException stop) {
       Thread.currentThread().interrupt();

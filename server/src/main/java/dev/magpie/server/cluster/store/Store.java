@@ -3,8 +3,10 @@ package dev.magpie.server.cluster.store;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.security.InnerPorts;
@@ -76,11 +78,18 @@ final class Store implements AutoCloseable {
   private volatile @Nullable Session session;
   private final AtomicLong requests = new AtomicLong();
   private final AtomicInteger unanswered = new AtomicInteger();
-  private volatile IntSupplier stretch = () -> 1;
+  private volatile IntSupplier stretch;
   private volatile BooleanSupplier urgent = () -> false;
   private long beats;
 
   Store(NodeConfig config, Supplier<List<Endpoint>> voters) {
+    // Until it has joined, a node cannot know how many others are waiting for the same voters.
+    long beganNanos = System.nanoTime();
+    stretch =
+        () ->
+            config.has(Role.VOTER)
+                ? 1
+                : Crowd.stretchAfterWaiting((System.nanoTime() - beganNanos) / 1_000_000);
     String external = config.zookeeper();
     tls = external == null ? InnerPorts.tls() : null;
     if (external == null) {
