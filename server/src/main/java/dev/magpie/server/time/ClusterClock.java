@@ -50,13 +50,13 @@ public final class ClusterClock {
   private final CompletableFuture<Void> agreed = new CompletableFuture<>();
   private long startMs;
   private volatile long offsetMs;
-  private int skippedPolls;
+  private int ticksToPoll;
 
   /**
    * Starts at once.
    *
    * @param references the peer addresses of an odd number of nodes, the same on every node
-   * @param stretch by how much to lengthen the pause between polls, once the time is known
+   * @param stretch by how much to lengthen the pause between polls
    */
   public ClusterClock(
       Loop loop,
@@ -79,8 +79,8 @@ public final class ClusterClock {
           if (references.get().isEmpty()) {
             // Patience counts from the first poll.
             startMs = loop.nowMs();
-          } else if (!agreed.isDone() || ++skippedPolls >= stretch.getAsInt()) {
-            skippedPolls = 0;
+          } else if (--ticksToPoll <= 0) {
+            ticksToPoll = stretch.getAsInt() / (agreed.isDone() ? 1 : 4);
             references.get().forEach(this::poll);
           }
         });

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServerPicker implements HostProvider {
   private static final int PROBE_MS = 1000;
-  private static final int QUICK_PROBE_MS = 200;
+
   private static final int HEAD_START_MS = 20;
   private static final int MAX_PAUSE_MS = 250;
   private static final long GIVE_UP_MS = 2000;
@@ -68,19 +68,29 @@ final class ServerPicker implements HostProvider {
   }
 
   /** Whether the server in use has stopped answering, while another would answer. Blocks. */
-  boolean shouldMove() {
+  boolean shouldMove(int timeoutMs) {
     InetSocketAddress current = choice.getNow(NOWHERE);
+    // A crowd that troubled all the servers whenever one is slow would soon make all slow.
+    if (stretch.getAsInt() > 1) {
+      return probe(current, timeoutMs) == Health.SILENT
+          && servers.stream()
+              .anyMatch(other -> !other.equals(current) && probe(other, timeoutMs) != Health.SILENT)
+          && isStill(current);
+    }
     CompletableFuture<Boolean> anyAnswers = new CompletableFuture<>();
     forEachServer(
         server -> {
-          if (probe(server, QUICK_PROBE_MS) != Health.SILENT) {
+          if (probe(server, timeoutMs) != Health.SILENT) {
             anyAnswers.complete(true);
           }
         });
-    return probe(current, QUICK_PROBE_MS) == Health.SILENT
+    return probe(current, timeoutMs) == Health.SILENT
         && anyAnswers.completeOnTimeout(false, HEAD_START_MS, MILLISECONDS).join()
-        && connected
-        && current.equals(choice.getNow(NOWHERE));
+        && isStill(current);
+  }
+
+  private boolean isStill(InetSocketAddress server) {
+    return connected && server.equals(choice.getNow(NOWHERE));
   }
 
   void close() {

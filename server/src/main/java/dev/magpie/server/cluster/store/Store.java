@@ -62,7 +62,11 @@ final class Store implements AutoCloseable {
   static final int SESSION_MS = 6000;
   private static final long OPERATION_MS = 5000;
   private static final long HEARTBEAT_MS = 100;
-  private static final long LATE_MS = 200;
+  private static final int LATE_MS = 200;
+  private static final int MAX_LATE_MS = 3000;
+  private static final int DELAY_MARGIN = 4;
+  // At each beat; a delay is half forgotten after five seconds.
+  private static final double DELAY_FADING = 0.986;
   // Their answers must stay well below ZooKeeper's limit of 1 MB.
   private static final int READS_AT_ONCE = 250;
 
@@ -81,10 +85,13 @@ final class Store implements AutoCloseable {
   private volatile IntSupplier stretch;
   private volatile BooleanSupplier urgent = () -> false;
   private long beats;
+  // The longest that an answer took lately.
+  private double delayMs;
 
   Store(NodeConfig config, Supplier<List<Endpoint>> voters) {
     // Until it has joined, a node cannot know how many others are waiting for the same voters.
     long beganNanos = System.nanoTime();
+    delayMs = config.has(Role.VOTER) ? 0 : LATE_MS;
     stretch =
         () ->
             config.has(Role.VOTER)
@@ -368,8 +375,30 @@ final class Store implements AutoCloseable {
     operation.accept(session().zk(), result);
     requests.incrementAndGet();
     unanswered.incrementAndGet();
-    result.whenComplete((value, failure) -> unanswered.decrementAndGet());
+    long beganNanos = System.nanoTime();
+    result.whenComplete(
+        (value, failure) -> {
+          unanswered.decrementAndGet();
+          if (failure == null) {
+            noteDelay((System.nanoTime() - beganNanos) / 1e6);
+          }
+        });
     return result.orTimeout(OPERATION_MS, MILLISECONDS);
+  }
+
+  private synchronized void noteDelay(double tookMs) {
+    delayMs = Math.max(delayMs, tookMs);
+  }
+
+  /**
+   * When an answer is late. In a crowd, a server that was slow is given longer: every node that
+   * left it would add to the load. A machine that dies gives no such warning.
+   */
+  private synchronized int lateMs() {
+    delayMs *= DELAY_FADING;
+    return stretch.getAsInt() == 1
+        ? LATE_MS
+        : (int) Math.max(LATE_MS, Math.min(MAX_LATE_MS, DELAY_MARGIN * delayMs));
   }
 
   private static <T> void settle(
@@ -418,9 +447,10 @@ final class Store implements AutoCloseable {
    */
   private void leaveSilentServer() {
     Session now = session();
-    boolean due =
-        ++beats % stretch.getAsInt() == 0 || unanswered.get() > 0 || urgent.getAsBoolean();
-    if (!due || !connected() || answersInTime() || !now.picker().shouldMove()) {
+    int lateMs = lateMs();
+    boolean eager = lateMs == LATE_MS && (unanswered.get() > 0 || urgent.getAsBoolean());
+    boolean due = ++beats % stretch.getAsInt() == 0 || eager;
+    if (!due || !connected() || answersWithin(lateMs) || !now.picker().shouldMove(lateMs)) {
       return;
     }
     try {
@@ -432,7 +462,7 @@ final class Store implements AutoCloseable {
     }
   }
 
-  private boolean answersInTime() {
-    return exists("/").orTimeout(LATE_MS, MILLISECONDS).exceptionally(late -> false).join();
+  private boolean answersWithin(int ms) {
+    return exists("/").copy().orTimeout(ms, MILLISECONDS).exceptionally(late -> false).join();
   }
 }

@@ -36,17 +36,19 @@ public final class Voter implements AutoCloseable {
 
   // ZooKeeper takes these only as properties of the whole process.
   private static final Map<String, String> TUNING =
-      Map.of(
-          "zookeeper.admin.enableServer", "false",
-          "zookeeper.jmx.log4j.disable", "true",
-          "zookeeper.cnxTimeout", "500",
-          "zookeeper.fastleader.minNotificationInterval", "50",
-          "zookeeper.fastleader.maxNotificationInterval", "500",
-          "zookeeper.leader.maxTimeToWaitForEpoch", "500",
-          "zookeeper.nio.numSelectorThreads", "1",
-          "zookeeper.nio.numWorkerThreads", "2",
-          "zookeeper.preAllocSize", "1024",
-          "zookeeper.snapCount", "10000");
+      Map.ofEntries(
+          Map.entry("zookeeper.admin.enableServer", "false"),
+          Map.entry("zookeeper.jmx.log4j.disable", "true"),
+          Map.entry("zookeeper.cnxTimeout", "500"),
+          // Or a crowd could take the descriptors that the database needs.
+          Map.entry("zookeeper.maxCnxns", "8192"),
+          Map.entry("zookeeper.fastleader.minNotificationInterval", "50"),
+          Map.entry("zookeeper.fastleader.maxNotificationInterval", "500"),
+          Map.entry("zookeeper.leader.maxTimeToWaitForEpoch", "500"),
+          Map.entry("zookeeper.nio.numSelectorThreads", "1"),
+          Map.entry("zookeeper.nio.numWorkerThreads", "2"),
+          Map.entry("zookeeper.preAllocSize", "1024"),
+          Map.entry("zookeeper.snapCount", "10000"));
 
   // Where ZooKeeper would end the process, it fails the voter whose thread that is.
   private static final InheritableThreadLocal<BlockingQueue<IOException>> FAILURES =
