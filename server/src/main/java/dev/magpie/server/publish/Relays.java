@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Relays {
   private static final int FAN_OUT = 16;
 
+  private static final int HELPERS = 8;
   private static final long SHUN_MS = 10_000;
 
   private final String self;
@@ -55,7 +56,7 @@ final class Relays {
     return publisher;
   }
 
-  /** A node that may hear the publisher. Each asker has its own order, so they do not flock. */
+  /** A node that may hear the publisher. Each asker has a few of its own, so they do not flock. */
   @Nullable Member helper(ClusterView view, int turn) {
     Member publisher = view.ownerOf(Context.RESULTS_LOG);
     List<Member> others =
@@ -64,6 +65,6 @@ final class Relays {
             .toList();
     return others.isEmpty()
         ? publisher
-        : others.get(Math.floorMod((long) Crowd.scatter(self) + turn, others.size()));
+        : others.get(Math.floorMod((long) Crowd.scatter(self) + turn % HELPERS, others.size()));
   }
 }

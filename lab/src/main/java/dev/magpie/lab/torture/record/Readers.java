@@ -39,7 +39,7 @@ final class Readers {
     this.notebook = notebook;
   }
 
-  void start(List<URI> urls, int listeners, long seed) {
+  void start(List<URI> urls, int listeners, boolean firstPart, long seed) {
     SplittableRandom seeds = new SplittableRandom(seed);
     for (URI url : urls.subList(0, Math.min(NODES_READ, urls.size()))) {
       NodeApi node = new NodeApi(url, SILENCE_MS);
@@ -47,7 +47,7 @@ final class Readers {
       notebook.start("stream of " + url, Promise.IN_ORDER, () -> listen(url));
       notebook.start("reader of " + url, Promise.NEVER_CHANGES, () -> poll(node, random));
       // A status asks every member.
-      if (urls.size() <= NODES_READ || url.equals(urls.get(0))) {
+      if (urls.size() <= NODES_READ || (firstPart && url.equals(urls.get(0)))) {
         notebook.start("status of " + url, Promise.RESUMES, () -> watch(node));
       }
     }

@@ -58,7 +58,7 @@ public final class Recorder implements AutoCloseable {
     notebook.write(new Fact.Began(startMs, target.settings(), plan.part(), plan.seed()));
     List<URI> readerUrls = shuffled(target.readerUrls(), seed);
     readers = new Readers(notebook);
-    readers.start(readerUrls, duties.listeners(), plan.seed());
+    readers.start(readerUrls, duties.listeners(), plan.part().number() <= 1, plan.seed());
     auditor = new Auditor(layout, readerUrls, plan.part(), duties, firstOpen, notebook);
     auditor.start(readers);
     Traffic traffic = new Traffic(plan.mix(), plan.seed());
