@@ -27,4 +27,3 @@ other. The voters must be named: a default of "the first three" would change the
 - The unit has not been started by a real systemd, nor the last part of `install.sh` run, which makes
   the user. Instead a node with every role ran under `strace`, through a doubling and a halving, and made no
   system call outside the unit's filter.
-- The heap sizes by role are generous guesses, not measured minima.
