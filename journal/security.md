@@ -81,4 +81,13 @@ no event was redated.
 
 The secured runs had time for only one kill each, because the restarted node was not ready before the last
 window. That first kill, of the same node, took 1.70 to 1.94 s against 1.37 to 1.56 s. So a takeover seems
-to cost 0.2 to 0.3 s more, and a restart is slower too, by how much I did not measure.
+to cost about 0.2 s more, though the kills fell at different moments. A start is slower too: on a busy
+machine, reading the keys and loading the engine took 0.6 s before the first port opened.
+
+## Checks
+
+`./magpie torture --secure` passed every promise twice, with 34 faults each: on three nodes (seed
+1447719837, 12.3 million events) and on four (seed 275767066, 11.5 million).
+
+To see that `SecurityIT` can fail, I made the caller's certificate optional, once on Netty's ports and once
+on ZooKeeper's quorum and election ports. It failed both times.

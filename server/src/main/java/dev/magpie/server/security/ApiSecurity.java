@@ -6,7 +6,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.util.List;
 
-/** What guards the port for clients and readers: TLS for the node's name, and tokens for theirs. */
+/** What guards the port for clients and readers: TLS proves the node, and tokens its callers. */
 public record ApiSecurity(SslContext tls, Tokens tokens) implements AutoCloseable {
   // For TLS 1.2, only those with forward secrecy and authenticated encryption.
   private static final List<String> CIPHERS =
