@@ -246,3 +246,17 @@ Found on real machines. Locally a killed process closes its connections, so this
   was brought up to date only at the end of a round.
 - **Fix:** any damage has the whole segment checked again, and the count rises before the copying starts.
   The test is unchanged.
+
+## A Kafka bridge that woke from a pause could count a batch twice
+
+Two ways, both found by reading, and at first only written down as limits.
+
+- **A split plan.** When the names of refused regions outgrew a commit, the plan was halved under a new name. The
+  old name was never saved, so a paused bridge could still save it once the regions were allowed. Now the plan
+  holds a bit for each offset, which always fits, and a record keeps its one name.
+- **A forgotten session.** The bridge checked its plan's age and then sent it, and a pause can fall between any check
+  and its request. Only the group can check and save in one step. So a *timed* session numbers its batches by time, and
+  the group refuses to begin one below a horizon that follows its seals, and forgets one only below that horizon. No
+  clock is trusted, and no format changed. A deadline in the request would have had to travel in every piece.
+- **Tests:** `LaneTest.refusalsFitACommitAndGiveNoRecordASecondName` and
+  `SessionsTest.aTimedSessionsBatchIsNeverTakenTwice`, which both failed first.

@@ -32,12 +32,12 @@ there too, so they survive crashes exactly.
 - **Compaction** cannot be undone, so "the same records" cannot always hold. It need not: the plan is a range of
   offsets, so a retry can only lack records, and none can move to another batch. The alternative, stopping
   whenever a hash of the batch differs, would call an operator for a case in which nothing is wrong.
-- **A refused region** is added to the plan, which is committed again and sent under the same name without those
-  records. If the names outgrow a commit, half the records get a new plan.
+- **A refused region's** records are marked in the plan, a bit for each offset. It is committed again and sent under
+  the same name without them.
 - **The source is the partition**, not the record's server. A batch has one source, so 6,000 servers would
   cut each fetch into thousands of batches.
 - **409 is not the only doubt.** Later still, Magpie forgets the session and would save the batch again, so
-  a plan carries its time. And a paused bridge can hear 409 about a batch that others finished long ago, so it
+  a plan's sequence is its time, which the group checks. And a paused bridge can hear 409 about a batch that others finished long ago, so it
   commits once more, as proof that the partition is still its own, before it stops for an operator.
 
 ## Speed

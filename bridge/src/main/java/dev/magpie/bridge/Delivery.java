@@ -2,14 +2,15 @@ package dev.magpie.bridge;
 
 import dev.magpie.bridge.DeadLetters.Letter;
 import dev.magpie.lab.http.ClusterApi;
-import dev.magpie.lab.http.NodeApi;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -25,9 +26,6 @@ import org.slf4j.LoggerFactory;
 record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters) {
   private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
 
-  /** A silent session is known for 15 minutes and the retention. A minute is left for clocks. */
-  private static final long SESSION_KNOWN_MS = 14 * 60_000;
-
   private static final long PAUSE_MS = 200;
   private static final int TRIES_PER_WARNING = 50;
   private static final int MAX_TOPIC_CHARS = 100;
@@ -38,40 +36,45 @@ record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters)
   Outcome deliver(TopicPartition partition, Mark plan, List<ConsumerRecord<byte[], byte[]>> records)
       throws InterruptedException {
     List<Event> events = new ArrayList<>();
+    List<Long> offsets = new ArrayList<>();
+    BitSet refused = plan.refusedBits();
     List<Letter> bad = new ArrayList<>();
     for (ConsumerRecord<byte[], byte[]> record : records) {
       try {
         Event event = format.read(record.value());
-        if (plan.refused().contains(event.region())) {
+        if (refused.get((int) (record.offset() - plan.offset()))) {
           throw Refusal.invalid("region", "'" + event.region() + "' is refused by the cluster");
         }
         events.add(event);
+        offsets.add(record.offset());
       } catch (Refusal refusal) {
         bad.add(new Letter(record, refusal.detail()));
       }
     }
     try {
       if (!events.isEmpty()) {
-        save(new Body(sourceOf(partition), plan.session(), plan.sequence(), events), plan);
+        save(new Body(sourceOf(partition), plan.session(), plan.sequence(), events));
       }
     } catch (Refusal refusal) {
-      return refusal.status() == Refusal.TOO_OLD
-          ? new Outcome.Doubt()
-          : new Outcome.RegionRefused(regionBlamedBy(refusal, events));
+      if (refusal.status() == Refusal.TOO_OLD) {
+        return new Outcome.Doubt();
+      }
+      String region = regionBlamedBy(refusal, events);
+      return new Outcome.RegionRefused(
+          IntStream.range(0, events.size())
+              .filter(i -> events.get(i).region().equals(region))
+              .mapToObj(offsets::get)
+              .toList());
     }
     deadLetters.setAside(bad);
     return new Outcome.Settled(new Counts(events.size(), bad.size(), 0));
   }
 
-  private void save(Body body, Mark plan) throws InterruptedException {
+  private void save(Body body) throws InterruptedException {
     byte[] json = Json.toBytes(body);
     for (long tries = 0; ; tries++) {
       try {
-        cluster.readOnce(
-            node -> {
-              checkStillKnown(plan, node);
-              return node.send("POST", "/v1/events", json);
-            });
+        cluster.readOnce(node -> node.send("POST", "/v1/events", json));
         return;
       } catch (IOException unknown) {
         if (tries % TRIES_PER_WARNING == 0) {
@@ -79,26 +82,6 @@ record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters)
         }
         Thread.sleep(PAUSE_MS);
       }
-    }
-  }
-
-  /** A cluster that has forgotten the session would not say 409, but save the batch again. */
-  private static void checkStillKnown(Mark plan, NodeApi node) throws IOException {
-    long beyondMs = System.currentTimeMillis() - plan.plannedMs() - SESSION_KNOWN_MS;
-    if (beyondMs > 0 && beyondMs > retentionMs(node)) {
-      throw new Refusal(Refusal.TOO_OLD, null, "the cluster may have forgotten the session");
-    }
-  }
-
-  /** Zero if this bridge may not ask. */
-  private static long retentionMs(NodeApi node) throws IOException {
-    try {
-      return node.settings().retentionMs();
-    } catch (Refusal refusal) {
-      if (refusal.retryable()) {
-        throw refusal;
-      }
-      return 0;
     }
   }
 

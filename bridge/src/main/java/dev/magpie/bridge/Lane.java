@@ -87,7 +87,10 @@ final class Lane {
         takeRecord();
       }
     } else if (mayPlan && !buffer.isEmpty()) {
-      while (!buffer.isEmpty() && batch.size() < BATCH_RECORDS) {
+      mark = mark.movedTo(buffer.getFirst().offset());
+      while (!buffer.isEmpty()
+          && batch.size() < BATCH_RECORDS
+          && buffer.getFirst().offset() - mark.offset() < Mark.MAX_OFFSETS) {
         takeRecord();
       }
       mark = mark.planning(batch.get(batch.size() - 1).offset() + 1, nowMs);
@@ -123,7 +126,9 @@ final class Lane {
     if (outcome instanceof Outcome.Settled settled) {
       settle(settled.counts());
     } else if (outcome instanceof Outcome.RegionRefused refused) {
-      leaveOut(refused.region(), nowMs);
+      // This is committed before the next try. A successor that sent the whole plan would get the
+      // receipt of the smaller batch, and count the refused records as saved.
+      mark = mark.without(refused.offsets());
     } else if (inDoubt == InDoubt.STOP) {
       stuck = true;
     } else {
@@ -135,23 +140,6 @@ final class Lane {
     }
   }
 
-  /**
-   * This is committed before the next try. A successor that sent the whole plan would get the
-   * receipt of the smaller batch, and count the refused records as saved.
-   */
-  private void leaveOut(String region, long nowMs) {
-    mark = mark.without(region);
-    if (!mark.fitsACommit()) {
-      // Half the records get a plan of their own. One record's region always fits.
-      int kept = Math.max(1, batch.size() / 2);
-      while (batch.size() > kept) {
-        buffer.addFirst(batch.remove(batch.size() - 1));
-        bufferBytes += bytesOf(buffer.getFirst());
-      }
-      mark = mark.renamed(nowMs).planning(batch.get(kept - 1).offset() + 1, nowMs);
-    }
-  }
-
   private void settle(Counts outcome) {
     mark = mark.settled(outcome);
     batch.clear();
@@ -159,8 +147,7 @@ final class Lane {
 
   private String doubt() {
     return "the cluster can no longer tell if offsets %s to %s of %s, read at %s, are saved"
-        .formatted(
-            mark.offset(), mark.end() - 1, partition, Instant.ofEpochMilli(mark.plannedMs()));
+        .formatted(mark.offset(), mark.end() - 1, partition, Instant.ofEpochMilli(mark.sequence()));
   }
 
   private void takeRecord() {

@@ -2,11 +2,13 @@ package dev.magpie.bridge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Json;
 import java.io.UncheckedIOException;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
@@ -17,23 +19,17 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * on was ever sent. Those between are the plan. They may be saved, and only as this session's batch
  * of this sequence.
  *
- * @param refused the regions whose records the plan leaves out
+ * @param sequence when the plan was made, so that the cluster knows a retry of any age
+ * @param refused a bit for each offset of the plan that is left out for its region, in Base64
  */
-record Mark(
-    long offset,
-    long end,
-    String session,
-    long sequence,
-    long plannedMs,
-    List<String> refused,
-    Counts counts) {
+record Mark(long offset, long end, String session, long sequence, String refused, Counts counts) {
   private static final String PREFIX = "magpie1 ";
 
-  /** By default a broker takes 4,096 characters. */
-  private static final int MAX_CHARS = 3000;
+  /** A plan spans no more, so that its bits fit the 4,096 characters that a broker takes. */
+  static final int MAX_OFFSETS = 16_000;
 
   static Mark startingAt(long offset) {
-    return new Mark(offset, offset, newSession(), 0, 0, List.of(), Counts.NONE);
+    return new Mark(offset, offset, newSession(), 0, "", Counts.NONE);
   }
 
   /** An offset that was set from outside begins a new session. */
@@ -63,33 +59,36 @@ record Mark(
   }
 
   Mark planning(long newEnd, long nowMs) {
-    return new Mark(offset, newEnd, session, sequence, nowMs, List.of(), counts);
+    return new Mark(offset, newEnd, session, Math.max(sequence, nowMs), "", counts);
   }
 
-  Mark without(String region) {
-    List<String> more = Stream.concat(refused.stream(), Stream.of(region)).toList();
-    return new Mark(offset, end, session, sequence, plannedMs, more, counts);
+  Mark without(List<Long> offsets) {
+    BitSet bits = refusedBits();
+    offsets.forEach(each -> bits.set((int) (each - offset)));
+    String more = Base64.getEncoder().encodeToString(bits.toByteArray());
+    return new Mark(offset, end, session, sequence, more, counts);
   }
 
-  boolean fitsACommit() {
-    return toCommit().metadata().length() <= MAX_CHARS;
+  /** Counted from {@code offset}. */
+  BitSet refusedBits() {
+    return BitSet.valueOf(Base64.getDecoder().decode(refused));
   }
 
   Mark settled(Counts outcome) {
-    return new Mark(end, end, session, sequence + 1, 0, List.of(), counts.plus(outcome));
+    return new Mark(end, end, session, sequence + 1, "", counts.plus(outcome));
   }
 
   /** Passes over offsets that hold no record, such as those of aborted transactions. */
   Mark movedTo(long later) {
-    return new Mark(later, later, session, sequence, 0, List.of(), counts);
+    return new Mark(later, later, session, sequence, "", counts);
   }
 
   /** The same plan under a name that the cluster has never seen. */
   Mark renamed(long nowMs) {
-    return new Mark(offset, end, newSession(), 0, nowMs, refused, counts);
+    return new Mark(offset, end, newSession(), nowMs, refused, counts);
   }
 
   private static String newSession() {
-    return UUID.randomUUID().toString();
+    return BatchId.TIMED + UUID.randomUUID().toString();
   }
 }

@@ -75,11 +75,16 @@ class LaneTest {
   }
 
   @Test
-  void refusedRegionsAreCommittedAndTooManyOfThemHalveThePlan() {
+  void refusalsFitACommitAndGiveNoRecordASecondName() {
     Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.STOP);
-    List<ConsumerRecord<byte[], byte[]>> all = records(0, 400);
-    lane.read(all, 400);
+    List<ConsumerRecord<byte[], byte[]>> all =
+        LongStream.range(0, 400)
+            .mapToObj(
+                i -> new ConsumerRecord<>("t", 0, 1_000_000 + 199 * i, new byte[0], new byte[0]))
+            .toList();
+    lane.read(all, 2_000_000);
     List<ConsumerRecord<byte[], byte[]>> settled = new ArrayList<>();
+    Map<Long, String> names = new HashMap<>();
     for (Mark mark; (mark = lane.nextCommit(0, true)) != null; ) {
       assertThat(mark.toCommit().metadata()).hasSizeLessThan(4096);
       List<ConsumerRecord<byte[], byte[]>> batch = lane.committed();
@@ -87,9 +92,14 @@ class LaneTest {
         continue;
       }
       assertThat(batch.get(batch.size() - 1).offset()).isEqualTo(mark.end() - 1);
-      // Each record has a long region of its own, and all are refused.
-      if (mark.refused().size() < batch.size()) {
-        lane.delivered(new Outcome.RegionRefused("r".repeat(120) + mark.refused().size()), 0);
+      // A paused bridge may still send any earlier try.
+      String name = mark.session() + " " + mark.sequence();
+      assertThat(offsetsOf(batch))
+          .allMatch(offset -> names.computeIfAbsent(offset, unused -> name).equals(name));
+      // Each record has a region of its own, and all are refused.
+      int refused = mark.refusedBits().cardinality();
+      if (refused < batch.size()) {
+        lane.delivered(new Outcome.RegionRefused(List.of(batch.get(refused).offset())), 0);
       } else {
         settled.addAll(batch);
         lane.delivered(new Outcome.Settled(new Counts(0, batch.size(), 0)), 0);

@@ -2,6 +2,12 @@ package dev.magpie.protocol;
 
 /** Names a batch, so that a retry is recognised. A session numbers its batches from 0. */
 public record BatchId(String source, String session, long sequence) {
+  /**
+   * A session whose name begins so numbers its batches by the time in ms at which each was first
+   * made. A group that has forgotten it can thus still tell a retry that is too old.
+   */
+  public static final String TIMED = "timed:";
+
   public BatchId {
     Names.check("source", source);
     Names.check("session", session);

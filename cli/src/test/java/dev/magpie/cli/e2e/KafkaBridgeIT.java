@@ -195,22 +195,19 @@ class KafkaBridgeIT {
 
     // Far later batches of the same session make the cluster answer 409 to the next one.
     List<Event> later = Stream.generate(this::nextEvent).limit(200).toList();
-    BatchId id = new BatchId("kafka:requests:0", mark().path("session").asText(), 5000);
+    long farLater = System.currentTimeMillis() + 3_600_000;
+    BatchId id = new BatchId("kafka:requests:0", mark().path("session").asText(), farLater);
     rig.save(rig.node(1), id, later);
     expected.addAll(later);
     produce("b", 10);
     assertStopsInDoubt("offsets 50 to 59 of requests-0");
     withholdAnAnswerAndSignal(() -> bridge("--in-doubt", "resend"), "KILL");
 
-    // So old a plan would get no 409: the cluster may have forgotten its session altogether.
-    rig.cluster.stop();
-    for (int i = 1; i <= 3; i++) {
-      Rig.edit(rig.node(i), toml -> toml.replaceFirst("(?m)^retention = .*", "retention = \"1h\""));
-    }
-    rig.cluster.start();
-    url = rig.node(1).url().toString();
+    // The plan is two hours old and its session unknown, as if the cluster had forgotten it.
     ObjectNode old =
-        ((ObjectNode) mark()).put("planned_ms", System.currentTimeMillis() - 7_200_000);
+        ((ObjectNode) mark())
+            .put("session", BatchId.TIMED + "forgotten")
+            .put("sequence", System.currentTimeMillis() - 7_200_000);
     awaitMembers(0);
     broker
         .admin

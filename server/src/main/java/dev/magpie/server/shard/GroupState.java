@@ -140,7 +140,7 @@ final class GroupState {
     if (window > oldestOpen) {
       oldestOpen = window;
       reached = Math.max(reached, window);
-      sessions.age();
+      sessions.age(window);
     }
     OpenWindows open = openWindows();
     List<byte[]> parts = sessions.checkpoint();

@@ -28,6 +28,10 @@ final class Session {
   private final NavigableMap<Long, Run> redated = new TreeMap<>();
   private long idleSeals;
 
+  long highest() {
+    return highest;
+  }
+
   boolean hasForgotten(long sequence) {
     return sequence < floor;
   }

@@ -26,10 +26,17 @@ final class Sessions {
   static final int MAX_REDATED_RUNS = 100_000;
   static final long IDLE_MS = 15 * 60_000;
 
+  /** A timed session is kept until its latest time has passed, so that time must be near. */
+  private static final long MAX_AHEAD_MS = 24 * 3_600_000;
+
   /** Comparable, so that names chosen to collide cost a tree's depth and no more. */
   private record Key(String source, String session) implements Comparable<Key> {
     Key(BatchId id) {
       this(id.source(), id.session());
+    }
+
+    boolean isTimed() {
+      return session.startsWith(BatchId.TIMED);
     }
 
     @Override
@@ -67,27 +74,52 @@ final class Sessions {
     }
     Session session = sessions.get(new Key(id));
     if (session != null && session.hasForgotten(id.sequence())) {
-      throw new Refusal(
-          Refusal.TOO_OLD,
-          "sequence",
-          "sequence " + id.sequence() + " is too old to tell if it is saved");
+      throw tooOld(id);
     }
     return session == null ? null : session.datingOf(id.sequence());
   }
 
-  /** Throws a {@link Refusal} unless there is room to remember the batch. */
+  private static Refusal tooOld(BatchId id) {
+    return new Refusal(
+        Refusal.TOO_OLD,
+        "sequence",
+        "sequence " + id.sequence() + " is too old to tell if it is saved");
+  }
+
+  /** Throws a {@link Refusal} unless a batch that is not known as saved can be added. */
   void checkRoom(Batch batch, OpenWindows open) {
     if (Fingerprint.of(batch.id()) != null) {
       fingerprints.checkRoom();
       return;
     }
-    if (sessions.size() >= MAX_SESSIONS && !sessions.containsKey(new Key(batch.id()))) {
+    Key key = new Key(batch.id());
+    if (key.isTimed()) {
+      checkTime(batch.id(), sessions.containsKey(key), open);
+    }
+    if (sessions.size() >= MAX_SESSIONS && !sessions.containsKey(key)) {
       throw Refusal.overloaded(
           "too many sessions; a sender should keep one for as long as it runs");
     }
     if (redatedRuns >= MAX_REDATED_RUNS && open.redatesAny(batch, layout)) {
       throw Refusal.overloaded("too many batches are dated outside the open windows");
     }
+  }
+
+  private void checkTime(BatchId id, boolean known, OpenWindows open) {
+    if (!known && id.sequence() < horizonMs(open.oldest())) {
+      throw tooOld(id);
+    }
+    if (id.sequence() > layout.endOf(open.newest()) + MAX_AHEAD_MS) {
+      throw new Refusal(Refusal.TOO_OLD, "sequence", "sequence is a time more than a day ahead");
+    }
+  }
+
+  /**
+   * A timed session begins only at or above this, and is forgotten only when all that it saved is
+   * too far below for a new beginning to take. It never falls, whatever any clock says.
+   */
+  private long horizonMs(long oldestOpen) {
+    return layout.startOf(oldestOpen) - IDLE_MS;
   }
 
   /** Notes a new batch, and returns what {@link #datingOf} will say of it. */
@@ -106,16 +138,19 @@ final class Sessions {
   }
 
   /** To be called at each seal, before its checkpoint. */
-  void age() {
+  void age(long oldestOpen) {
     fingerprints.age();
-    for (Iterator<Session> all = sessions.values().iterator(); all.hasNext(); ) {
-      Session session = all.next();
+    for (Iterator<Map.Entry<Key, Session>> all = sessions.entrySet().iterator(); all.hasNext(); ) {
+      Map.Entry<Key, Session> named = all.next();
+      Session session = named.getValue();
       long idleSeals = session.age();
       if (idleSeals >= shrinkAfterSeals) {
         redatedRuns -= session.redatedRuns();
         session.shrink();
       }
-      if (idleSeals >= forgetAfterSeals) {
+      if (idleSeals >= forgetAfterSeals
+          && (!named.getKey().isTimed()
+              || session.highest() + Session.REMEMBERED < horizonMs(oldestOpen))) {
         all.remove();
       }
     }

@@ -29,6 +29,7 @@ class SessionsTest {
   private static final OpenWindows OPEN = new OpenWindows(10, 11);
 
   private Sessions sessions = new Sessions(SETTINGS);
+  private long oldestOpen = OPEN.oldest();
 
   @Test
   void aLaterBatchSaysNothingOfAnEarlierOne() {
@@ -81,6 +82,29 @@ class SessionsTest {
     assertThat(sessions.datingOf(id("s", 7))).isNull();
     age(4);
     assertThat(sessions.datingOf(id("s", 6))).isNull();
+  }
+
+  /** The sender's clock may be behind or hours ahead, and the session may be begun again. */
+  @ParameterizedTest
+  @ValueSource(longs = {-9, 0, 63, 300})
+  void aTimedSessionsBatchIsNeverTakenTwice(long skewMinutes) {
+    Batch first = batch("timed:s", (10 + skewMinutes) * WINDOW_MS, 0, 10);
+    sessions.checkRoom(first, OPEN);
+    sessions.add(first, OPEN);
+    age(20);
+    for (int minute = 0; minute < 400; minute++) {
+      assertRefused(() -> offer(first), Refusal.TOO_OLD);
+      age(1);
+    }
+    assertThat(sessions.datingOf(first.id())).as("the session is forgotten").isNull();
+
+    offer(batch("timed:s", oldestOpen * WINDOW_MS, 0, oldestOpen));
+    assertRefused(() -> offer(first), Refusal.TOO_OLD);
+  }
+
+  @Test
+  void aTimedSessionCannotStayForEverByNamingAFarFuture() {
+    assertRefused(() -> offer(batch("timed:s", 1500 * WINDOW_MS, 0, 10)), Refusal.TOO_OLD);
   }
 
   @Test
@@ -152,9 +176,16 @@ class SessionsTest {
     return Batch.of(Fingerprint.toId("api-1", digest), List.of(new Event(0, "m", "r", 1)));
   }
 
+  private void offer(Batch batch) {
+    OpenWindows open = new OpenWindows(oldestOpen, oldestOpen + 1);
+    assertThat(sessions.datingOf(batch.id())).isNull();
+    sessions.checkRoom(batch, open);
+    sessions.add(batch, open);
+  }
+
   private void age(int seals) {
     for (int i = 0; i < seals; i++) {
-      sessions.age();
+      sessions.age(++oldestOpen);
       reload();
     }
   }
