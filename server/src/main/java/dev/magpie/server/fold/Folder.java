@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,12 @@ public final class Folder {
   }
 
   /** There are no summaries if no group was ready. */
-  record Fetched(byte @Nullable [] summaries, long redated) {}
+  record Fetched(byte @Nullable [] summaries, long redated) {
+    Optional<WindowPart> decode() {
+      return Optional.ofNullable(summaries)
+          .map(bytes -> new WindowPart(Contribution.fromBytes(bytes), redated));
+    }
+  }
 
   /** Some groups, and the node to ask for them. */
   record Errand(Member node, List<Integer> groups) {}
@@ -92,24 +98,21 @@ public final class Folder {
     return errands;
   }
 
-  static CompletableFuture<Optional<WindowPart>> fetch(
+  static CompletableFuture<Fetched> fetch(
       Context context, Errand errand, long window, long waitMs, long timeoutMs) {
     return context
         .peers()
-        .ask(errand.node().peerAddress(), new Fetch(window, errand.groups(), waitMs), timeoutMs)
-        .thenApplyAsync(
-            reply ->
-                Optional.ofNullable(reply.summaries())
-                    .map(bytes -> new WindowPart(Contribution.fromBytes(bytes), reply.redated())),
-            context.compute());
+        .ask(errand.node().peerAddress(), new Fetch(window, errand.groups(), waitMs), timeoutMs);
   }
 
   private CompletableFuture<Fetched> answer(Fetch request) {
-    List<CompletableFuture<Optional<WindowPart>>> parts = new ArrayList<>();
+    List<CompletableFuture<WindowPart>> own = new ArrayList<>();
+    // Left as bytes until their fold: they are much smaller so, and some come too late.
+    List<CompletableFuture<Fetched>> relayed = new ArrayList<>();
     List<Integer> elsewhere = new ArrayList<>();
     for (int group : request.groups()) {
       if (groups.runs(group)) {
-        parts.add(groups.partOf(group, request.window()).thenApply(Optional::of));
+        own.add(groups.partOf(group, request.window()));
       } else {
         elsewhere.add(group);
       }
@@ -119,22 +122,28 @@ public final class Folder {
     if (request.waitMs() >= MIN_RELAY_WAIT_MS) {
       for (Errand errand : errandsFor(elsewhere, context.directory().view())) {
         if (!errand.node().id().equals(context.self())) {
-          parts.add(fetch(context, errand, request.window(), relayWaitMs, request.waitMs()));
+          relayed.add(fetch(context, errand, request.window(), relayWaitMs, request.waitMs()));
         }
       }
     }
     CompletableFuture<Boolean> enough =
-        CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+        CompletableFuture.allOf(
+                Stream.concat(own.stream(), relayed.stream()).toArray(CompletableFuture<?>[]::new))
             .handle((all, failed) -> true);
     loop.schedule(request.waitMs(), () -> enough.complete(true));
-    return enough.thenApplyAsync(waited -> foldReady(parts), context.compute());
+    return enough.thenApplyAsync(waited -> foldReady(own, relayed), context.compute());
   }
 
-  private Fetched foldReady(List<CompletableFuture<Optional<WindowPart>>> parts) {
+  private static <T> Stream<T> ready(List<CompletableFuture<T>> futures) {
+    return futures.stream()
+        .filter(future -> future.isDone() && !future.isCompletedExceptionally())
+        .map(CompletableFuture::join);
+  }
+
+  private Fetched foldReady(
+      List<CompletableFuture<WindowPart>> own, List<CompletableFuture<Fetched>> relayed) {
     List<WindowPart> ready =
-        parts.stream()
-            .filter(part -> part.isDone() && !part.isCompletedExceptionally())
-            .flatMap(part -> part.join().stream())
+        Stream.concat(ready(own), ready(relayed).flatMap(reply -> reply.decode().stream()))
             .toList();
     if (ready.isEmpty()) {
       return new Fetched(null, 0);

@@ -9,11 +9,14 @@ import dev.magpie.server.placement.Placement;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.WindowPart;
 import dev.magpie.summary.ShardSet;
+import dev.magpie.summary.Stage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -50,6 +53,7 @@ public final class Gathering {
   private final List<WindowPart> parts = new ArrayList<>();
   private final long beganMs;
   private final List<String> arrivals = new ArrayList<>();
+  private boolean condensing;
   private ShardSet covered = ShardSet.of();
 
   /** {@code onArrival} is told the groups of each part that is accepted. */
@@ -145,7 +149,8 @@ public final class Gathering {
   private void send(Errand errand) {
     long sentMs = loop.nowMs();
     loop.after(
-        Folder.fetch(context, errand, window, WAIT_MS, TIMEOUT_MS),
+        Folder.fetch(context, errand, window, WAIT_MS, TIMEOUT_MS)
+            .thenApplyAsync(Folder.Fetched::decode, context.compute()),
         part -> {
           askAgainSoon(errand, sentMs, true);
           part.ifPresent(this::accept);
@@ -179,6 +184,35 @@ public final class Gathering {
       arrived.forEach(missing::remove);
       arrivals.add((loop.nowMs() - beganMs) + " ms (groups " + arrived + ")");
       onArrival.accept(arrived);
+      condense();
     }
+  }
+
+  /**
+   * Slow groups arrive one by one. So that the root neither holds hundreds of parts nor has a long
+   * chain left when the last comes, the smallest are folded while it waits.
+   */
+  private void condense() {
+    if (condensing || missing.isEmpty() || parts.size() <= Folder.FAN_IN) {
+      return;
+    }
+    condensing = true;
+    List<WindowPart> smallest =
+        parts.stream()
+            .sorted(Comparator.comparingInt(part -> part.summaries().shards().size()))
+            .limit(Folder.FAN_IN)
+            .toList();
+    loop.after(
+        CompletableFuture.supplyAsync(
+            () -> WindowPart.fold(smallest, context.foldSettings(), Stage.NODE), context.compute()),
+        folded -> {
+          parts.removeAll(smallest);
+          parts.add(folded);
+          condensing = false;
+          condense();
+        },
+        failure -> {
+          throw new IllegalStateException("disjoint parts cannot be folded", failure);
+        });
   }
 }
