@@ -260,3 +260,13 @@ Two ways, both found by reading, and at first only written down as limits.
   clock is trusted, and no format changed. A deadline in the request would have had to travel in every piece.
 - **Tests:** `LaneTest.refusalsFitACommitAndGiveNoRecordASecondName` and
   `SessionsTest.aTimedSessionsBatchIsNeverTakenTwice`, which both failed first.
+
+## A log whose owner was removed never found another
+
+Found by reading.
+
+- **Cause:** standbys are chosen around a log's owner, and only a log that was never claimed could be taken by anyone.
+  A removal checks that the node owns nothing, but by a view, and a paused node can wake and claim before it learns
+  that it was removed. Its logs then stood still for good.
+- **Fix:** a log whose owner has been no member for some seconds is claimed like a new one.
+- **Test:** `ElasticScenariosTest.logsWhoseOwnerWasRemovedFindAnother`, which failed first.

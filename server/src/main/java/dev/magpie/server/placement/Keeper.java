@@ -71,6 +71,8 @@ public final class Keeper {
   // When this node last saw the cluster grow.
   private long grownMs;
   private final Map<String, Long> unfitUntilMs = new TreeMap<>();
+  // Since when a log's owner has been no member. It has no standbys then, but may just be new.
+  private final Map<String, Long> orphanedMs = new TreeMap<>();
   private final Set<String> claiming = new HashSet<>();
   private final CompletableFuture<Void> emptied = new CompletableFuture<>();
   private Placement placement;
@@ -179,11 +181,18 @@ public final class Keeper {
         UNOWNED_PATIENCE_MS
             + more * (SETTLE_MS + Crowd.scatter(context.self()) % UNOWNED_PATIENCE_MS);
     for (String log : logs) {
+      if (placement.view().ownerOf(log) != null) {
+        orphanedMs.remove(log);
+        continue;
+      }
+      boolean mine = placement.targetOf(log).filter(this::isSelf).isPresent();
       if (placement.view().epochOf(log) == 0) {
-        boolean mine = placement.targetOf(log).filter(this::isSelf).isPresent();
         if (quietMs >= (mine ? settleMs : patienceMs)) {
           claim(log, "it is new");
         }
+      } else if (loop.nowMs() - orphanedMs.computeIfAbsent(log, unused -> loop.nowMs())
+          >= (mine ? patienceMs : 2 * patienceMs)) {
+        claim(log, "its owner was removed");
       }
     }
   }

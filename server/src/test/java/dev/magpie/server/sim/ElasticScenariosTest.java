@@ -65,6 +65,18 @@ class ElasticScenariosTest {
     assertThat(world.hosts.stream().mapToInt(world::logsServedBy).sum()).isEqualTo(9);
   }
 
+  /** A removal is checked against a view, and the node may have claimed a log since. */
+  @RepeatedTest(SEEDS_IF_SLOW)
+  void logsWhoseOwnerWasRemovedFindAnother() {
+    Simulation world = settled(seed, Plan.of(5, 1000, 8000));
+    Host removed = world.hosts.get(4);
+    assertThat(world.logsServedBy(removed)).isPositive();
+    removed.crash();
+    world.metadata.remove(removed);
+    world.scheduler.runFor(15_000);
+    assertCompleteFor(world, 3000, FRESH_MS);
+  }
+
   @RepeatedTest(SEEDS)
   void ofDrainsThatAreTooManyTogetherOneIsRefused() {
     Simulation world = settled(seed, Plan.of(3, 1000, 8000));

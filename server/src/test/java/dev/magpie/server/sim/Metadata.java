@@ -73,6 +73,12 @@ final class Metadata {
     return guidance;
   }
 
+  void remove(Host host) {
+    members.remove(host.id);
+    present.remove(host.id);
+    changed();
+  }
+
   /** Cancels all drains, also those that are still on their way, and makes the weights even. */
   void endGuidance() {
     takesDrains = false;
