@@ -270,3 +270,9 @@ Found by reading.
   that it was removed. Its logs then stood still for good.
 - **Fix:** a log whose owner has been no member for some seconds is claimed like a new one.
 - **Test:** `ElasticScenariosTest.logsWhoseOwnerWasRemovedFindAnother`, which failed first.
+
+## Entries that list many regions could fill an owner's heap
+
+Found by reading. Entries wait to be summarised until they hold 40,000 events, but a batch of one event may list a
+thousand regions: over 100 MB a group in one window. Regions now count towards that limit (`WindowRecorderTest`, which
+failed first).

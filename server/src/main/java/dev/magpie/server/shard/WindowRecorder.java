@@ -68,7 +68,7 @@ final class WindowRecorder {
       return;
     }
     backlog.add(new Waiting(columns, open));
-    backlogWeight += HEAD_WEIGHT;
+    backlogWeight += HEAD_WEIGHT + columns.regions().size(); // A batch may list unused ones.
     columns.heads().forEach(head -> backlogWeight += HEAD_WEIGHT + head.size());
     if (backlogWeight >= RUN_WEIGHT) {
       catchUp();
