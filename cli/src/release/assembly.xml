@@ -19,6 +19,7 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
+        <include>monitoring/**</include>
       </includes>
       <fileMode>0644</fileMode>
     </fileSet>

@@ -2,6 +2,7 @@ package dev.magpie.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.protocol.Version;
 import java.io.PrintWriter;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -15,7 +16,7 @@ import picocli.CommandLine.ScopeType;
 /** The entry point. Exit status: 0 done, 1 a check or an operation failed, 2 bad usage or input. */
 @Command(
     name = "magpie",
-    version = "magpie 0.1.0",
+    version = "magpie " + Version.NUMBER,
     description = "Top merchants and latency percentiles, with bounds that always hold.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,

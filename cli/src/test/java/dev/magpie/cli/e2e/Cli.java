@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.cli.Magpie;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /** A finished run of the packaged command. */
 record Cli(int exit, String out, String err) {
@@ -37,9 +40,19 @@ record Cli(int exit, String out, String err) {
   }
 
   static Cli ok(Object... arguments) throws Exception {
-    Cli run = run(arguments);
+    return ok(command(List.of(), arguments));
+  }
+
+  static Cli ok(ProcessBuilder program) throws Exception {
+    Cli run = finish(program);
     assertThat(run.exit()).as("%s%s", run.out(), run.err()).isZero();
     return run;
+  }
+
+  static boolean isInstalled(String program) {
+    return Pattern.compile(File.pathSeparator)
+        .splitAsStream(System.getenv("PATH"))
+        .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
   }
 
   static ProcessBuilder command(List<String> javaOptions, Object... arguments) throws IOException {

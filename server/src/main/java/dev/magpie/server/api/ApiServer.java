@@ -3,6 +3,7 @@ package dev.magpie.server.api;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Frames;
+import dev.magpie.server.metrics.Page;
 import dev.magpie.server.runtime.EventLoops;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.Lobby;
@@ -38,6 +39,7 @@ public final class ApiServer implements AutoCloseable {
   private final Limits limits;
   private final @Nullable ApiSecurity security;
   private final Lobby strangers;
+  private final Refusals refusals = new Refusals();
   private final Budget slots;
   private final Budget arrivingRequests;
   private final Budget unreadAnswers;
@@ -76,7 +78,7 @@ public final class ApiServer implements AutoCloseable {
         Executors.newFixedThreadPool(
             Math.min(4, Runtime.getRuntime().availableProcessors()),
             new DefaultThreadFactory("magpie-api", true));
-    routes = new Routes(backend, workers, limits);
+    routes = new Routes(backend, workers, limits, this::describe);
     channels = new DefaultChannelGroup(loops.group().next(), true);
     loops.group().forEach(loop -> connectionsByLoop.put(loop, new HashSet<>()));
     listener = loops.listen(listen, this::accept);
@@ -92,14 +94,22 @@ public final class ApiServer implements AutoCloseable {
     return (InetSocketAddress) listener.localAddress();
   }
 
+  private void describe(Page page) {
+    page.gauge("connections", "Open connections of clients and readers.", channels.size());
+    page.gauge("connections_limit", "The most that it accepts.", limits.connections());
+    refusals.writeTo(page);
+  }
+
   private void accept(Channel channel) {
     Set<Connection> neighbours = connectionsByLoop.get(channel.eventLoop());
     if (closed || neighbours == null || !slots.tryTake(1)) {
+      refusals.ofConnection();
       channel.close();
       return;
     }
     Connection connection =
-        new Connection(channel, Gate.of(channel, security, strangers), limits, unreadAnswers);
+        new Connection(
+            channel, Gate.of(channel, security, strangers), limits, unreadAnswers, refusals);
     neighbours.add(connection);
     channels.add(channel);
     channel

@@ -6,6 +6,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.metrics.Page;
 import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.rollup.Rollups;
 import java.util.List;
@@ -28,6 +29,9 @@ public interface Backend {
   }
 
   Layout layout();
+
+  /** The time of day that the cluster agrees on. */
+  long timeMs();
 
   /** Saves a batch, through whichever nodes own its shards. Answers within a few seconds. */
   CompletableFuture<Receipt> save(Batch batch);
@@ -72,6 +76,9 @@ public interface Backend {
 
   /** Whether this node has joined and can reach what its roles need. */
   boolean ready();
+
+  /** Adds this node's health. It never refuses. */
+  void describe(Page page);
 
   /** Always answers, within about a second. */
   CompletableFuture<ClusterStatus> status();

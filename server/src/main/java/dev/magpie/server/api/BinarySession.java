@@ -152,6 +152,9 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void send(Reply reply) {
+    if (reply instanceof Reply.Refused refused) {
+      connection.refusals().ofRequest(refused.refusal().status());
+    }
     byte[] bytes = reply.toBytes();
     ByteBuf frame = channel.alloc().ioBuffer(Frames.LENGTH_BYTES + bytes.length);
     channel.write(frame.writeInt(bytes.length).writeBytes(bytes));

@@ -34,6 +34,7 @@ final class Connection extends ChannelDuplexHandler {
   private final Gate gate;
   private final Limits limits;
   private final Budget unreadAnswers;
+  private final Refusals refusals;
   private final Queue<ByteBuf> backlog = new ArrayDeque<>(2);
   private boolean held;
   private boolean feeding;
@@ -43,7 +44,8 @@ final class Connection extends ChannelDuplexHandler {
   private long stalledMs;
   private long chargedBytes;
 
-  Connection(Channel channel, Gate gate, Limits limits, Budget unreadAnswers) {
+  Connection(Channel channel, Gate gate, Limits limits, Budget unreadAnswers, Refusals refusals) {
+    this.refusals = refusals;
     this.channel = channel;
     this.gate = gate;
     this.limits = limits;
@@ -52,6 +54,10 @@ final class Connection extends ChannelDuplexHandler {
 
   Channel channel() {
     return channel;
+  }
+
+  Refusals refusals() {
+    return refusals;
   }
 
   Gate gate() {

@@ -85,7 +85,7 @@ final class Dashboard {
     return packed ? file.with("Content-Encoding", "gzip") : file;
   }
 
-  private static byte[] read(String resource) {
+  static byte[] read(String resource) {
     try (InputStream in = Dashboard.class.getResourceAsStream(resource)) {
       return Objects.requireNonNull(in, resource).readAllBytes();
     } catch (IOException e) {

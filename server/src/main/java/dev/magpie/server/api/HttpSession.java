@@ -147,6 +147,9 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   }
 
   private void sendWhole(Response answer) {
+    if (answer.status() >= Refusal.INVALID) {
+      connection.refusals().ofRequest(answer.status());
+    }
     Response response = Traces.forExporter(head, answer);
     HttpResponse whole =
         new DefaultFullHttpResponse(

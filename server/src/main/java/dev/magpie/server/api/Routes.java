@@ -8,6 +8,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.metrics.Page;
 import dev.magpie.server.security.Scope;
 import java.net.URLDecoder;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,9 @@ final class Routes {
   /** Larger bodies are parsed by a worker, since the event loops also carry the nodes' pings. */
   private static final int INLINE_BYTES = 64 << 10;
 
+  /** A status asks every node, and each open dashboard wants one every few seconds. */
+  private static final long SURVEY_PAUSE_MS = 200;
+
   private static final Set<String> INGEST_PATHS = Set.of("/v1/events", "/v1/traces");
 
   /** {@code name} is what stood in place of the path's star. */
@@ -33,13 +38,14 @@ final class Routes {
     CompletableFuture<Response> handle(Request request, String name);
   }
 
-  private record Route(String method, Pattern path, @Nullable Scope scope, Handler handler) {}
+  private record Route(
+      String method, String template, Pattern path, @Nullable Scope scope, Handler handler) {}
 
   private final Backend backend;
   private final Executor workers;
   private final List<Route> routes = new ArrayList<>();
 
-  Routes(Backend backend, Executor workers, Limits limits) {
+  Routes(Backend backend, Executor workers, Limits limits, Consumer<Page> port) {
     this.backend = backend;
     this.workers = workers;
     Results results = new Results(backend, limits.keepAliveMs());
@@ -70,7 +76,10 @@ final class Routes {
         "GET",
         "/v1/replay",
         (request, none) -> ReplayFeed.open(request, backend, workers, replays));
-    add("GET", "/v1/status", (request, none) -> json(backend.status()));
+    SharedAnswer status = new SharedAnswer(() -> json(backend.status()), SURVEY_PAUSE_MS, workers);
+    add("GET", "/v1/status", (request, none) -> status.get());
+    Scrapes scrapes = new Scrapes(backend, workers, port);
+    add("GET", "/metrics", (request, none) -> scrapes.answer(request));
     add("GET", "/v1/regions", (request, none) -> json(backend.regions().list()));
     add("PUT", "/v1/regions", (request, none) -> replaceRegions(request));
     add("DELETE", "/v1/regions/*", (request, region) -> retire(region));
@@ -82,6 +91,8 @@ final class Routes {
     add("PUT", "/v1/voters/*", this::replaceVoter);
     addPublic("/-/healthy", (request, none) -> text("healthy"));
     addPublic("/-/ready", (request, none) -> ready());
+    Response openApi = Response.of(200, Response.JSON, Dashboard.read("openapi.json"));
+    addPublic("/openapi.json", (request, none) -> completedFuture(openApi));
     Dashboard dashboard = new Dashboard();
     addPublic("/", (request, none) -> completedFuture(dashboard.page(request)));
     addPublic(
@@ -107,6 +118,19 @@ final class Routes {
       }
     }
     return usualScope(method, request.path());
+  }
+
+  /** Each route as its method, path and scope. */
+  List<String> list() {
+    return routes.stream()
+        .map(
+            route ->
+                route.method
+                    + " "
+                    + route.template
+                    + " "
+                    + (route.scope == null ? "public" : route.scope.name()))
+        .toList();
   }
 
   private static Scope usualScope(String method, String path) {
@@ -190,12 +214,12 @@ final class Routes {
   }
 
   private void add(String method, String path, Handler handler) {
-    routes.add(new Route(method, patternOf(path), usualScope(method, path), handler));
+    routes.add(new Route(method, path, patternOf(path), usualScope(method, path), handler));
   }
 
   /** Needs no token, so it must tell nothing of the events or the cluster. */
   private void addPublic(String path, Handler handler) {
-    routes.add(new Route("GET", patternOf(path), null, handler));
+    routes.add(new Route("GET", path, patternOf(path), null, handler));
   }
 
   private static Pattern patternOf(String path) {

@@ -81,6 +81,11 @@ final class Disk implements AutoCloseable {
     return storedBytes;
   }
 
+  long roomBytes() {
+    long room = Math.min(freeBytes.get() - reserveBytes, maxStoredBytes - storedBytes);
+    return hasRoom ? Math.max(0, room) : 0;
+  }
+
   boolean hasRoom() {
     return hasRoom;
   }

@@ -59,6 +59,11 @@ public final class StorageNode implements AutoCloseable {
     return disk.storedBytes();
   }
 
+  /** What more it can hold before it refuses events. */
+  public long roomBytes() {
+    return disk.roomBytes();
+  }
+
   /**
    * The segments of which it should hold a whole copy, and has not made sure that it does. Until it
    * knows, this is 1.

@@ -14,6 +14,8 @@ import dev.magpie.server.cluster.voter.Franchise;
 import dev.magpie.server.cluster.voter.Voter;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.metrics.Acks;
+import dev.magpie.server.metrics.Page;
 import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.placement.Drains;
 import dev.magpie.server.placement.Keeper;
@@ -21,6 +23,7 @@ import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.NettyPeers;
 import dev.magpie.server.runtime.Peers;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,13 +55,16 @@ final class Services implements Backend {
   private final NodeConfig config;
   private final NettyPeers peers;
   private final Franchise franchise;
+  private final Vitals vitals;
+  private final Acks acks = new Acks();
   private final CompletableFuture<Joined> joined = new CompletableFuture<>();
   private volatile String obstacle = "is starting";
 
-  Services(NodeConfig config, NettyPeers peers, Franchise franchise) {
+  Services(NodeConfig config, NettyPeers peers, Franchise franchise) throws IOException {
     this.config = config;
     this.peers = peers;
     this.franchise = franchise;
+    this.vitals = new Vitals(config, franchise);
   }
 
   void waitFor(String what) {
@@ -89,7 +95,22 @@ final class Services implements Backend {
 
   @Override
   public CompletableFuture<Receipt> save(Batch batch) {
-    return coreAs(Role.INGEST).ingest().save(batch);
+    long beganNanos = System.nanoTime();
+    return acks.watch(coreAs(Role.INGEST).ingest().save(batch), beganNanos);
+  }
+
+  @Override
+  public long timeMs() {
+    return parts().core().context().timeMs();
+  }
+
+  @Override
+  public void describe(Page page) {
+    vitals.writeTo(page, partsIfJoined(), isWell());
+    if (config.has(Role.INGEST)) {
+      acks.writeTo(page);
+    }
+    page.gauge("peer_connections", "Its connections to and from other nodes.", peers.connections());
   }
 
   @Override

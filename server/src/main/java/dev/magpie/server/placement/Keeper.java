@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,19 @@ public final class Keeper {
 
   /** The owner learns the outcome from its view. */
   public record Considered() {}
+
+  /** Why a log is taken over. */
+  public enum Cause {
+    NEW("it is new"),
+    OFFER("its owner offers it"),
+    FAILURE("its owner fails");
+
+    private final String words;
+
+    Cause(String words) {
+      this.words = words;
+    }
+  }
 
   /** What the node does with logs. Called on the keeper's loop. */
   public interface Duties {
@@ -75,6 +89,7 @@ public final class Keeper {
   private final Map<String, Long> orphanedMs = new TreeMap<>();
   private final Set<String> claiming = new HashSet<>();
   private final CompletableFuture<Void> emptied = new CompletableFuture<>();
+  private final Map<Cause, Long> takeovers = new ConcurrentHashMap<>();
   private Placement placement;
   private boolean leaving;
   private boolean stopped;
@@ -115,6 +130,11 @@ public final class Keeper {
     return states;
   }
 
+  /** Since the node started. Thread-safe. */
+  public long takeovers(Cause cause) {
+    return takeovers.getOrDefault(cause, 0L);
+  }
+
   /**
    * Hands all logs to other nodes, once this one has announced that it is leaving. Completes when
    * none is left, or there is no one to take them. Thread-safe.
@@ -149,7 +169,7 @@ public final class Keeper {
     holdings.setPoorLink(standby.hasPoorLink());
     followView();
     if (!leaving) {
-      standby.tick(placement, logs, holdings.isFit()).forEach(log -> claim(log, "its owner fails"));
+      standby.tick(placement, logs, holdings.isFit()).forEach(log -> claim(log, Cause.FAILURE));
       claimUnowned();
     }
     if (leaving || duties.isCheapToMove()) {
@@ -188,7 +208,7 @@ public final class Keeper {
       boolean mine = placement.targetOf(log).filter(this::isSelf).isPresent();
       if (placement.view().epochOf(log) == 0) {
         if (quietMs >= (mine ? settleMs : patienceMs)) {
-          claim(log, "it is new");
+          claim(log, Cause.NEW);
         }
       } else if (loop.nowMs() - orphanedMs.computeIfAbsent(log, unused -> loop.nowMs())
           >= (mine ? patienceMs : 2 * patienceMs)) {
@@ -231,7 +251,7 @@ public final class Keeper {
     Runnable take =
         () -> {
           if (stands(offer)) {
-            claim(offer.log(), "its owner offers it");
+            claim(offer.log(), Cause.OFFER);
           }
         };
     if (offer.mark() == null) {
@@ -255,14 +275,15 @@ public final class Keeper {
     return current && wanted && !leaving;
   }
 
-  private void claim(String log, String reason) {
+  private void claim(String log, Cause cause) {
     if (claiming.add(log)) {
       loop.after(
           context.directory().claim(log, placement.view().epochOf(log)),
           won -> {
             claiming.remove(log);
             if (won && !stopped) {
-              LOG.info("Taking over {}, because {}", log, reason);
+              LOG.info("Taking over {}, because {}", log, cause.words);
+              takeovers.merge(cause, 1L, Long::sum);
               followView();
             }
           },

@@ -14,6 +14,7 @@ import dev.magpie.server.runtime.Retry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -76,6 +77,7 @@ public final class ResultFeed {
   // As the publisher: each proof costs the metadata store a vote.
   private final Rounds<Latest> proofs;
   private volatile long learnedMs = Long.MIN_VALUE;
+  private volatile OptionalLong freshnessMs = OptionalLong.empty();
   private volatile @Nullable Tenure publisher;
 
   // These belong to the loop.
@@ -106,6 +108,11 @@ public final class ResultFeed {
 
   public long oldestKept() {
     return Math.max(context.firstWindow(), latest() - keptWindows);
+  }
+
+  /** How long after its window's end the latest result came, if this node was waiting for it. */
+  public OptionalLong freshnessMs() {
+    return freshnessMs;
   }
 
   public boolean hasNewsWithin(long ms) {
@@ -214,6 +221,9 @@ public final class ResultFeed {
       remember(window, json);
     }
     if (latest.getAndAccumulate(window, Math::max) < window) {
+      if (learnedMs != Long.MIN_VALUE) {
+        freshnessMs = OptionalLong.of(context.timeMs() - context.layout().endOf(window));
+      }
       learnedMs = loop.nowMs();
       waiters.stream()
           .filter(waiter -> waiter.window() <= window)

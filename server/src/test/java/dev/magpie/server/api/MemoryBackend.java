@@ -9,6 +9,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.metrics.Page;
 import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.rollup.Rollups;
 import java.util.List;
@@ -54,6 +55,14 @@ final class MemoryBackend implements Backend, RegionRegistry {
     truth = completedFuture(known);
     waiters.stream().filter(w -> w.window <= latest).forEach(w -> w.published.complete(null));
   }
+
+  @Override
+  public long timeMs() {
+    return 0;
+  }
+
+  @Override
+  public void describe(Page page) {}
 
   @Override
   public Layout layout() {

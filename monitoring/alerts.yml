@@ -1,0 +1,191 @@
+# Alerts for Prometheus. A runbook is a section of docs/operations.md.
+# They expect the job "magpie", and tell clusters apart by the label "cluster", if there is one.
+groups:
+  - name: magpie
+    rules:
+      - alert: MagpieUnreachable
+        expr: absent(magpie_node_ready)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No Magpie node can be scraped."
+          runbook: docs/operations.md#magpieunreachable
+
+      - alert: MagpieResultsStalled
+        expr: min by (cluster) (magpie_publish_lag_seconds - magpie_grace_seconds) > 15
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No results are being published."
+          runbook: docs/operations.md#magpieresultsstalled
+
+      - alert: MagpieNoQuorum
+        expr: sum by (cluster) (magpie_voter_serving or 0 * magpie_voter_seats) < max by (cluster) (magpie_voter_seats) / 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Too few voters serve, so no failure can be mended."
+          runbook: docs/operations.md#magpienoquorum
+
+      - alert: MagpieStorageFull
+        expr: magpie_storage_room_bytes == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no room for new events."
+          runbook: docs/operations.md#magpiestoragefull
+
+      - alert: MagpiePartialResults
+        expr: max by (cluster) (increase(magpie_published_windows_total{status="partial"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Results were published without some shards."
+          runbook: docs/operations.md#magpiepartialresults
+
+      - alert: MagpieEventsStopped
+        expr: |
+          max by (cluster) (increase(magpie_published_events_total[5m])) == 0
+          and max by (cluster) (increase(magpie_published_events_total[1d])) > 0
+          and max by (cluster) (increase(magpie_published_windows_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Results have become empty."
+          runbook: docs/operations.md#magpieeventsstopped
+
+      - alert: MagpieManyRedated
+        expr: max by (cluster) (rate(magpie_published_redated_events_total[5m]) / rate(magpie_published_events_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of events count in another window than their own."
+          runbook: docs/operations.md#magpiemanyredated
+
+      - alert: MagpieNodeDown
+        expr: up{job="magpie"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+          runbook: docs/operations.md#magpienodedown
+
+      - alert: MagpieNodeNotReady
+        expr: magpie_node_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is up, but cannot work."
+          runbook: docs/operations.md#magpienodenotready
+
+      - alert: MagpieNodeBehind
+        expr: |
+          magpie_publish_lag_seconds - magpie_grace_seconds > 15
+          and on (cluster) min by (cluster) (magpie_publish_lag_seconds - magpie_grace_seconds) <= 15
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not hear of new results."
+          runbook: docs/operations.md#magpienodebehind
+
+      - alert: MagpieVoterMissing
+        expr: sum by (cluster) (magpie_voter_serving or 0 * magpie_voter_seats) < max by (cluster) (magpie_voter_seats)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A voter does not serve."
+          runbook: docs/operations.md#magpievotermissing
+
+      - alert: MagpieLogInTrouble
+        expr: min by (cluster, instance) (magpie_log_serving) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} owns a log that it cannot serve well."
+          runbook: docs/operations.md#magpielogintrouble
+
+      - alert: MagpieTooFewCopies
+        expr: min by (cluster) (magpie_log_copies) < max by (cluster) (magpie_copies_wanted)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "New events get fewer copies than they should."
+          runbook: docs/operations.md#magpietoofewcopies
+
+      - alert: MagpieRepairStuck
+        expr: |
+          magpie_storage_short_segments > 0
+          and magpie_storage_short_segments >= magpie_storage_short_segments offset 10m
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks copies, and is not catching up."
+          runbook: docs/operations.md#magpierepairstuck
+
+      - alert: MagpieStorageFilling
+        expr: magpie_storage_room_bytes / (magpie_storage_room_bytes + magpie_storage_stored_bytes) < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has used over 85% of its room."
+          runbook: docs/operations.md#magpiestoragefilling
+
+      - alert: MagpieRepeatedTakeovers
+        expr: count_over_time((sum by (cluster) (increase(magpie_takeovers_total{cause="failure"}[2m])) > 0)[30m:2m]) >= 4
+        labels: {severity: warning}
+        annotations:
+          summary: "Owners of logs fail again and again."
+          runbook: docs/operations.md#magpierepeatedtakeovers
+
+      - alert: MagpieSlowAcks
+        expr: histogram_quantile(0.99, sum by (cluster, le) (rate(magpie_ack_duration_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One receipt in a hundred takes over 250 ms."
+          runbook: docs/operations.md#magpieslowacks
+
+      - alert: MagpieOverloaded
+        expr: sum by (cluster, instance) (rate(magpie_refusals_total{status=~"429|503"}[2m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps telling callers to try again."
+          runbook: docs/operations.md#magpieoverloaded
+
+      - alert: MagpieCallersRefused
+        expr: sum by (cluster, status) (rate(magpie_refusals_total{status=~"400|401|403|413"}[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Callers keep being refused with {{ $labels.status }}."
+          runbook: docs/operations.md#magpiecallersrefused
+
+      - alert: MagpieManyConnections
+        expr: magpie_connections / magpie_connections_limit > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has used over 80% of its connections."
+          runbook: docs/operations.md#magpiemanyconnections
+
+      - alert: MagpieShortOfHeap
+        expr: sum by (cluster, instance) (rate(jvm_gc_collection_seconds_sum{job="magpie"}[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} spends over a tenth of its time on garbage."
+          runbook: docs/operations.md#magpieshortofheap
+
+      - alert: MagpieClockOff
+        expr: abs(magpie_clock_offset_seconds) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is over a second from the cluster's."
+          runbook: docs/operations.md#magpieclockoff
+
+      - alert: MagpieCertificateExpiring
+        expr: magpie_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days."
+          runbook: docs/operations.md#magpiecertificateexpiring

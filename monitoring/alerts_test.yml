@@ -1,0 +1,281 @@
+# promtool test rules alerts_test.yml
+# Each alert first keeps quiet in a case that is like its own, and then fires.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_node_ready{cluster="main",instance="n1"}', values: 1x5 stale}
+    alert_rule_test:
+      - {alertname: MagpieUnreachable, eval_time: 5m}
+      - alertname: MagpieUnreachable
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No Magpie node can be scraped.", runbook: "docs/operations.md#magpieunreachable"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_publish_lag_seconds{cluster="main",instance="n1"}', values: 0+60x9}
+      - {series: 'magpie_publish_lag_seconds{cluster="main",instance="n2"}', values: 0x5 60+60x3}
+      - {series: 'magpie_grace_seconds{cluster="main",instance="n1"}', values: 0.5x9}
+      - {series: 'magpie_grace_seconds{cluster="main",instance="n2"}', values: 0.5x9}
+    alert_rule_test:
+      - {alertname: MagpieResultsStalled, eval_time: 5m}
+      - alertname: MagpieResultsStalled
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: critical}
+            exp_annotations: {summary: "No results are being published.", runbook: "docs/operations.md#magpieresultsstalled"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_voter_seats{cluster="main",instance="n4"}', values: 3x9}
+      - {series: 'magpie_voter_serving{cluster="main",instance="n1"}', values: 1x5 stale}
+      - {series: 'magpie_voter_serving{cluster="main",instance="n2"}', values: 1x5 stale}
+    alert_rule_test:
+      - {alertname: MagpieNoQuorum, eval_time: 5m}
+      - alertname: MagpieNoQuorum
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: critical}
+            exp_annotations: {summary: "Too few voters serve, so no failure can be mended.", runbook: "docs/operations.md#magpienoquorum"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_storage_room_bytes{cluster="main",instance="n1"}', values: 1x5 0x3}
+    alert_rule_test:
+      - {alertname: MagpieStorageFull, eval_time: 5m}
+      - alertname: MagpieStorageFull
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {cluster: main, instance: n1, severity: critical}
+            exp_annotations: {summary: "n1 has no room for new events.", runbook: "docs/operations.md#magpiestoragefull"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_published_windows_total{cluster="main",instance="n1",status="complete"}', values: 0+6x9}
+      - {series: 'magpie_published_windows_total{cluster="main",instance="n1",status="partial"}', values: 0x5 1x3}
+    alert_rule_test:
+      - {alertname: MagpiePartialResults, eval_time: 5m}
+      - alertname: MagpiePartialResults
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: warning}
+            exp_annotations: {summary: "Results were published without some shards.", runbook: "docs/operations.md#magpiepartialresults"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_published_events_total{cluster="main",instance="n1"}', values: 0x9 5+5x4 25x9}
+      - {series: 'magpie_published_windows_total{cluster="main",instance="n1",status="complete"}', values: 0+6x24}
+    alert_rule_test:
+      - {alertname: MagpieEventsStopped, eval_time: 9m}
+      - alertname: MagpieEventsStopped
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: warning}
+            exp_annotations: {summary: "Results have become empty.", runbook: "docs/operations.md#magpieeventsstopped"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_published_events_total{cluster="main",instance="n1"}', values: 0+1000x40}
+      - {series: 'magpie_published_redated_events_total{cluster="main",instance="n1"}', values: 0+5x20 150+50x19}
+    alert_rule_test:
+      - {alertname: MagpieManyRedated, eval_time: 20m}
+      - alertname: MagpieManyRedated
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: warning}
+            exp_annotations: {summary: "Over 1% of events count in another window than their own.", runbook: "docs/operations.md#magpiemanyredated"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{cluster="main",instance="n1",job="magpie"}', values: 1 0 1 1 1 0x4}
+      - {series: 'up{cluster="main",instance="n9",job="other"}', values: 0x9}
+    alert_rule_test:
+      - {alertname: MagpieNodeDown, eval_time: 1m}
+      - alertname: MagpieNodeDown
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {cluster: main, instance: n1, job: magpie, severity: warning}
+            exp_annotations: {summary: "n1 cannot be scraped.", runbook: "docs/operations.md#magpienodedown"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_node_ready{cluster="main",instance="n1"}', values: 0 0 1 1 1 0x4}
+    alert_rule_test:
+      - {alertname: MagpieNodeNotReady, eval_time: 1m}
+      - alertname: MagpieNodeNotReady
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {cluster: main, instance: n1, severity: warning}
+            exp_annotations: {summary: "n1 is up, but cannot work.", runbook: "docs/operations.md#magpienodenotready"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_publish_lag_seconds{cluster="main",instance="n1"}', values: 0+60x9}
+      - {series: 'magpie_publish_lag_seconds{cluster="main",instance="n2"}', values: 0+60x5 0x3}
+      - {series: 'magpie_grace_seconds{cluster="main",instance="n1"}', values: 0.5x9}
+      - {series: 'magpie_grace_seconds{cluster="main",instance="n2"}', values: 0.5x9}
+    alert_rule_test:
+      - {alertname: MagpieNodeBehind, eval_time: 5m}
+      - alertname: MagpieNodeBehind
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {cluster: main, instance: n1, severity: warning}
+            exp_annotations: {summary: "n1 does not hear of new results.", runbook: "docs/operations.md#magpienodebehind"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_voter_seats{cluster="main",instance="n1"}', values: 3x12}
+      - {series: 'magpie_voter_serving{cluster="main",instance="n1"}', values: 1x12}
+      - {series: 'magpie_voter_serving{cluster="main",instance="n2"}', values: 1x12}
+      - {series: 'magpie_voter_serving{cluster="main",instance="n3"}', values: 1x5 0x6}
+    alert_rule_test:
+      - {alertname: MagpieVoterMissing, eval_time: 5m}
+      - alertname: MagpieVoterMissing
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: warning}
+            exp_annotations: {summary: "A voter does not serve.", runbook: "docs/operations.md#magpievotermissing"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_log_serving{cluster="main",instance="n1",log="group-0"}', values: 1x9}
+      - {series: 'magpie_log_serving{cluster="main",instance="n1",log="group-1"}', values: 1x5 0x3}
+    alert_rule_test:
+      - {alertname: MagpieLogInTrouble, eval_time: 5m}
+      - alertname: MagpieLogInTrouble
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {cluster: main, instance: n1, severity: warning}
+            exp_annotations: {summary: "n1 owns a log that it cannot serve well.", runbook: "docs/operations.md#magpielogintrouble"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_copies_wanted{cluster="main",instance="n1"}', values: 3x30}
+      - {series: 'magpie_log_copies{cluster="main",instance="n1",log="group-0"}', values: 3x30}
+      - {series: 'magpie_log_copies{cluster="main",instance="n1",log="group-1"}', values: 3x15 2x14}
+    alert_rule_test:
+      - {alertname: MagpieTooFewCopies, eval_time: 15m}
+      - alertname: MagpieTooFewCopies
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: warning}
+            exp_annotations: {summary: "New events get fewer copies than they should.", runbook: "docs/operations.md#magpietoofewcopies"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_storage_short_segments{cluster="main",instance="n1"}', values: 90-2x30 30x30}
+    alert_rule_test:
+      - {alertname: MagpieRepairStuck, eval_time: 30m}
+      - alertname: MagpieRepairStuck
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {cluster: main, instance: n1, severity: warning}
+            exp_annotations: {summary: "n1 lacks copies, and is not catching up.", runbook: "docs/operations.md#magpierepairstuck"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_storage_room_bytes{cluster="main",instance="n1"}', values: 20x9 10x9}
+      - {series: 'magpie_storage_stored_bytes{cluster="main",instance="n1"}', values: 80x9 90x9}
+    alert_rule_test:
+      - {alertname: MagpieStorageFilling, eval_time: 9m}
+      - alertname: MagpieStorageFilling
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {cluster: main, instance: n1, severity: warning}
+            exp_annotations: {summary: "n1 has used over 85% of its room.", runbook: "docs/operations.md#magpiestoragefilling"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_takeovers_total{cluster="main",instance="n1",cause="offer"}', values: 0+1x40}
+      - {series: 'magpie_takeovers_total{cluster="main",instance="n1",cause="failure"}', values: 0x5 6x14 7+1x10}
+    alert_rule_test:
+      - {alertname: MagpieRepeatedTakeovers, eval_time: 20m}
+      - alertname: MagpieRepeatedTakeovers
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: warning}
+            exp_annotations: {summary: "Owners of logs fail again and again.", runbook: "docs/operations.md#magpierepeatedtakeovers"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_ack_duration_seconds_bucket{cluster="main",instance="n1",le="0.25"}', values: 0+100x20 2090+90x19}
+      - {series: 'magpie_ack_duration_seconds_bucket{cluster="main",instance="n1",le="1.0"}', values: 0+100x40}
+      - {series: 'magpie_ack_duration_seconds_bucket{cluster="main",instance="n1",le="+Inf"}', values: 0+100x40}
+    alert_rule_test:
+      - {alertname: MagpieSlowAcks, eval_time: 20m}
+      - alertname: MagpieSlowAcks
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: warning}
+            exp_annotations: {summary: "One receipt in a hundred takes over 250 ms.", runbook: "docs/operations.md#magpieslowacks"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_refusals_total{cluster="main",instance="n1",status="404"}', values: 0+600x20}
+      - {series: 'magpie_refusals_total{cluster="main",instance="n1",status="429"}', values: 0x10 600+600x9}
+    alert_rule_test:
+      - {alertname: MagpieOverloaded, eval_time: 10m}
+      - alertname: MagpieOverloaded
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {cluster: main, instance: n1, severity: warning}
+            exp_annotations: {summary: "n1 keeps telling callers to try again.", runbook: "docs/operations.md#magpieoverloaded"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_refusals_total{cluster="main",instance="n1",status="404"}', values: 0+60x40}
+      - {series: 'magpie_refusals_total{cluster="main",instance="n1",status="401"}', values: 0x15 60+60x19}
+    alert_rule_test:
+      - {alertname: MagpieCallersRefused, eval_time: 15m}
+      - alertname: MagpieCallersRefused
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {cluster: main, status: "401", severity: warning}
+            exp_annotations: {summary: "Callers keep being refused with 401.", runbook: "docs/operations.md#magpiecallersrefused"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_connections{cluster="main",instance="n1"}', values: 70x9 90x9}
+      - {series: 'magpie_connections_limit{cluster="main",instance="n1"}', values: 100x19}
+    alert_rule_test:
+      - {alertname: MagpieManyConnections, eval_time: 9m}
+      - alertname: MagpieManyConnections
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {cluster: main, instance: n1, severity: warning}
+            exp_annotations: {summary: "n1 has used over 80% of its connections.", runbook: "docs/operations.md#magpiemanyconnections"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'jvm_gc_collection_seconds_sum{cluster="main",instance="n1",job="magpie"}', values: 0+1x15 45+30x19}
+    alert_rule_test:
+      - {alertname: MagpieShortOfHeap, eval_time: 15m}
+      - alertname: MagpieShortOfHeap
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {cluster: main, instance: n1, severity: warning}
+            exp_annotations: {summary: "n1 spends over a tenth of its time on garbage.", runbook: "docs/operations.md#magpieshortofheap"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_clock_offset_seconds{cluster="main",instance="n1"}', values: 0.5x15 -2x14}
+    alert_rule_test:
+      - {alertname: MagpieClockOff, eval_time: 15m}
+      - alertname: MagpieClockOff
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: {cluster: main, instance: n1, severity: warning}
+            exp_annotations: {summary: "The clock of n1 is over a second from the cluster's.", runbook: "docs/operations.md#magpieclockoff"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_certificate_expiry_timestamp_seconds{cluster="main",instance="n1",certificate="node"}', values: 2592300x9}
+    alert_rule_test:
+      - {alertname: MagpieCertificateExpiring, eval_time: 4m}
+      - alertname: MagpieCertificateExpiring
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cluster: main, instance: n1, certificate: node, severity: warning}
+            exp_annotations: {summary: "The node certificate of n1 expires within 30 days.", runbook: "docs/operations.md#magpiecertificateexpiring"}

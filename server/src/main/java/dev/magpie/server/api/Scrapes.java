@@ -1,0 +1,72 @@
+package dev.magpie.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.metrics.Jvm;
+import dev.magpie.server.metrics.LatestAnswer;
+import dev.magpie.server.metrics.Page;
+import dev.magpie.server.metrics.ResultTally;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** {@code /metrics}. It asks no other node, so it answers whatever state the cluster is in. */
+final class Scrapes {
+  private final Backend backend;
+  private final Executor workers;
+  private final Consumer<Page> port;
+  private final ResultTally tally;
+
+  Scrapes(Backend backend, Executor workers, Consumer<Page> port) {
+    this.backend = backend;
+    this.workers = workers;
+    this.port = port;
+    this.tally = new ResultTally(backend::results);
+  }
+
+  CompletableFuture<Response> answer(Request request) {
+    String only = request.parameter("only");
+    if (only != null && !only.equals("node") && !only.equals("answer")) {
+      throw Refusal.invalid("only", "must be node or answer");
+    }
+    int merchants = merchantsOf(request);
+    return catchUp()
+        .thenApplyAsync(
+            done -> {
+              Page page = new Page();
+              if (!"answer".equals(only)) {
+                backend.describe(page);
+                port.accept(page);
+                tally.writeTo(page);
+                Jvm.writeTo(page);
+              }
+              WindowResult latest = tally.latest();
+              if (!"node".equals(only) && latest != null) {
+                long nextEndMs = backend.layout().endOf(latest.window() + 1);
+                LatestAnswer.write(page, latest, merchants, backend.timeMs() - nextEndMs);
+              }
+              return Response.of(200, Page.CONTENT_TYPE, page.toBytes());
+            },
+            workers);
+  }
+
+  private CompletableFuture<?> catchUp() {
+    try {
+      Backend.Published known = backend.known();
+      return tally.catchUp(known.first(), known.latest(), workers);
+    } catch (Refusal notJoinedOrNoReader) {
+      return completedFuture(null);
+    }
+  }
+
+  private static int merchantsOf(Request request) {
+    String text = request.parameter("merchants");
+    long merchants = text == null ? WindowResult.TOP : Request.number("merchants", text);
+    if (merchants < 0 || merchants > WindowResult.TOP) {
+      throw Refusal.invalid("merchants", "must lie in [0, " + WindowResult.TOP + "]");
+    }
+    return (int) merchants;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.magpie.server.metrics;
+
+import dev.magpie.protocol.WindowResult;
+
+/** A result as gauges. They are the same on every node that knows the same window. */
+public final class LatestAnswer {
+  /**
+   * Once the next result is this late, the figures are withdrawn. A graph then shows a gap, where a
+   * flat line would pass for steady traffic.
+   */
+  static final long STALE_MS = 30_000;
+
+  private LatestAnswer() {}
+
+  /**
+   * Writes no more than the largest {@code merchants}, each of which makes four series.
+   *
+   * @param lagMs how long ago the window after this one ended
+   */
+  public static void write(Page page, WindowResult result, int merchants, long lagMs) {
+    page.gauge(
+        "window_end_timestamp_seconds",
+        "When the window ended that these figures speak of.",
+        result.endMs() / 1e3);
+    if (lagMs > STALE_MS) {
+      return;
+    }
+    page.gauge(
+        "window_length_seconds", "The window's length.", (result.endMs() - result.startMs()) / 1e3);
+    page.flag("window_complete", "Whether the result has every shard.", result.complete());
+    page.gauge(
+        "window_missing_shards", "Shards that the result lacks.", result.missingShards().size());
+    page.gauge("window_events", "Events in the result, exactly.", result.events());
+    page.gauge(
+        "window_redated_events",
+        "Events in the result that were dated outside the open windows.",
+        result.redatedEvents());
+    long unlistedUpper = result.unlistedUpper();
+    for (int rank = 0; rank < result.topMerchants().size(); rank++) {
+      WindowResult.Merchant merchant = result.topMerchants().get(rank);
+      if (rank < merchants) {
+        write(page, merchant);
+      } else {
+        unlistedUpper = Math.max(unlistedUpper, merchant.upper());
+      }
+    }
+    page.gauge(
+        "window_unlisted_events_upper",
+        "No merchant without a series has more events than this.",
+        unlistedUpper);
+    result.regions().forEach(region -> write(page, region));
+  }
+
+  private static void write(Page page, WindowResult.Merchant merchant) {
+    String[] name = {"merchant", merchant.merchant()};
+    page.gauge("merchant_events", "A top merchant's events in the window.", merchant.count(), name);
+    page.gauge("merchant_events_lower", "Its true count is at least this.", merchant.lower(), name);
+    page.gauge("merchant_events_upper", "Its true count is at most this.", merchant.upper(), name);
+    page.flag(
+        "merchant_certain", "Whether it is proven to be in the top 100.", merchant.certain(), name);
+  }
+
+  private static void write(Page page, WindowResult.Region region) {
+    page.gauge(
+        "region_events",
+        "A region's events in the window, exactly.",
+        region.events(),
+        "region",
+        region.region());
+    for (WindowResult.Percentile each : region.percentiles()) {
+      // Prometheus keeps the label "quantile" for summaries.
+      String[] labels = {"region", region.region(), "q", Double.toString(each.q())};
+      page.gauge(
+          "region_latency_seconds",
+          "A region's latency at the quantile q.",
+          each.valueUs() / 1e6,
+          labels);
+      page.gauge(
+          "region_latency_lower_seconds",
+          "The true quantile is at least this.",
+          each.lowerUs() / 1e6,
+          labels);
+      page.gauge(
+          "region_latency_upper_seconds",
+          "The true quantile is at most this.",
+          each.upperUs() / 1e6,
+          labels);
+    }
+  }
+}

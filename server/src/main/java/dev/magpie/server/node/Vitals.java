@@ -1,0 +1,155 @@
+package dev.magpie.server.node;
+
+import dev.magpie.protocol.Pem;
+import dev.magpie.protocol.Version;
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.cluster.voter.Franchise;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.config.SecurityFiles;
+import dev.magpie.server.log.StorageNode;
+import dev.magpie.server.metrics.Page;
+import dev.magpie.server.placement.Keeper;
+import dev.magpie.server.placement.LogState;
+import dev.magpie.server.publish.ResultFeed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** This node's health as metrics, all from memory. */
+final class Vitals {
+  private final NodeConfig config;
+  private final Franchise franchise;
+  // Read at the start, like the certificates in use: a renewed file is no help until a restart.
+  private final Map<String, Long> expiriesMs = new HashMap<>();
+
+  Vitals(NodeConfig config, Franchise franchise) throws IOException {
+    this.config = config;
+    this.franchise = franchise;
+    SecurityFiles files = config.security();
+    if (files != null) {
+      // Of several authorities, all but the last are on their way out.
+      expiriesMs.put("ca", expiriesOf(files.ca()).stream().reduce(Math::max).orElseThrow());
+      expiriesMs.put("node", expiriesOf(files.certificate()).get(0));
+      expiriesMs.put("api", expiriesOf(files.apiCertificate()).get(0));
+    }
+  }
+
+  private static List<Long> expiriesOf(Path file) throws IOException {
+    return Pem.certificates(file).stream()
+        .map(certificate -> certificate.getNotAfter().toInstant().toEpochMilli())
+        .toList();
+  }
+
+  void writeTo(Page page, Services.@Nullable Joined parts, boolean well) {
+    page.gauge(
+        "node_info",
+        "Who this node is.",
+        1,
+        "node",
+        config.id(),
+        "machine",
+        config.member().machine(),
+        "version",
+        Version.NUMBER);
+    page.flag("node_ready", "Whether it has joined, and reaches the metadata store.", well);
+    expiriesMs.forEach(
+        (which, endMs) ->
+            page.gauge(
+                "certificate_expiry_timestamp_seconds",
+                "When a certificate in use expires.",
+                endMs / 1e3,
+                "certificate",
+                which));
+    page.gauge(
+        "voter_seats", "The voters that the cluster has.", franchise.seating().holders().size());
+    if (franchise.seating().isVoter(config.id())) {
+      page.flag(
+          "voter_serving", "Whether it is part of a quorum.", franchise.waitingFor().isEmpty());
+    }
+    if (parts != null) {
+      writeView(page, parts.core().context());
+      writeFreshness(page, parts.core().context(), parts.core().feed());
+      writeStorage(page, parts.storage());
+      Keeper keeper = parts.core().keeper();
+      if (keeper != null) {
+        writeLogs(page, keeper);
+      }
+    }
+  }
+
+  private void writeView(Page page, Context context) {
+    ClusterView view = context.directory().view();
+    page.gauge("members", "The nodes that the cluster has, up or not.", view.members().size());
+    page.gauge("members_present", "Those with a live session.", view.present().size());
+    page.flag(
+        "node_draining", "Whether it is being drained.", view.guidance().isDraining(config.id()));
+    page.gauge(
+        "clock_offset_seconds",
+        "How far this machine's clock is ahead of the cluster's time.",
+        (System.currentTimeMillis() - context.timeMs()) / 1e3);
+  }
+
+  private void writeFreshness(Page page, Context context, ResultFeed feed) {
+    long lagMs = context.timeMs() - context.layout().endOf(feed.latest() + 1);
+    page.gauge(
+        "publish_lag_seconds",
+        "How long ago the oldest window ended of which this node has no result.",
+        Math.max(0, lagMs) / 1e3);
+    page.gauge(
+        "grace_seconds",
+        "How much of that is on purpose, for late events.",
+        context.settings().graceMs() / 1e3);
+    if (config.has(Role.API)) {
+      feed.freshnessMs()
+          .ifPresent(
+              ms ->
+                  page.gauge(
+                      "freshness_seconds",
+                      "How long after its window's end the latest result reached this node.",
+                      ms / 1e3));
+    }
+  }
+
+  private static void writeStorage(Page page, Storage storage) {
+    StorageNode copies = storage.copies();
+    if (copies != null) {
+      page.gauge("storage_stored_bytes", "What its storage holds on disk.", copies.storedBytes());
+      page.gauge(
+          "storage_room_bytes",
+          "What more it can hold before it refuses events.",
+          copies.roomBytes());
+      page.gauge(
+          "storage_short_segments",
+          "Closed segments of which it should hold a whole copy, and does not yet.",
+          copies.shortSegments());
+    }
+    page.gauge(
+        "storage_problems",
+        "Troubles with storage that /v1/status names.",
+        storage.waitingFor().size());
+  }
+
+  private void writeLogs(Page page, Keeper keeper) {
+    page.gauge("copies_wanted", "The copies that an entry should have.", config.copies());
+    for (LogState state : keeper.states()) {
+      String[] log = {"log", state.log()};
+      page.flag(
+          "log_serving", "Whether a log that it owns works well.", state.trouble() == null, log);
+      page.gauge("log_copies", "The nodes that the log's new entries reach.", state.copies(), log);
+    }
+    for (Keeper.Cause cause : Keeper.Cause.values()) {
+      page.counter(
+          "takeovers",
+          "Logs that it has taken over.",
+          keeper.takeovers(cause),
+          "cause",
+          cause.name().toLowerCase(Locale.ROOT));
+    }
+  }
+}

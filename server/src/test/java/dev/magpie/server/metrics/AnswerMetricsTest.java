@@ -1,0 +1,95 @@
+package dev.magpie.server.metrics;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.protocol.WindowResult.Merchant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class AnswerMetricsTest {
+  @Test
+  void merchantsThatAreLeftOutRaiseTheBoundOnTheUnlisted() {
+    assertThat(linesOf(page -> LatestAnswer.write(page, result(4), 100, 0)))
+        .contains(
+            "magpie_window_unlisted_events_upper 7.0",
+            "magpie_merchant_events_lower{merchant=\"c\"} 10.0",
+            "magpie_merchant_events_upper{merchant=\"c\"} 35.0",
+            "magpie_merchant_certain{merchant=\"c\"} 0.0");
+    assertThat(linesOf(page -> LatestAnswer.write(page, result(4), 1, 0)))
+        .contains("magpie_window_unlisted_events_upper 35.0")
+        .filteredOn(line -> line.contains("merchant="))
+        .hasSize(4);
+  }
+
+  @Test
+  void aStaleAnswerIsWithdrawn() {
+    assertThat(linesOf(page -> LatestAnswer.write(page, result(4), 100, LatestAnswer.STALE_MS + 1)))
+        .containsExactly("magpie_window_end_timestamp_seconds 5.0");
+  }
+
+  @Test
+  void aPartialWindowBetweenTwoScrapesIsCountedOnce() {
+    CompletableFuture<Void> gate = new CompletableFuture<>();
+    ResultTally tally =
+        new ResultTally(
+            (from, to) ->
+                (from == 4 ? completedFuture(null) : gate)
+                    .thenApply(open -> List.of(Json.toBytes(result(from)))));
+    tally.catchUp(0, 4, Runnable::run);
+    tally.catchUp(0, 6, Runnable::run);
+    tally.catchUp(0, 6, Runnable::run);
+    gate.complete(null);
+    assertThat(linesOf(tally::writeTo))
+        .contains(
+            "magpie_published_windows_total{status=\"complete\"} 2.0",
+            "magpie_published_windows_total{status=\"partial\"} 1.0",
+            "magpie_published_events_total 300.0");
+  }
+
+  @Test
+  void aScrapeGoesOnWithoutResultsThatCannotBeRead() {
+    ResultTally refused =
+        new ResultTally(
+            (from, to) -> {
+              throw Refusal.unavailable("no storage");
+            });
+    ResultTally silent = new ResultTally((from, to) -> new CompletableFuture<>());
+    for (ResultTally tally : List.of(refused, silent)) {
+      tally.catchUp(0, 4, Runnable::run).join();
+      assertThat(tally.latest()).isNull();
+    }
+  }
+
+  /** Window 5 is partial. */
+  private static WindowResult result(long window) {
+    WindowResult.Tree tree = new WindowResult.Tree("flat", 1);
+    return new WindowResult(
+        window,
+        window * 1000,
+        window * 1000 + 1000,
+        window == 5 ? WindowResult.PARTIAL : WindowResult.COMPLETE,
+        window == 5 ? List.of(3) : List.of(),
+        100,
+        0,
+        List.of(
+            new Merchant("a", 50, 50, 50, true),
+            new Merchant("b", 20, 20, 22, true),
+            new Merchant("c", 10, 10, 35, false)),
+        7,
+        List.of(),
+        new WindowResult.Fold(tree, tree));
+  }
+
+  private static List<String> linesOf(Consumer<Page> writer) {
+    Page page = new Page();
+    writer.accept(page);
+    return new String(page.toBytes(), UTF_8).lines().filter(line -> !line.startsWith("#")).toList();
+  }
+}
