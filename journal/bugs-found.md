@@ -276,3 +276,12 @@ Found by reading.
 Found by reading. Entries wait to be summarised until they hold 40,000 events, but a batch of one event may list a
 thousand regions: over 100 MB a group in one window. Regions now count towards that limit (`WindowRecorderTest`, which
 failed first).
+## A removed node could come back into a manifest
+
+Found by reading.
+
+- **History:** a writer makes a ledger, and is held up before it records it. Its members are drained, erased and
+  removed. A removal deletes the member and then the drain, but a view can hear of the second first: in a crowd it
+  is built to. By that view the nodes were neither draining nor gone, so a segment was recorded that had no copies.
+- **Fix:** members are admitted by the view from before the ledger was made.
+- **Test:** `DrainTest.membersThatWereChosenBeforeTheirDrainStayOutAfterTheirRemoval`, which failed first.

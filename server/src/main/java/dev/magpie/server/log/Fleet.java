@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The bookies that hold the logs: the cluster's own, or an external BookKeeper's. Thread-safe. */
@@ -35,9 +36,12 @@ interface Fleet extends AutoCloseable {
   /** All that are known, up or not. */
   List<Site> sites();
 
-  /** Whether these may become members of one of this manifest's segments. */
-  default boolean admits(Manifest manifest, List<String> newcomers) {
-    return true;
+  /**
+   * Tells whether some nodes may become members of one of a manifest's segments. Ask for it before
+   * they are sent anything: by a later view, a node that was drained and removed may seem well.
+   */
+  default BiPredicate<Manifest, List<String>> admission() {
+    return (manifest, newcomers) -> true;
   }
 
   /** In a cluster too large for all to probe all, the nodes that have a session. */

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -238,6 +239,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private CompletableFuture<@Nullable LogWriter> succeed(String log, long epoch, Manifest old) {
     Segment open = old.open();
     CompletableFuture<Long> end = open == null ? completedFuture(0L) : fleet.recover(open);
+    BiPredicate<Manifest, List<String>> admission = fleet.admission();
     CompletableFuture<LedgerWriter> opened = context.ledgers().open(log);
     return end.thenCompose(
         first ->
@@ -249,7 +251,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
                           log,
                           now ->
                               now.openLedger() == old.openLedger()
-                                      && fleet.admits(now, segment.members())
+                                      && admission.test(now, segment.members())
                                   ? now.continuedBy(segment, epoch)
                                   : now)
                       .thenApplyAsync(now -> writerOf(log, now, segment, ledger), thread);

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.net.BookieSocketAddress;
 import org.apache.bookkeeper.proto.BookieAddressResolver;
@@ -83,13 +84,15 @@ final class OwnFleet implements Fleet {
 
   /** They may have been chosen long ago, or on a stale view, and be switched off by now. */
   @Override
-  public boolean admits(Manifest manifest, List<String> newcomers) {
+  public BiPredicate<Manifest, List<String>> admission() {
     ClusterView view = directory.view();
     Map<String, Long> drains = view.guidance().drains();
-    return view.guidance().drainsBegun() >= manifest.drainsHeeded()
-        && view.members().keySet().containsAll(newcomers)
-        && newcomers.stream()
-            .allMatch(node -> drains.getOrDefault(node, Long.MAX_VALUE) > manifest.drainsHeeded());
+    return (manifest, newcomers) ->
+        view.guidance().drainsBegun() >= manifest.drainsHeeded()
+            && view.members().keySet().containsAll(newcomers)
+            && newcomers.stream()
+                .allMatch(
+                    node -> drains.getOrDefault(node, Long.MAX_VALUE) > manifest.drainsHeeded());
   }
 
   @Override

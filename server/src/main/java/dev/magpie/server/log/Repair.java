@@ -347,7 +347,7 @@ final class Repair implements AutoCloseable {
         changed = changed.withMembers(orphan.getKey().segment(), orphan.getValue());
       }
     }
-    return fleet.admits(manifest, List.of(fleet.self())) ? changed : manifest;
+    return fleet.admission().test(manifest, List.of(fleet.self())) ? changed : manifest;
   }
 
   private boolean isGone(String node, WriteOffs.Listing writeOffs) {

@@ -5,11 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -174,11 +177,19 @@ final class SegmentWriter implements LogWriter {
             || context.ledgers().canImprove(ledger))) {
       rolling = true;
       ticksSinceRoll = 0;
-      context.ledgers().open(log).whenCompleteAsync(this::opened, context.thread());
+      BiPredicate<Manifest, List<String>> admission = context.fleet().admission();
+      context
+          .ledgers()
+          .open(log)
+          .whenCompleteAsync(
+              (fresh, problem) -> opened(fresh, admission, problem), context.thread());
     }
   }
 
-  private void opened(@Nullable LedgerWriter ledger, @Nullable Throwable problem) {
+  private void opened(
+      @Nullable LedgerWriter ledger,
+      BiPredicate<Manifest, List<String>> admission,
+      @Nullable Throwable problem) {
     if (ledger == null || failure != null) {
       LOG.debug("Log {} cannot roll over yet", log, problem);
       rolling = false;
@@ -188,7 +199,11 @@ final class SegmentWriter implements LogWriter {
     next = successor;
     ledger.onChange(this::report);
     pending.forEach(append -> ledger.add(append.entry()));
-    record(current.segment(), successor, false);
+    record(
+        current.segment(),
+        successor,
+        manifest -> admission.test(manifest, ledger.members()),
+        false);
   }
 
   /**
@@ -196,7 +211,7 @@ final class SegmentWriter implements LogWriter {
    *
    * @param inDoubt an earlier try may yet take effect
    */
-  private void record(Segment old, Open successor, boolean inDoubt) {
+  private void record(Segment old, Open successor, Predicate<Manifest> admits, boolean inDoubt) {
     if (failure != null) {
       return;
     }
@@ -205,8 +220,7 @@ final class SegmentWriter implements LogWriter {
         .update(
             log,
             manifest ->
-                manifest.openLedger() == old.ledger()
-                        && context.fleet().admits(manifest, successor.segment().members())
+                manifest.openLedger() == old.ledger() && admits.test(manifest)
                     ? manifest.continuedBy(successor.segment(), manifest.epoch())
                     : manifest)
         .whenCompleteAsync(
@@ -214,7 +228,7 @@ final class SegmentWriter implements LogWriter {
               if (manifest == null) {
                 context
                     .thread()
-                    .schedule(() -> record(old, successor, true), TICK_MS, MILLISECONDS);
+                    .schedule(() -> record(old, successor, admits, true), TICK_MS, MILLISECONDS);
               } else if (manifest.openLedger() == old.ledger() && !inDoubt) {
                 // A member has begun to drain since it was chosen. No manifest will list this
                 // ledger.

@@ -1,12 +1,14 @@
 package dev.magpie.server.log;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.log.StorageCluster.Client;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -70,6 +72,31 @@ class DrainTest extends StorageFixture {
     unaware.takeOver(LOG, 2);
     assertThat(client.manifest(LOG).segmentsOn("a")).isPositive();
     written.check(client.store, 0);
+  }
+
+  /** A removal ends the drain and the membership, and a view may hear of the two in any order. */
+  @Test
+  void membersThatWereChosenBeforeTheirDrainStayOutAfterTheirRemoval() throws Exception {
+    cluster.start("a", "b", "c");
+    Client slow = cluster.client();
+    StorageCluster.await(
+        () -> Stream.of("a", "b", "c").allMatch(node -> slow.store.health().of(node).isUp()));
+    CompletableFuture<Void> chosen = new CompletableFuture<>();
+    CompletableFuture<Void> woken = new CompletableFuture<>();
+    slow.documents.delays =
+        name -> name.equals("logs/" + LOG) && chosen.complete(null) ? woken : completedFuture(null);
+    CompletableFuture<LogWriter> takeover = slow.store.takeOver(LOG, 1);
+    chosen.get(1, TimeUnit.MINUTES);
+
+    Client client = cluster.client();
+    drain("a", "b", "c");
+    awaitReleased(client, "a", "b", "c");
+    cluster.stop("a", "b", "c");
+    cluster.guidance = cluster.guidance.withoutDrainOf("a").withoutDrainOf("b").withoutDrainOf("c");
+    woken.complete(null);
+
+    takeover.exceptionally(failure -> null).join();
+    assertThat(client.manifest(LOG).segments()).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.magpie.server.log;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.magpie.server.cluster.Documents;
@@ -21,6 +22,8 @@ final class FaultyDocuments implements Documents {
   private final Documents real;
   volatile Function<String, Fate> writes = name -> Fate.ANSWERED;
   volatile boolean out;
+  // A write sets out only when this completes.
+  volatile Function<String, CompletableFuture<?>> delays = name -> completedFuture(null);
 
   FaultyDocuments(Documents real) {
     this.real = real;
@@ -38,6 +41,10 @@ final class FaultyDocuments implements Documents {
 
   @Override
   public CompletableFuture<Boolean> write(String name, byte[] bytes, int version) {
+    return delays.apply(name).thenCompose(due -> writeNow(name, bytes, version));
+  }
+
+  private CompletableFuture<Boolean> writeNow(String name, byte[] bytes, int version) {
     return switch (out ? Fate.LOST : writes.apply(name)) {
       case ANSWERED -> real.write(name, bytes, version);
       case LOST -> noAnswer();
