@@ -285,3 +285,13 @@ Found by reading.
   is built to. By that view the nodes were neither draining nor gone, so a segment was recorded that had no copies.
 - **Fix:** members are admitted by the view from before the ledger was made.
 - **Test:** `DrainTest.membersThatWereChosenBeforeTheirDrainStayOutAfterTheirRemoval`, which failed first.
+
+## An export could be forgotten before its six minutes
+
+Found by reading.
+
+- **Cause:** age was counted in seals, and after an outage six overdue windows can be sealed one by one within a
+  moment. An export that was saved just then lost up to six windows of its time, and a retry would have counted
+  again. The number of windows in six minutes was also rounded down.
+- **Fix:** only a seal that reaches the present counts, and the number is rounded up.
+- **Test:** `GroupStateTest`, which failed first.

@@ -54,7 +54,8 @@ final class Fingerprints {
   private int size;
 
   Fingerprints(long windowMs) {
-    forgetAfterSeals = REMEMBERED_MS / windowMs + 2;
+    // The first seal may come at once, and be so late that the second does too.
+    forgetAfterSeals = (REMEMBERED_MS + windowMs - 1) / windowMs + 2;
   }
 
   boolean contains(byte[] fingerprint) {

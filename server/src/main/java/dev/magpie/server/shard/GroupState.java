@@ -140,7 +140,10 @@ final class GroupState {
     if (window > oldestOpen) {
       oldestOpen = window;
       reached = Math.max(reached, window);
-      sessions.age(window);
+      // Overdue windows can be sealed in a burst, which must not pass for time.
+      if (window >= context.layout().windowOf(context.timeMs() - context.settings().graceMs())) {
+        sessions.age(window);
+      }
     }
     OpenWindows open = openWindows();
     List<byte[]> parts = sessions.checkpoint();

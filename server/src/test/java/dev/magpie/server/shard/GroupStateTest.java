@@ -1,0 +1,48 @@
+package dev.magpie.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Fingerprint;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GroupStateTest {
+  private long nowMs;
+
+  /** After an outage, overdue windows can be sealed one by one within a moment. */
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 60_000, 250_000, 3_600_000})
+  @SuppressWarnings("NullAway")
+  void aBurstOfSealsDoesNotMakeAnExportOld(long windowMs) {
+    Layout layout = Layout.of(windowMs, 16, 16);
+    ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 0, 8000, 3_600_000);
+    Context context = new Context("n", settings, 94, null, null, null, () -> nowMs, Runnable::run);
+    GroupState state = new GroupState(context, 0, 94);
+    long savedMs = layout.endOf(100) - 1;
+    nowMs = savedMs;
+    Batch export =
+        Batch.of(
+            Fingerprint.toId("api-1", new byte[Fingerprint.BYTES]),
+            List.of(new Event(nowMs, "m", "r", 1)));
+    state.sessions().add(export, state.openWindows());
+
+    for (long window = 95; window <= 100; window++) {
+      state.sealBelow(window, 0);
+    }
+    for (nowMs++; nowMs <= savedMs + Fingerprints.REMEMBERED_MS; nowMs += windowMs) {
+      state.sealBelow(layout.windowOf(nowMs), 0);
+    }
+    assertThat(state.sessions().datingOf(export.id())).isNotNull();
+
+    for (int more = 0; more < 2; more++, nowMs += windowMs) {
+      state.sealBelow(layout.windowOf(nowMs), 0);
+    }
+    assertThat(state.sessions().datingOf(export.id())).isNull();
+  }
+}
