@@ -122,8 +122,13 @@ class KafkaBridgeIT {
       producing.set(false);
       traffic.join();
 
-      // The bridges must outlive their broker.
+      // The bridges must outlive their broker, which dies while they have a saved batch to commit.
+      int unanswered = proxy.unanswered.size();
+      proxy.fate = () -> Fate.RESET;
+      produce("during", 200);
+      eventually(() -> assertThat(proxy.unanswered).hasSizeGreaterThan(unanswered));
       broker.crashAndRestart(TOPIC, 4);
+      proxy.fate = () -> Fate.PASS;
       produce("after", 200);
       awaitCounts(new Counts(expected.size(), badRecords, 0));
       assertThat(List.of(bridge, second)).allMatch(Process::isAlive);
