@@ -42,6 +42,7 @@ public final class Keeper {
   public enum Cause {
     NEW("it is new"),
     OFFER("its owner offers it"),
+    REMOVAL("its owner was removed"),
     FAILURE("its owner fails");
 
     private final String words;
@@ -212,7 +213,7 @@ public final class Keeper {
         }
       } else if (loop.nowMs() - orphanedMs.computeIfAbsent(log, unused -> loop.nowMs())
           >= (mine ? patienceMs : 2 * patienceMs)) {
-        claim(log, "its owner was removed");
+        claim(log, Cause.REMOVAL);
       }
     }
   }
