@@ -46,6 +46,8 @@ final class BenchCommand implements Callable<Integer> {
           "--groups",
           "--counter-tree",
           "--latency-tree",
+          "--histogram-only",
+          "--no-second-round",
           "--grace",
           "--partial-after",
           "--retention");
@@ -90,6 +92,9 @@ final class BenchCommand implements Callable<Integer> {
   private Path dir = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Mixin private LayoutOptions layoutOptions;
+
+  @Option(names = "--no-second-round", description = "As for a cluster.")
+  private boolean oneRound;
 
   @Option(names = "--grace", paramLabel = "D", description = "As for a cluster (500ms).")
   private String grace = "500ms";
@@ -151,6 +156,8 @@ final class BenchCommand implements Callable<Integer> {
         layoutOptions.layout(),
         trees.counterTree(),
         trees.latencyTree(),
+        trees.histogramOnly(),
+        !oneRound,
         Durations.parseMs(grace),
         Durations.parseLimitMs(partialAfter),
         Durations.parseLimitMs(retention));

@@ -70,6 +70,11 @@ final class ClusterCommand {
     @Mixin private LayoutOptions layoutOptions;
 
     @Option(
+        names = "--no-second-round",
+        description = "Does not ask the shards again when the top merchants are not certain.")
+    private boolean oneRound;
+
+    @Option(
         names = "--grace",
         paramLabel = "D",
         description = "How long after its end a window still takes events (500ms).")
@@ -135,6 +140,8 @@ final class ClusterCommand {
           layoutOptions.layout(),
           trees.counterTree(),
           trees.latencyTree(),
+          trees.histogramOnly(),
+          !oneRound,
           Durations.parseMs(grace),
           Durations.parseLimitMs(partialAfter),
           Durations.parseLimitMs(retention));
@@ -151,6 +158,8 @@ final class ClusterCommand {
       requireSame("--groups", settings.layout().groups());
       requireSame("--counter-tree", settings.counterTree());
       requireSame("--latency-tree", settings.latencyTree());
+      requireSame("--histogram-only", settings.histogramOnly());
+      requireSame("--no-second-round", !settings.secondRound());
       requireSameDuration("--window", settings.layout().windowMs());
       requireSameDuration("--grace", settings.graceMs());
       requireSameDuration("--partial-after", settings.partialAfterMs());

@@ -39,6 +39,11 @@ final class LayoutOptions {
       description = "The tree for latencies, with the same choices.")
   private String latencyTree = FoldSettings.AUTO;
 
+  @Option(
+      names = "--histogram-only",
+      description = "Summarises latencies without GK: cheaper, but with no bound on their ranks.")
+  private boolean histogramOnly;
+
   /** Throws {@link IllegalArgumentException} if the options do not fit together. */
   Layout layout() {
     Layout usual =
@@ -51,6 +56,6 @@ final class LayoutOptions {
 
   /** Throws {@link IllegalArgumentException} for an unknown shape, too. */
   FoldSettings foldSettings() {
-    return new FoldSettings(shards, layout().spread(), counterTree, latencyTree);
+    return new FoldSettings(shards, layout().spread(), counterTree, latencyTree, histogramOnly);
   }
 }

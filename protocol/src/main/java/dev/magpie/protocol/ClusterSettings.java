@@ -3,6 +3,8 @@ package dev.magpie.protocol;
 /**
  * What a cluster is told once for all its nodes.
  *
+ * @param histogramOnly whether latencies go without their GK summary
+ * @param secondRound whether the shards are asked again when the top merchants are not certain
  * @param graceMs how long after its end a window still takes events
  * @param partialAfterMs how long after its end a window waits for unreachable shards
  * @param retentionMs how long after its window's end an event can be replayed
@@ -11,6 +13,8 @@ public record ClusterSettings(
     Layout layout,
     String counterTree,
     String latencyTree,
+    boolean histogramOnly,
+    boolean secondRound,
     long graceMs,
     long partialAfterMs,
     long retentionMs) {
@@ -21,5 +25,16 @@ public record ClusterSettings(
     if (retentionMs <= 0) {
       throw new IllegalArgumentException("retention must be more than zero");
     }
+  }
+
+  /** With both latency summaries, and a second round. */
+  public ClusterSettings(
+      Layout layout,
+      String counterTree,
+      String latencyTree,
+      long graceMs,
+      long partialAfterMs,
+      long retentionMs) {
+    this(layout, counterTree, latencyTree, false, true, graceMs, partialAfterMs, retentionMs);
   }
 }

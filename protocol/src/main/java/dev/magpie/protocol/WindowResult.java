@@ -30,7 +30,17 @@ public record WindowResult(
   /** The ceil(q·n)-th smallest latency lies in {@code [lowerUs, upperUs]}. */
   public record Percentile(double q, long valueUs, long lowerUs, long upperUs) {}
 
-  public record Fold(Tree counters, Tree latency) {}
+  /**
+   * How the result was made.
+   *
+   * @param secondRound whether one narrowed the counts. The trees tell of the first alone
+   * @param rootBytes the summaries that the root was sent for it, by its own node too
+   */
+  public record Fold(Tree counters, Tree latency, boolean secondRound, long rootBytes) {
+    public Fold(Tree counters, Tree latency) {
+      this(counters, latency, false, 0);
+    }
+  }
 
   /** The levels run from the shards up. A result without shards has none. */
   public record Tree(String shape, int depth, List<Level> levels) {

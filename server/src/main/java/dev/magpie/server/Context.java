@@ -53,7 +53,11 @@ public record Context(
   public static FoldSettings foldSettings(ClusterSettings settings) {
     Layout layout = settings.layout();
     return new FoldSettings(
-        layout.shards(), layout.spread(), settings.counterTree(), settings.latencyTree());
+        layout.shards(),
+        layout.spread(),
+        settings.counterTree(),
+        settings.latencyTree(),
+        settings.histogramOnly());
   }
 
   public FoldSettings foldSettings() {

@@ -2,6 +2,8 @@ package dev.magpie.summary;
 
 import dev.magpie.summary.Trace.Traced;
 import dev.magpie.summary.counter.CounterSummary;
+import dev.magpie.summary.counter.Recount;
+import dev.magpie.summary.counter.Shortlist;
 import dev.magpie.summary.counter.TopKeys;
 import dev.magpie.summary.tree.MergePlan;
 import dev.magpie.summary.wire.Envelope;
@@ -20,7 +22,7 @@ public final class Contribution {
   /** How many merchants a merge keeps. */
   public static final int MERGE_KEEP = CounterSummary.DEFAULT_MERGE_KEEP;
 
-  private static final Envelope ENVELOPE = new Envelope('W', 2);
+  private static final Envelope ENVELOPE = new Envelope('W', 3);
 
   private final FoldSettings settings;
   private final long window;
@@ -106,6 +108,18 @@ public final class Contribution {
             stage,
             Gauges.LATENCY),
         latencyPlan.depth(ordered.stream().mapToInt(part -> part.latencyDepth).toArray()));
+  }
+
+  /** The same with the counts of a second round, which must have asked just these shards. */
+  public Contribution narrowed(Shortlist shortlist, Recount recount) {
+    return new Contribution(
+        settings,
+        window,
+        shards,
+        new Traced<>(shortlist.narrow(counters, recount, MERGE_KEEP), counterTrace),
+        counterDepth,
+        new Traced<>(latencies, latencyTrace),
+        latencyDepth);
   }
 
   public FoldSettings settings() {
@@ -212,7 +226,7 @@ public final class Contribution {
     int latencyDepth = in.readInt("the latency tree's depth", 0, shards.size() - 1);
     CounterSummary counters = CounterSummary.readFrom(in);
     WireReader.check(counters.columns() == settings.columns(), "the counts have another spread");
-    RegionLatencies latencies = RegionLatencies.readFrom(in);
+    RegionLatencies latencies = RegionLatencies.readFrom(in, settings.latency()::equals);
     return new Contribution(
         settings,
         window,

@@ -1,5 +1,7 @@
 package dev.magpie.summary;
 
+import dev.magpie.summary.latency.LatencySettings;
+import dev.magpie.summary.latency.LatencySettings.Parts;
 import dev.magpie.summary.tree.TreeShape;
 import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
@@ -10,8 +12,10 @@ import dev.magpie.summary.wire.WireWriter;
  * @param spread the number of shards in which one merchant can live; it divides {@code shards}
  * @param counterTree {@code auto}, or a name that {@link TreeShape#parse} takes
  * @param latencyTree likewise
+ * @param histogramOnly whether latencies go without their GK summary, and so without a rank bound
  */
-public record FoldSettings(int shards, int spread, String counterTree, String latencyTree) {
+public record FoldSettings(
+    int shards, int spread, String counterTree, String latencyTree, boolean histogramOnly) {
   public static final String AUTO = "auto";
 
   /**
@@ -37,6 +41,11 @@ public record FoldSettings(int shards, int spread, String counterTree, String la
     shape(latencyTree, LATENCY_POLICY);
   }
 
+  /** With both latency summaries. */
+  public FoldSettings(int shards, int spread, String counterTree, String latencyTree) {
+    this(shards, spread, counterTree, latencyTree, false);
+  }
+
   /** With the trees that the policy chooses. */
   public static FoldSettings of(int shards, int spread) {
     return new FoldSettings(shards, spread, AUTO, AUTO);
@@ -55,17 +64,26 @@ public record FoldSettings(int shards, int spread, String counterTree, String la
     return shape(latencyTree, LATENCY_POLICY);
   }
 
+  LatencySettings latency() {
+    return LatencySettings.DEFAULT.with(histogramOnly ? Parts.HISTOGRAM_ONLY : Parts.BOTH);
+  }
+
   void writeTo(WireWriter out) {
     out.writeVarint(shards);
     out.writeVarint(spread);
     out.writeString(counterTree);
     out.writeString(latencyTree);
+    out.writeByte(histogramOnly ? 1 : 0);
   }
 
   static FoldSettings readFrom(WireReader in) {
     int shards = in.readInt("the number of shards", 1, ShardSet.MAX_SHARDS);
     return new FoldSettings(
-        shards, in.readInt("spread", 1, shards), in.readString(), in.readString());
+        shards,
+        in.readInt("spread", 1, shards),
+        in.readString(),
+        in.readString(),
+        in.readInt("the kind of latency summary", 0, 1) == 1);
   }
 
   private static TreeShape shape(String name, TreeShape policy) {

@@ -79,10 +79,6 @@ record RegionLatencies(SortedMap<String, LatencySummary> byName) {
         });
   }
 
-  static RegionLatencies readFrom(WireReader in) {
-    return readFrom(in, LatencySettings.DEFAULT::equals);
-  }
-
   static RegionLatencies readFrom(WireReader in, Predicate<LatencySettings> allowed) {
     SortedMap<String, LatencySummary> byName = new TreeMap<>();
     for (int left = in.readCount("the number of regions", 1); left > 0; left--) {

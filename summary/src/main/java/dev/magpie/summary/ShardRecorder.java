@@ -23,10 +23,11 @@ public final class ShardRecorder {
   /** A region of one recorder, so that a caller need not look it up for every event. */
   public static final class Region {
     private final ShardRecorder owner;
-    private final LatencyRecorder latencies = new LatencyRecorder();
+    private final LatencyRecorder latencies;
 
     private Region(ShardRecorder owner) {
       this.owner = owner;
+      this.latencies = new LatencyRecorder(owner.settings.latency());
     }
 
     /** Records half of an event. See {@link #addCount}. */
@@ -104,6 +105,11 @@ public final class ShardRecorder {
   public long memoryBytes() {
     return counters.memoryBytes()
         + regions.values().stream().mapToLong(region -> region.latencies.heapBytes()).sum();
+  }
+
+  /** What a second round can still ask after the seal. It holds no latencies. */
+  public ShardTable table() {
+    return new ShardTable(counters, shard % settings.columns(), settings.columns());
   }
 
   /** Summarises the events so far as this shard's part of the window. */

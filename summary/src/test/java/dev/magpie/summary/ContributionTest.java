@@ -186,7 +186,7 @@ class ContributionTest {
 
     // After the envelope, the settings and the window come the shard set and both depths.
     byte[] valid = forge(0, 0, 16, 0, Map.of());
-    int shardSet = 16;
+    int shardSet = 17;
     assertThat(Arrays.copyOfRange(valid, shardSet, shardSet + 4)).containsExactly(1, 1, 0, 0);
     assertDamaged(withByte(valid, shardSet + 1, 0), "padded");
     assertDamaged(withByte(valid, shardSet + 3, 1), "latency tree's depth");

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +39,26 @@ class FoldPropertiesTest {
             leaves.stream().filter(leaf -> !lost.contains(leaf.shards().first())).toList());
     assertThat(partial.shards().missing(leaves.size())).isEqualTo(lost);
     window.check(partial, 1 + window.random.nextInt(200));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aHistogramAloneKeepsItsBoundOnValuesInAWindowAndInARange(long seed) {
+    RandomWindow first = new RandomWindow(seed, 30_000, true);
+    Map<String, List<Long>> latencies = new TreeMap<>();
+    List<RangeSummary> windows = new ArrayList<>();
+    for (RandomWindow window :
+        List.of(first, new RandomWindow(first.random, first.settings, first.window + 1, 30_000))) {
+      Contribution root = window.foldInStages(window.leaves());
+      window.check(root, 100);
+      assertThat(root.latencyLevels()).allMatch(level -> level.sizeOut() == 0);
+      window.tally(root.shards(), new HashMap<>(), latencies);
+      windows.add(RangeSummary.fromBytes(RangeSummary.of(root, 0).toBytes()));
+    }
+    RandomWindow.checkRegions(
+        RangeSummary.fold(windows, first.settings).regions(RandomWindow.quantiles()),
+        latencies,
+        RandomWindow.NO_RANK_BOUND);
   }
 
   @ParameterizedTest

@@ -32,6 +32,9 @@ final class RandomWindow {
   /** In thousandths, so that the test's own rank arithmetic is in whole numbers. */
   private static final int[] QUANTILES = {1, 70, 500, 990, 999, 1000};
 
+  /** A histogram alone bounds values only. */
+  static final double NO_RANK_BOUND = Double.POSITIVE_INFINITY;
+
   private record Event(String merchant, String region, long latency) {}
 
   final Random random;
@@ -40,11 +43,15 @@ final class RandomWindow {
   private final List<List<Event>> eventsByShard = new ArrayList<>();
 
   RandomWindow(long seed, int maxEvents) {
+    this(seed, maxEvents, false);
+  }
+
+  RandomWindow(long seed, int maxEvents, boolean histogramOnly) {
     random = new Random(seed * 0x9E37_79B9_7F4A_7C15L);
     window = random.nextLong();
     int spread = pick(List.of(1, 2, 3, 16));
     int columns = pick(List.of(1, 2, 5, 16));
-    settings = new FoldSettings(spread * columns, spread, pick(TREES), pick(TREES));
+    settings = new FoldSettings(spread * columns, spread, pick(TREES), pick(TREES), histogramOnly);
     fill(maxEvents);
   }
 
@@ -77,16 +84,20 @@ final class RandomWindow {
   }
 
   List<Contribution> leaves() {
-    List<Contribution> leaves = new ArrayList<>();
+    return recorders().stream().map(recorder -> recorder.seal(window)).toList();
+  }
+
+  List<ShardRecorder> recorders() {
+    List<ShardRecorder> recorders = new ArrayList<>();
     for (int shard = 0; shard < settings.shards(); shard++) {
       ShardRecorder recorder = new ShardRecorder(settings, shard);
       recorder.region("idle");
       for (Event event : eventsByShard.get(shard)) {
         recorder.add(event.merchant, event.region, event.latency);
       }
-      leaves.add(recorder.seal(window));
+      recorders.add(recorder);
     }
-    return leaves;
+    return recorders;
   }
 
   /** Folds through all three stages in random batches, with each result sent as bytes. */
@@ -115,7 +126,7 @@ final class RandomWindow {
     assertThat(root.window()).isEqualTo(window);
     assertThat(answer.events()).isEqualTo(counts.values().stream().mapToLong(n -> n).sum());
     checkCounts(answer.top(), answer.unlistedUpper(), counts, topK);
-    checkRegions(answer.regions(), latencies, 0.02);
+    checkRegions(answer.regions(), latencies, settings.histogramOnly() ? NO_RANK_BOUND : 0.02);
   }
 
   void tally(ShardSet shards, Map<String, Long> counts, Map<String, List<Long>> latencies) {
@@ -140,7 +151,7 @@ final class RandomWindow {
             checkRegion(
                 regions.stream().filter(r -> r.name().equals(name)).findAny().orElseThrow(),
                 values.stream().mapToLong(value -> value).sorted().toArray(),
-                Math.round(1000 * rankError)));
+                rankError));
   }
 
   static void checkCounts(
@@ -161,7 +172,7 @@ final class RandomWindow {
     assertThat(unlisted.values().stream().reduce(0L, Math::max)).isLessThanOrEqualTo(unlistedUpper);
   }
 
-  private static void checkRegion(Answer.Region region, long[] sorted, long rankErrorPerMille) {
+  private static void checkRegion(Answer.Region region, long[] sorted, double rankError) {
     int n = sorted.length;
     assertThat(region.events()).isEqualTo(n);
     for (int i = 0; i < QUANTILES.length; i++) {
@@ -170,7 +181,10 @@ final class RandomWindow {
       assertThat(sorted[rank - 1]).isBetween(percentile.lower(), percentile.upper());
       assertThat(100 * (percentile.upper() - percentile.lower()))
           .isLessThanOrEqualTo(sorted[rank - 1]);
-      int ranks = (int) ((n - rank) * rankErrorPerMille / 1000);
+      if (rankError == NO_RANK_BOUND) {
+        continue;
+      }
+      int ranks = (int) ((n - rank) * Math.round(1000 * rankError) / 1000);
       assertThat(percentile.lower()).isGreaterThanOrEqualTo(sorted[Math.max(0, rank - 1 - ranks)]);
       assertThat(percentile.upper()).isLessThanOrEqualTo(sorted[rank - 1 + ranks]);
     }

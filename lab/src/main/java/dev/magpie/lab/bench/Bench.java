@@ -118,6 +118,7 @@ public final class Bench {
           times.eventToAck(),
           score.freshness(),
           score.tightness(),
+          score.folds(),
           cost.cpuSecondsPerMillion(),
           cost.cores(),
           cost.busiestNodeCores(),

@@ -23,6 +23,7 @@ public record BenchReport(
     Spread eventToAckMs,
     Spread freshnessMs,
     Tightness tightness,
+    Folds folds,
     Cpu cpuSecondsPerMillion,
     Cpu cores,
     double busiestNodeCores,
@@ -40,6 +41,10 @@ public record BenchReport(
 
   /** The worst of the measured windows. */
   public record Tightness(int certain, double widestCount, double widestLatency) {}
+
+  /** Means over the measured windows, but for the count of those that had a second round. */
+  public record Folds(
+      int secondRounds, long rootBytes, double unlistedOverLast, double latencyWidth) {}
 
   /** {@code clientIo} is a part of {@code clients}. */
   public record Cpu(double servers, double clients, double clientIo, double checker) {}

@@ -7,6 +7,7 @@ import dev.magpie.protocol.WindowResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.DoubleStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class Scoreboard {
   private final Schedule schedule;
   private final Histogram freshness = Spread.histogram();
   private final List<String> problems = new ArrayList<>();
+  private final List<WindowResult> measuredResults = new ArrayList<>();
   private int complete;
   private int partial;
   private int wrong;
@@ -70,6 +72,7 @@ final class Scoreboard {
     if (arrival.result().complete()) {
       freshness.recordValue(Math.max(0, arrival.freshnessMs()));
     }
+    measuredResults.add(arrival.result());
     events += arrival.result().events();
     redated += arrival.result().redatedEvents();
     if (verdict != null) {
@@ -104,6 +107,30 @@ final class Scoreboard {
 
   double redatedShare() {
     return BenchReport.round((double) redated / Math.max(1, events));
+  }
+
+  BenchReport.Folds folds() {
+    return new BenchReport.Folds(
+        (int) measuredResults.stream().filter(result -> result.fold().secondRound()).count(),
+        (long)
+            mean(
+                measuredResults.stream().mapToDouble(result -> (double) result.fold().rootBytes())),
+        mean(measuredResults.stream().mapToDouble(Scoreboard::unlistedOverLast)),
+        mean(
+            measuredResults.stream()
+                .flatMap(result -> result.regions().stream())
+                .flatMap(region -> region.percentiles().stream())
+                .mapToDouble(
+                    p -> (p.upperUs() - p.lowerUs()) / Math.max(1.0, (double) p.valueUs()))));
+  }
+
+  private static double unlistedOverLast(WindowResult result) {
+    List<WindowResult.Merchant> top = result.topMerchants();
+    return top.isEmpty() ? 0 : (double) result.unlistedUpper() / top.get(top.size() - 1).count();
+  }
+
+  private static double mean(DoubleStream figures) {
+    return BenchReport.round(figures.average().orElse(0));
   }
 
   BenchReport.Tightness tightness() {

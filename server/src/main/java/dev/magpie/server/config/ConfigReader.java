@@ -33,8 +33,8 @@ final class ConfigReader {
     Table cluster =
         file.table("cluster")
             .only(
-                "window shards spread groups counter_tree latency_tree grace partial_after"
-                    + " retention results_retention region_limit");
+                "window shards spread groups counter_tree latency_tree histogram_only"
+                    + " second_round grace partial_after retention results_retention region_limit");
     List<Endpoint> voters = file.tables("voters").stream().map(ConfigReader::voter).toList();
     Endpoint self = self(file, voters);
     if (!file.has("voters") && !file.has("zookeeper")) {
@@ -122,6 +122,8 @@ final class ConfigReader {
             cluster.number("groups", usual.groups())),
         cluster.text("counter_tree", "auto"),
         cluster.text("latency_tree", "auto"),
+        cluster.flag("histogram_only"),
+        !cluster.has("second_round") || cluster.flag("second_round"),
         cluster.parsed("grace", Durations::parseMs, 500L),
         cluster.parsed("partial_after", Durations::parseLimitMs, 8_000L),
         cluster.parsed("retention", Durations::parseLimitMs, 3_600_000L));

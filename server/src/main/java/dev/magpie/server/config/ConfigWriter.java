@@ -74,7 +74,9 @@ final class ConfigWriter {
     bare("groups", settings.layout().groups());
     text("counter_tree", settings.counterTree());
     text("latency_tree", settings.latencyTree());
+    bare("histogram_only", settings.histogramOnly());
     line("# These may change, one node after another.");
+    bare("second_round", settings.secondRound());
     text("grace", Durations.format(settings.graceMs()));
     text("partial_after", Durations.format(settings.partialAfterMs()));
     text("retention", Durations.format(settings.retentionMs()));

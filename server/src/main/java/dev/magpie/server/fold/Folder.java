@@ -52,7 +52,7 @@ public final class Folder {
   record Fetched(byte @Nullable [] summaries, long redated) {
     Optional<WindowPart> decode() {
       return Optional.ofNullable(summaries)
-          .map(bytes -> new WindowPart(Contribution.fromBytes(bytes), redated));
+          .map(bytes -> new WindowPart(Contribution.fromBytes(bytes), redated, bytes.length));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.magpie.server.node;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.fold.Folder;
+import dev.magpie.server.fold.SecondRound;
 import dev.magpie.server.ingest.Ingest;
 import dev.magpie.server.log.Mark;
 import dev.magpie.server.placement.Keeper;
@@ -64,6 +65,7 @@ public final class Core {
     replays = new Replays(context, control);
     rollups = new Rollups(context, rollupLoop, feed);
     Folder.serve(context, control, groups);
+    SecondRound.serve(context, groups);
     Keeper.serveAsWitness(context);
     if (ownsShards) {
       Weigher.start(context, control, groups::eventsOf);

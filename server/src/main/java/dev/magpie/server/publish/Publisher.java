@@ -2,11 +2,15 @@ package dev.magpie.server.publish;
 
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.fold.Gathering;
+import dev.magpie.server.fold.SecondRound;
+import dev.magpie.server.fold.SecondRound.Narrowed;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.WindowPart;
+import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.Stage;
@@ -173,20 +177,39 @@ public final class Publisher {
     }
   }
 
-  /** The result and the summary come from one root, and the summary is stored meanwhile. */
   private CompletableFuture<Prepared> prepare(long window, List<WindowPart> parts) {
     FoldSettings settings = context.foldSettings();
-    WindowPart root = parts.isEmpty() ? null : WindowPart.fold(parts, settings, Stage.ROOT);
-    CompletableFuture<SummaryRef> summary =
-        shelf.put(
-            root == null
-                ? RangeSummary.withoutShards(settings, window)
-                : RangeSummary.of(root.summaries(), root.redated()));
-    byte[] json =
-        Json.toBytes(
-            root == null
-                ? Results.withoutShards(layout, settings, window)
-                : Results.of(layout, root.summaries(), root.redated()));
-    return summary.thenApply(stored -> new Prepared(json, stored));
+    if (parts.isEmpty()) {
+      return store(
+          Results.withoutShards(layout, settings, window),
+          RangeSummary.withoutShards(settings, window));
+    }
+    WindowPart root = WindowPart.fold(parts, settings, Stage.ROOT);
+    long redated = root.redated();
+    long bytes = parts.stream().mapToLong(WindowPart::sentBytes).sum();
+    WindowResult first = Results.of(layout, root.summaries(), redated, false, bytes);
+    List<WindowResult.Merchant> top = first.topMerchants();
+    if (!context.settings().secondRound()
+        || !first.complete()
+        || top.stream().allMatch(WindowResult.Merchant::certain)) {
+      return store(first, RangeSummary.of(root.summaries(), redated));
+    }
+    return SecondRound.run(context, loop, root.summaries(), top.get(top.size() - 1).lower())
+        .thenComposeAsync(
+            second -> {
+              Contribution best = second.map(Narrowed::root).orElse(root.summaries());
+              long allBytes = bytes + second.map(Narrowed::bytes).orElse(0L);
+              return store(
+                  Results.of(layout, best, redated, second.isPresent(), allBytes),
+                  RangeSummary.of(best, redated));
+            },
+            context.compute());
+  }
+
+  /** The result and the summary must come from one root. The summary is stored meanwhile. */
+  private CompletableFuture<Prepared> store(WindowResult result, RangeSummary summary) {
+    CompletableFuture<SummaryRef> stored = shelf.put(summary);
+    byte[] json = Json.toBytes(result);
+    return stored.thenApply(place -> new Prepared(json, place));
   }
 }

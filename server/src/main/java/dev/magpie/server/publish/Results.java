@@ -24,11 +24,18 @@ public final class Results {
 
   /** The missing shards come from the root's own set, so they cannot disagree with its counts. */
   public static WindowResult of(Layout layout, Contribution root, long redated) {
+    return of(layout, root, redated, false, 0);
+  }
+
+  static WindowResult of(
+      Layout layout, Contribution root, long redated, boolean secondRound, long rootBytes) {
     Answer answer = root.answer(WindowResult.TOP, QUANTILES);
     WindowResult.Fold fold =
         new WindowResult.Fold(
             treeOf(answer.counterTree(), root.counterLevels()),
-            treeOf(answer.latencyTree(), root.latencyLevels()));
+            treeOf(answer.latencyTree(), root.latencyLevels()),
+            secondRound,
+            rootBytes);
     return of(layout, root.window(), root.shards(), answer, redated, fold);
   }
 

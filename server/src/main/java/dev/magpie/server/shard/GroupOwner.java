@@ -9,6 +9,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.Inbox.Letter;
+import dev.magpie.summary.ShardTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -75,6 +76,10 @@ final class GroupOwner {
 
   CompletableFuture<WindowPart> partOf(long window) {
     return whenServing(group -> group.parts.partOf(window));
+  }
+
+  CompletableFuture<List<ShardTable>> tablesOf(long window) {
+    return whenServing(group -> group.parts.tablesOf(window));
   }
 
   CompletableFuture<Groups.Sealed> sealed() {

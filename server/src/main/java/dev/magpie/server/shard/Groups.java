@@ -9,7 +9,9 @@ import dev.magpie.server.log.Mark;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.summary.ShardTable;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -108,6 +110,11 @@ public final class Groups {
     return window <= published.getAsLong()
         ? CompletableFuture.failedFuture(Refusal.unavailable("window " + window + " is published"))
         : ask(group, owner -> owner.partOf(window));
+  }
+
+  /** The counter tables behind the group's part of a window, if it still has them. */
+  public CompletableFuture<List<ShardTable>> tablesOf(int group, long window) {
+    return ask(group, owner -> owner.tablesOf(window));
   }
 
   static Refusal moved(String log) {

@@ -4,11 +4,14 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.summary.ShardTable;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group's parts of the windows that are sealed and not yet published. It is only a cache: any of
@@ -28,6 +31,8 @@ final class SealedParts {
     }
   }
 
+  private record Tables(long window, CompletableFuture<List<ShardTable>> whenSealed) {}
+
   private final Context context;
   private final Tenure tenure;
   private final GroupLog log;
@@ -36,6 +41,8 @@ final class SealedParts {
   private final NavigableMap<Long, CompletableFuture<WindowPart>> parts = new TreeMap<>();
   // Gives the last run of windows that a rebuild found to be empty.
   private CompletableFuture<Gap> lastRebuild = CompletableFuture.completedFuture(Gap.NONE);
+  // For a second round, and of the last window only: an older one is too late for that.
+  private @Nullable Tables tables;
   private long sealedBelow;
   private long sealEnd;
 
@@ -68,7 +75,12 @@ final class SealedParts {
   void sealBelow(long window, long end) {
     for (long next = sealedBelow; next < Math.min(window, sealedBelow + KEPT); next++) {
       if (parts.containsKey(next) || parts.size() < KEPT) {
-        finish(next, seal(state.release(next)));
+        WindowRecorder recorder = state.release(next);
+        CompletableFuture<WindowPart> sealed = seal(recorder);
+        finish(next, sealed);
+        if (context.settings().secondRound()) {
+          tables = new Tables(next, sealed.thenApply(part -> recorder.tables()));
+        }
       }
     }
     long skippedFrom = Math.min(window, sealedBelow + KEPT);
@@ -91,7 +103,16 @@ final class SealedParts {
     return part;
   }
 
+  CompletableFuture<List<ShardTable>> tablesOf(long window) {
+    return tables != null && tables.window() == window
+        ? tables.whenSealed()
+        : CompletableFuture.failedFuture(Refusal.unavailable("no tables of window " + window));
+  }
+
   void dropThrough(long published) {
+    if (tables != null && tables.window() <= published) {
+      tables = null;
+    }
     NavigableMap<Long, CompletableFuture<WindowPart>> done = parts.headMap(published, true);
     done.values().forEach(part -> part.cancel(false));
     done.clear();

@@ -6,6 +6,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardRecorder;
+import dev.magpie.summary.ShardTable;
 import dev.magpie.summary.Stage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -168,6 +169,11 @@ final class WindowRecorder {
       }
       return byShard[shard];
     }
+  }
+
+  /** Complete only after the seal. */
+  List<ShardTable> tables() {
+    return Arrays.stream(shards).map(ShardRecorder::table).toList();
   }
 
   /** Folds the group's shards: the first stage of both trees. */

@@ -315,6 +315,13 @@ final class Model {
     if (!result.complete()) {
       scheduler.reach(Rare.PARTIAL_RESULT);
     }
+    if (result.fold().secondRound()) {
+      scheduler.reach(Rare.SECOND_ROUND);
+    } else if (settings.secondRound()
+        && result.complete()
+        && !result.topMerchants().stream().allMatch(WindowResult.Merchant::certain)) {
+      scheduler.reach(Rare.SECOND_ROUND_LEFT_OUT);
+    }
     // A sealed group takes no more events for the window, so what is checked now stays true.
     scheduler.check(
         IntStream.range(0, layout.shards())

@@ -32,6 +32,9 @@ record Plan(
             new Layout(windowMs, shards, spread, (int) dice.between(1, Math.min(shards, 6))),
             dice.pick(trees),
             dice.pick(trees),
+            // The histogram alone in a quarter of the runs, and no second round in a fifth.
+            (nodes + shards) % 4 == 0,
+            (nodes + shards) % 5 != 0,
             graceMs,
             dice.pick(List.of(graceMs + 1000, graceMs + 2500, 8000L, FOREVER_MS)),
             dice.pick(List.of(1L, 2000L, 8000L, FOREVER_MS))),

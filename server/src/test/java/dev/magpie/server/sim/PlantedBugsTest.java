@@ -90,6 +90,13 @@ class PlantedBugsTest {
                 "answer.unlistedUpper()",
                 "Math.max(0, answer.unlistedUpper() - 1)")),
         new Bug(
+            "a second round that hears only the last node",
+            List.of(BOUNDS_HOLD),
+            new Edit(
+                SUMMARY + "counter/Ceilings.java",
+                "excesses[cell] += in.readLong(",
+                "excesses[cell] = in.readLong(")),
+        new Bug(
             "publishing the last window again after a takeover",
             List.of(PUBLISHED_ONCE),
             new Edit(

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
  * One session of a sender. It sends each batch to any node until it has an answer, so batches
@@ -62,6 +63,16 @@ final class Source {
   }
 
   void send(long size, long merchants) {
+    send(
+        size,
+        () -> scheduler.chance(0.5) ? scheduler.upTo(merchants) : scheduler.between(1, merchants));
+  }
+
+  void sendEvenly(long size, long merchants) {
+    send(size, () -> scheduler.between(1, merchants));
+  }
+
+  private void send(long size, LongSupplier merchant) {
     if (unanswered.size() >= buffered) {
       return;
     }
@@ -70,10 +81,7 @@ final class Source {
       events.add(
           new Event(
               scheduler.timeOfDayMs() + clockErrorMs - scheduler.between(0, 100),
-              "m"
-                  + (scheduler.chance(0.5)
-                      ? scheduler.upTo(merchants)
-                      : scheduler.between(1, merchants)),
+              "m" + merchant.getAsLong(),
               scheduler.pick(Regions.NAMES),
               scheduler.upTo(10_000_000)));
     }

@@ -53,7 +53,8 @@ final class CounterCodec {
     }
   }
 
-  static CounterSummary read(WireReader in) {
+  /** Unless it is {@code whole}, the summary speaks of only some of its streams' keys. */
+  static CounterSummary read(WireReader in, boolean whole) {
     int columnCount = in.readInt("the number of columns", 1, Integer.MAX_VALUE);
     int[] ids = new int[in.readCount("the number of columns with events", MIN_COLUMN_BYTES)];
     Column[] listed = new Column[ids.length];
@@ -81,7 +82,7 @@ final class CounterCodec {
       long widest = Math.min(listed[i].floor(), listed[i].total() - lower);
       entries.add(new Entry(key, ids[i], lower, lower + in.readLong("a width", 0, widest)));
     }
-    for (int i = 0; i < ids.length; i++) {
+    for (int i = 0; whole && i < ids.length; i++) {
       WireReader.check(
           unclaimed[i] == 0 || listed[i].floor() > 0, "an exact column has lost events");
     }

@@ -113,8 +113,7 @@ public final class CounterSummary {
       return new KeyCount(
           key.clone(), entries.get(place).lower(), entries.get(place).upper(), false);
     }
-    Column known = columns.get(column);
-    return new KeyCount(key.clone(), 0, known == null ? 0 : known.floor(), false);
+    return new KeyCount(key.clone(), 0, floorOf(column), false);
   }
 
   public void writeTo(WireWriter out) {
@@ -123,7 +122,7 @@ public final class CounterSummary {
 
   /** Reads what {@link #writeTo} wrote, and checks every invariant that needs no events. */
   public static CounterSummary readFrom(WireReader in) {
-    return CounterCodec.read(in);
+    return CounterCodec.read(in, true);
   }
 
   public byte[] toBytes() {
@@ -141,6 +140,15 @@ public final class CounterSummary {
 
   List<Entry> entries() {
     return entries;
+  }
+
+  SortedMap<Integer, Column> floors() {
+    return columns;
+  }
+
+  long floorOf(int column) {
+    Column known = columns.get(column);
+    return known == null ? 0 : known.floor();
   }
 
   static void checkKeep(int keep) {

@@ -2,6 +2,7 @@ package dev.magpie.summary.counter;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Counts the keys of one stream in bounded memory. It is exact until it is full; then it evicts its
@@ -98,16 +99,40 @@ public final class CounterTable {
   public CounterSummary summarize(int column, int columns, int keep) {
     CounterSummary.checkKeep(keep);
     Cut cut = new Cut(store.size(), store::count, keep);
+    long floor = Math.max(floors.highest(), cut.threshold());
+    return select(column, columns, entry -> cut.keeps(store.count(entry)), floor);
+  }
+
+  /** Asks about each entry once, in order. */
+  CounterSummary select(int column, int columns, IntPredicate chosen, long floor) {
     List<Entry> entries = new ArrayList<>();
     for (int entry = 0; entry < store.size(); entry++) {
-      long upper = store.count(entry);
-      if (cut.keeps(upper)) {
+      if (chosen.test(entry)) {
+        long upper = store.count(entry);
         long lower = isExact() ? upper : upper - missed[entry];
         entries.add(new Entry(store.key(entry), column, lower, upper));
       }
     }
-    long floor = Math.max(floors.highest(), cut.threshold());
     return CounterSummary.ofColumn(column, columns, total, floor, entries);
+  }
+
+  /** The entries are numbered from 0 to this. */
+  int size() {
+    return store.size();
+  }
+
+  long upper(int entry) {
+    return store.count(entry);
+  }
+
+  /** The same for a key in every table and process. */
+  int hash(int entry) {
+    return store.hash(entry, KeyHash.PUBLIC);
+  }
+
+  /** No key that is not in the table was seen more often. */
+  long floor() {
+    return floors.highest();
   }
 
   /** How many keys fit however long they are. Up to 48 bytes each, the whole capacity does. */

@@ -29,15 +29,40 @@ final class BatchSorter {
    */
   long[] sort(int[] lowBits, byte @Nullable [] highBits, int size) {
     if (size < MIN_RADIX_SIZE || highBits != null) {
-      for (int i = 0; i < size; i++) {
-        long high = highBits == null ? 0 : Byte.toUnsignedLong(highBits[i]);
-        sorted[i] = high << Integer.SIZE | Integer.toUnsignedLong(lowBits[i]);
-      }
-      Arrays.sort(sorted, 0, size);
+      Arrays.sort(widen(lowBits, highBits, size), 0, size);
       return sorted;
     }
     int allBits = sortByTwoDigits(lowBits, size);
     return allBits >>> (2 * DIGIT_BITS) == 0 ? sorted : sortByThirdDigit(size);
+  }
+
+  /** As {@link #sort}, but leaves the values in their order. */
+  private long[] widen(int[] lowBits, byte @Nullable [] highBits, int size) {
+    for (int i = 0; i < size; i++) {
+      long high = highBits == null ? 0 : Byte.toUnsignedLong(highBits[i]);
+      sorted[i] = high << Integer.SIZE | Integer.toUnsignedLong(lowBits[i]);
+    }
+    return sorted;
+  }
+
+  /** As {@link #sort}, but only the smallest and the largest value get their places. */
+  long[] sortEnds(int[] lowBits, byte @Nullable [] highBits, int size) {
+    long[] values = widen(lowBits, highBits, size);
+    for (int i = 0; i < size; i++) {
+      order(values, 0, i);
+    }
+    for (int i = 1; i < size; i++) {
+      order(values, i, size - 1);
+    }
+    return values;
+  }
+
+  private static void order(long[] values, int low, int high) {
+    long value = values[low];
+    if (value > values[high]) {
+      values[low] = values[high];
+      values[high] = value;
+    }
   }
 
   /** Returns the bits that are set in any value. */

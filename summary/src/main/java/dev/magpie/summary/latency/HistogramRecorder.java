@@ -3,8 +3,9 @@ package dev.magpie.summary.latency;
 import java.util.List;
 
 /**
- * Counts sorted batches into cells. Its counters are 16 bits wide and cover only the octaves seen,
- * which keeps a typical one near 4 KB; they are moved to wide ones before any could overflow.
+ * Counts batches into cells. A batch begins with its smallest value and ends with its largest. Its
+ * counters are 16 bits wide and cover only the octaves seen, which keeps a typical one near 4 KB;
+ * they are moved to wide ones before any could overflow.
  */
 final class HistogramRecorder {
   private static final char[] NO_COUNTS = {};

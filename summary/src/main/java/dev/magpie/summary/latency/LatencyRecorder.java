@@ -103,7 +103,11 @@ public final class LatencyRecorder {
     highBits = null;
   }
 
+  /** A histogram needs to know no more of the order than its ends. */
   private long[] sortPending() {
-    return Scratch.get().sorter.sort(lowBits, highBits, pending);
+    BatchSorter sorter = Scratch.get().sorter;
+    return settings.keepsRanks()
+        ? sorter.sort(lowBits, highBits, pending)
+        : sorter.sortEnds(lowBits, highBits, pending);
   }
 }

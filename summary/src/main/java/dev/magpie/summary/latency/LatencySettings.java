@@ -5,7 +5,7 @@ package dev.magpie.summary.latency;
  *
  * @param rankError ε: both ends of the interval for the r-th smallest of n values lie within ε(n −
  *     r) ranks of it, after any tree of merges. A recorder uses two thirds; merges, the rest.
- * @param parts both summaries, or one alone for comparison
+ * @param parts both summaries, or one alone
  */
 public record LatencySettings(double rankError, Parts parts) {
   public static final LatencySettings DEFAULT = new LatencySettings(0.02, Parts.BOTH);

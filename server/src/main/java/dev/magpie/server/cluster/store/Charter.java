@@ -9,7 +9,12 @@ import java.util.UUID;
 
 /** What the first node writes down, and nothing ever changes. */
 record Charter(
-    String clusterId, long firstWindow, Layout layout, String counterTree, String latencyTree) {
+    String clusterId,
+    long firstWindow,
+    Layout layout,
+    String counterTree,
+    String latencyTree,
+    boolean histogramOnly) {
 
   static Charter found(ClusterSettings settings, long firstWindow) {
     return new Charter(
@@ -17,7 +22,8 @@ record Charter(
         firstWindow,
         settings.layout(),
         settings.counterTree(),
-        settings.latencyTree());
+        settings.latencyTree(),
+        settings.histogramOnly());
   }
 
   void admit(ClusterSettings node) throws JoinRefused {
@@ -30,6 +36,7 @@ record Charter(
     compare(faults, "groups", its.groups(), layout.groups());
     compare(faults, "counter_tree", node.counterTree(), counterTree);
     compare(faults, "latency_tree", node.latencyTree(), latencyTree);
+    compare(faults, "histogram_only", node.histogramOnly(), histogramOnly);
     if (!faults.isEmpty()) {
       throw new JoinRefused(String.join("; ", faults));
     }

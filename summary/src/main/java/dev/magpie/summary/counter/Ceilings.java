@@ -1,0 +1,128 @@
+package dev.magpie.summary.counter;
+
+import dev.magpie.summary.wire.Envelope;
+import dev.magpie.summary.wire.WireReader;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Bounds every key's count from above, and names none. Keys are hashed to cells, and a table gives
+ * each cell the highest upper count in it. These add up over tables with no cut, at a few bytes for
+ * each key. Not thread-safe.
+ *
+ * <p>Invariant: in the streams that were added, no key was seen more often than the floor of its
+ * column plus the excess of its cell. A poor hash makes that looser, never false.
+ */
+public final class Ceilings {
+  /** For all columns together: five for each key that a row of 16 tables can hold. */
+  private static final int CELLS = 1 << 19;
+
+  private static final Envelope ENVELOPE = new Envelope('U', 1);
+
+  private final int cellsPerColumn;
+  private final long[] floors;
+  private final long[] excesses;
+  private long total;
+
+  public Ceilings(int columns) {
+    cellsPerColumn = cellsPerColumn(columns);
+    floors = new long[columns];
+    excesses = new long[columns * cellsPerColumn];
+  }
+
+  /** Adds a stream that is disjoint from those before, and has keys of this column only. */
+  public void add(CounterTable table, int column) {
+    long floor = table.floor();
+    // Sorted by cell and then by entry, which takes far less memory than a maximum for each cell.
+    long[] places = new long[table.size()];
+    Arrays.setAll(
+        places,
+        entry -> (long) cellOf(table.hash(entry), column, cellsPerColumn) << Integer.SIZE | entry);
+    Arrays.sort(places);
+    for (int next = 0; next < places.length; ) {
+      int cell = (int) (places[next] >>> Integer.SIZE);
+      long highest = floor;
+      while (next < places.length && places[next] >>> Integer.SIZE == cell) {
+        highest = Math.max(highest, table.upper((int) places[next++]));
+      }
+      excesses[cell] += highest - floor;
+    }
+    floors[column] += floor;
+    total += table.total();
+  }
+
+  /**
+   * Adds the streams behind another's {@link #toBytes}.
+   *
+   * @throws dev.magpie.summary.wire.DamagedBytesException if the bytes are anything else. This one
+   *     must not be used afterwards
+   */
+  public void add(byte[] bytes) {
+    ENVELOPE.unwrap(bytes, this::addFrom);
+  }
+
+  public byte[] toBytes() {
+    return ENVELOPE.wrap(
+        out -> {
+          out.writeVarint(floors.length);
+          out.writeVarint(total);
+          Arrays.stream(floors).forEach(out::writeVarint);
+          int previous = -1;
+          for (int cell = 0; cell < excesses.length; cell++) {
+            if (excesses[cell] > 0) {
+              out.writeVarint(cell - previous);
+              out.writeVarint(excesses[cell]);
+              previous = cell;
+            }
+          }
+        });
+  }
+
+  /** The highest cells that reach {@code count}, {@code limit} of them at most. */
+  public Shortlist shortlist(long count, int limit) {
+    int[] reaching =
+        IntStream.range(0, excesses.length)
+            .filter(cell -> excesses[cell] > 0 && ceilingOf(cell) >= count)
+            .toArray();
+    long[] ceilings = Arrays.stream(reaching).mapToLong(this::ceilingOf).toArray();
+    Cut cut = new Cut(ceilings.length, i -> ceilings[i], limit);
+    int[] chosen = Arrays.stream(reaching).filter(cell -> cut.keeps(ceilingOf(cell))).toArray();
+    long[] others = floors.clone();
+    for (int cell = 0, next = 0; cell < excesses.length; cell++) {
+      if (next < chosen.length && chosen[next] == cell) {
+        next++;
+      } else if (excesses[cell] > 0) {
+        int column = cell / cellsPerColumn;
+        others[column] = Math.max(others[column], ceilingOf(cell));
+      }
+    }
+    return new Shortlist(chosen, others, total);
+  }
+
+  static int cellsPerColumn(int columns) {
+    return Math.max(1, CELLS / columns);
+  }
+
+  static int cellOf(int hash, int column, int cellsPerColumn) {
+    return column * cellsPerColumn
+        + (int) ((Integer.toUnsignedLong(hash) * cellsPerColumn) >>> Integer.SIZE);
+  }
+
+  private long ceilingOf(int cell) {
+    return floors[cell / cellsPerColumn] + excesses[cell];
+  }
+
+  private Ceilings addFrom(WireReader in) {
+    in.readInt("the number of columns", floors.length, floors.length);
+    long events = in.readLong("the number of events", 0, Long.MAX_VALUE / 2 - total);
+    total += events;
+    for (int column = 0; column < floors.length; column++) {
+      floors[column] += in.readLong("a floor", 0, events);
+    }
+    for (int cell = -1; in.remaining() > 0; ) {
+      cell += in.readInt("the way to a cell", 1, excesses.length - 1 - cell);
+      excesses[cell] += in.readLong("an excess", 1, events);
+    }
+    return this;
+  }
+}

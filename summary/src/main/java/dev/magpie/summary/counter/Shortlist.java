@@ -1,0 +1,68 @@
+package dev.magpie.summary.counter;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The cells whose keys are the candidates of a second round. Immutable.
+ *
+ * <p>Invariant: a key in any other cell was seen at most as often as its column's bound says.
+ */
+public final class Shortlist {
+  private final int[] cells;
+  private final long[] othersAtMost;
+  private final long total;
+
+  Shortlist(int[] cells, long[] othersAtMost, long total) {
+    this.cells = cells;
+    this.othersAtMost = othersAtMost;
+    this.total = total;
+  }
+
+  /** What to give to {@link Recount#of}. */
+  public int[] cells() {
+    return cells.clone();
+  }
+
+  /**
+   * Narrows the first round's summary by what the tables say about these cells.
+   *
+   * @throws IllegalArgumentException unless all three cover the same number of events
+   */
+  public CounterSummary narrow(CounterSummary first, Recount recount, int keep) {
+    CounterSummary candidates = recount.summary();
+    if (first.total() != total || candidates.total() != total) {
+      throw new IllegalArgumentException("the two rounds cover different events");
+    }
+    // A key that the recount leaves out is below its floor, or else lies in another cell.
+    SortedMap<Integer, Column> columns = new TreeMap<>(candidates.floors());
+    columns.replaceAll((id, column) -> column.withFloorAtLeast(othersAtMost[id]));
+    CounterSummary second = new CounterSummary(first.columns(), columns, candidates.entries());
+    return CounterSummary.merge(List.of(intersect(first, second)), keep);
+  }
+
+  /** Both are true of one stream, so the narrower of each pair of bounds is. */
+  private static CounterSummary intersect(CounterSummary a, CounterSummary b) {
+    SortedMap<Integer, Column> columns = new TreeMap<>(a.floors());
+    columns.replaceAll(
+        (id, column) -> new Column(column.total(), Math.min(column.floor(), b.floorOf(id))));
+    List<Entry> all = new ArrayList<>(a.entries());
+    all.addAll(b.entries());
+    all.sort(Entry.BY_KEY);
+    List<Entry> entries = new ArrayList<>();
+    for (int i = 0; i < all.size(); i++) {
+      byte[] key = all.get(i).key();
+      if (i == 0 || !Arrays.equals(key, all.get(i - 1).key())) {
+        int column = all.get(i).column();
+        KeyCount x = a.countOf(key, column);
+        KeyCount y = b.countOf(key, column);
+        entries.add(
+            new Entry(key, column, Math.max(x.lower(), y.lower()), Math.min(x.upper(), y.upper())));
+      }
+    }
+    return new CounterSummary(a.columns(), columns, entries);
+  }
+}
