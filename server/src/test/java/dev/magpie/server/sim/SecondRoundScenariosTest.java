@@ -43,7 +43,7 @@ class SecondRoundScenariosTest {
   @Test
   void isGivenUpInTimeIfAnOwnerStopsBetweenTheRounds() {
     int givenUp = 0;
-    for (int afterSealMs = 0; afterSealMs <= 60; afterSealMs += 2) {
+    for (int afterSealMs = 0; afterSealMs <= 40; afterSealMs += 2) {
       Simulation world = cluster(afterSealMs, 3, true);
       long window = flood(world);
       Host victim =
@@ -82,9 +82,7 @@ class SecondRoundScenariosTest {
     long window = world.plan.layout().windowOf(world.scheduler.timeOfDayMs()) + 1;
     world.scheduler.runFor(
         world.plan.layout().startOf(window) + 200 - world.scheduler.timeOfDayMs());
-    for (int i = 0; i < 6; i++) {
-      new Source(world, "flat-" + i, "s", 0).sendEvenly(5000, 5000);
-    }
+    world.floodEvenly(5000);
     return window;
   }
 

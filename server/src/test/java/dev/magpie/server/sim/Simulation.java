@@ -70,6 +70,13 @@ final class Simulation {
       long errorMs = scheduler.chance(0.3) ? scheduler.upTo(10_000_000) : 0;
       world.addSource(scheduler.between(100, 800), scheduler.chance(0.5) ? errorMs : -errorMs);
     }
+    // It takes flat traffic to leave the top merchants in doubt, and that is costly to run.
+    if (seed % 20 == 3) {
+      for (int i = 0; i < 3; i++) {
+        scheduler.after(
+            scheduler.between(500, 9000), () -> world.floodEvenly(scheduler.between(2000, 12_000)));
+      }
+    }
     new Nemesis(world).rage(scheduler.between(4000, 15_000));
     world.demandRecovery();
     return scheduler;
@@ -80,6 +87,15 @@ final class Simulation {
         new Source(this, "api-" + scheduler.between(0, 9), "s" + sources.size(), clockErrorMs);
     sources.add(source);
     scheduler.every(pauseMs, () -> source.send(scheduler.upTo(8), 20));
+  }
+
+  /** Sends more merchants than a shard ships, all equally often, to several rows. */
+  void floodEvenly(long merchants) {
+    for (int i = 0; i < 4; i++) {
+      Source source = new Source(this, "flat-" + i, "s" + sources.size(), 0);
+      sources.add(source);
+      source.sendEvenly(5000, merchants);
+    }
   }
 
   /** Starts a node as {@code Node} does, unless it is running. */
