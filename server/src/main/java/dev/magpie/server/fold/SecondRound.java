@@ -4,6 +4,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.fold.Folder.Errand;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.NoAnswer;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.shard.Groups;
 import dev.magpie.summary.Contribution;
@@ -106,8 +107,9 @@ public final class SecondRound {
         .thenCompose(this::recount)
         .whenComplete(
             (narrowed, failure) -> {
-              if (failure != null) {
-                LOG.debug("Window {} gets no second round", first.window(), failure);
+              Throwable cause = failure == null ? null : Loop.cause(failure);
+              if (cause != null && !(cause instanceof Refusal || cause instanceof NoAnswer)) {
+                LOG.warn("The second round of window {} went wrong", first.window(), cause);
               }
               outcome.complete(Optional.ofNullable(narrowed));
             });

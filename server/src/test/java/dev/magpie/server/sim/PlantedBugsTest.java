@@ -90,12 +90,12 @@ class PlantedBugsTest {
                 "answer.unlistedUpper()",
                 "Math.max(0, answer.unlistedUpper() - 1)")),
         new Bug(
-            "a second round that hears only the last node",
+            "a second round that takes the first one's lower counts as exact",
             List.of(BOUNDS_HOLD),
             new Edit(
-                SUMMARY + "counter/Ceilings.java",
-                "excesses[cell] += in.readLong(",
-                "excesses[cell] = in.readLong(")),
+                SUMMARY + "counter/Shortlist.java",
+                "b.countOf(key, column);",
+                "new KeyCount(key, x.lower(), x.lower(), false);")),
         new Bug(
             "publishing the last window again after a takeover",
             List.of(PUBLISHED_ONCE),

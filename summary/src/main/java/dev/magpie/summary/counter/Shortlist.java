@@ -30,7 +30,8 @@ public final class Shortlist {
   /**
    * Narrows the first round's summary by what the tables say about these cells.
    *
-   * @throws IllegalArgumentException unless all three cover the same number of events
+   * @throws IllegalArgumentException unless all three cover the same number of events, and agree on
+   *     each key
    */
   public CounterSummary narrow(CounterSummary first, Recount recount, int keep) {
     CounterSummary candidates = recount.summary();
@@ -59,8 +60,12 @@ public final class Shortlist {
         int column = all.get(i).column();
         KeyCount x = a.countOf(key, column);
         KeyCount y = b.countOf(key, column);
-        entries.add(
-            new Entry(key, column, Math.max(x.lower(), y.lower()), Math.min(x.upper(), y.upper())));
+        long lower = Math.max(x.lower(), y.lower());
+        long upper = Math.min(x.upper(), y.upper());
+        if (lower > upper) {
+          throw new IllegalArgumentException("the two rounds disagree: " + x + " and " + y);
+        }
+        entries.add(new Entry(key, column, lower, upper));
       }
     }
     return new CounterSummary(a.columns(), columns, entries);
