@@ -276,6 +276,7 @@ Found by reading.
 Found by reading. Entries wait to be summarised until they hold 40,000 events, but a batch of one event may list a
 thousand regions: over 100 MB a group in one window. Regions now count towards that limit (`WindowRecorderTest`, which
 failed first).
+
 ## A removed node could come back into a manifest
 
 Found by reading.
