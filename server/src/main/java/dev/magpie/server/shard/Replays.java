@@ -1,5 +1,6 @@
 package dev.magpie.server.shard;
 
+import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.Context;
@@ -14,6 +15,9 @@ import java.util.function.Supplier;
 public final class Replays {
   private static final long PATIENCE_MS = 5000;
   private static final long ASK_TIMEOUT_MS = 1000;
+
+  /** A step ends at this size. Batches can take 30 times the room of their entries' columns. */
+  private static final int STEP_BYTES = 2 << 20;
 
   private final Context context;
   private final Loop loop;
@@ -35,7 +39,8 @@ public final class Replays {
             PATIENCE_MS + context.settings().graceMs(),
             loop,
             () -> sealedThrough(group, to).thenCompose(end -> log.scanWindows(first, to, end)))
-        .thenApply(scan -> () -> Retry.within(PATIENCE_MS, loop, () -> nextBatches(scan)));
+        .thenApply(Reading::new)
+        .thenApply(reading -> () -> Retry.within(PATIENCE_MS, loop, reading::next));
   }
 
   private CompletableFuture<Long> sealedThrough(int group, long window) {
@@ -58,20 +63,42 @@ public final class Replays {
             });
   }
 
-  private static CompletableFuture<List<SavedBatch>> nextBatches(GroupLog.Scan scan) {
-    return scan.next()
-        .thenCompose(
-            entries -> {
-              List<SavedBatch> batches = new ArrayList<>();
-              for (Entry entry : entries) {
-                entry
-                    .columns()
-                    .batches()
-                    .forEach(batch -> batches.add(new SavedBatch(entry.open(), batch)));
-              }
-              return batches.isEmpty() && !entries.isEmpty()
-                  ? nextBatches(scan)
-                  : CompletableFuture.completedFuture(batches);
-            });
+  /** Turns a scan's entries into batches, a few at a time. One call at a time. */
+  private final class Reading {
+    private final GroupLog.Scan scan;
+    private final List<Entry> unread = new ArrayList<>();
+
+    Reading(GroupLog.Scan scan) {
+      this.scan = scan;
+    }
+
+    CompletableFuture<List<SavedBatch>> next() {
+      if (!unread.isEmpty()) {
+        return CompletableFuture.supplyAsync(this::step, context.compute());
+      }
+      return scan.next()
+          .thenCompose(
+              entries -> {
+                entries.stream()
+                    .filter(entry -> entry.kind() == Entry.Kind.BATCHES)
+                    .forEach(unread::add);
+                return entries.isEmpty() ? CompletableFuture.completedFuture(List.of()) : next();
+              });
+    }
+
+    /** Removes nothing if it fails, or the retry would skip those entries. */
+    private List<SavedBatch> step() {
+      List<SavedBatch> batches = new ArrayList<>();
+      int taken = 0;
+      for (int bytes = 0; bytes < STEP_BYTES && taken < unread.size(); taken++) {
+        Entry entry = unread.get(taken);
+        for (Batch batch : entry.columns().batches()) {
+          batches.add(new SavedBatch(entry.open(), batch));
+          bytes += batch.bytes().length;
+        }
+      }
+      unread.subList(0, taken).clear();
+      return batches;
+    }
   }
 }
