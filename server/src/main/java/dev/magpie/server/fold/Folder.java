@@ -48,6 +48,19 @@ public final class Folder {
     }
   }
 
+  /** Asks a standby to make a group's part from the log. */
+  record StandIn(long window, int group, long waitMs) implements Peers.Request<Fetched> {
+    @Override
+    public Class<Fetched> replyType() {
+      return Fetched.class;
+    }
+
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
   /** There are no summaries if no group was ready. */
   record Fetched(byte @Nullable [] summaries, long redated) {
     Optional<WindowPart> decode() {
@@ -70,7 +83,9 @@ public final class Folder {
   }
 
   public static void serve(Context context, Loop loop, Groups groups) {
-    context.peers().serve(Fetch.class, new Folder(context, loop, groups)::answer);
+    Folder folder = new Folder(context, loop, groups);
+    context.peers().serve(Fetch.class, folder::answer);
+    context.peers().serve(StandIn.class, folder::standIn);
   }
 
   /** One errand for each owner; if they are too many, some owners also fetch from the others. */
@@ -100,6 +115,7 @@ public final class Folder {
 
   static CompletableFuture<Fetched> fetch(
       Context context, Errand errand, long window, long waitMs, long timeoutMs) {
+
     return context
         .peers()
         .ask(errand.node().peerAddress(), new Fetch(window, errand.groups(), waitMs), timeoutMs);
@@ -126,11 +142,23 @@ public final class Folder {
         }
       }
     }
+    return foldWithin(request.waitMs(), own, relayed);
+  }
+
+  private CompletableFuture<Fetched> standIn(StandIn request) {
+    return foldWithin(
+        request.waitMs(), List.of(groups.standIn(request.group(), request.window())), List.of());
+  }
+
+  private CompletableFuture<Fetched> foldWithin(
+      long waitMs,
+      List<CompletableFuture<WindowPart>> own,
+      List<CompletableFuture<Fetched>> relayed) {
     CompletableFuture<Boolean> enough =
         CompletableFuture.allOf(
                 Stream.concat(own.stream(), relayed.stream()).toArray(CompletableFuture<?>[]::new))
             .handle((all, failed) -> true);
-    loop.schedule(request.waitMs(), () -> enough.complete(true));
+    loop.schedule(waitMs, () -> enough.complete(true));
     return enough.thenApplyAsync(waited -> foldReady(own, relayed), context.compute());
   }
 

@@ -51,6 +51,7 @@ public final class Gathering {
   private final Consumer<List<Integer>> onArrival;
   private final Map<Integer, Search> missing = new TreeMap<>();
   private final List<WindowPart> parts = new ArrayList<>();
+  private final Hedge hedge;
   private final long beganMs;
   private final List<String> arrivals = new ArrayList<>();
   private boolean condensing;
@@ -63,6 +64,7 @@ public final class Gathering {
     this.window = window;
     this.beganMs = loop.nowMs();
     this.onArrival = onArrival;
+    this.hedge = new Hedge(context, loop, window, this::accept);
     for (int group = 0; group < context.layout().groups(); group++) {
       missing.put(group, new Search());
     }
@@ -119,6 +121,7 @@ public final class Gathering {
         });
     Folder.errandsFor(direct, view).forEach(this::send);
     Folder.errandsFor(roundabout, view).forEach(errand -> send(detour(errand, view)));
+    hedge.pursue(missing.keySet());
   }
 
   /**

@@ -124,6 +124,11 @@ public final class Core {
     }
 
     @Override
+    public boolean isStandingIn(String log) {
+      return groups.isStandingIn(logs.indexOf(log));
+    }
+
+    @Override
     public boolean isCheapToMove() {
       return feed.hasNewsWithin(CHEAP_MOVE_MS);
     }

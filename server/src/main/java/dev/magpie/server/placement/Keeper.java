@@ -59,6 +59,9 @@ public final class Keeper {
     /** Does, up to the mark, the replay that a tenure would begin with. May be called often. */
     CompletableFuture<?> catchUp(String log, Mark mark);
 
+    /** Whether the publisher waits for this node to catch up with the log. */
+    boolean isStandingIn(String log);
+
     /** True just after a result, when a new owner has the least to replay. */
     boolean isCheapToMove();
 
@@ -103,7 +106,7 @@ public final class Keeper {
     this.logs = logs;
     this.duties = duties;
     this.holdings = new Holdings(context.self(), loop, duties::beginTenure);
-    this.standby = new Standby(context, loop, readiness, duties::catchUp);
+    this.standby = new Standby(context, loop, readiness, duties);
     this.grownMs = loop.nowMs();
     this.placement = new Placement(context.directory().view(), logs);
     context

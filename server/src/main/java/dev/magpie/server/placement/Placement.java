@@ -1,5 +1,6 @@
 package dev.magpie.server.placement;
 
+import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
@@ -71,7 +72,16 @@ public final class Placement {
 
   /** The id of the node that is first in line for the log. */
   public static Optional<String> heirOf(String log, ClusterView view, List<String> logs) {
-    return new Placement(view, logs).standbysOf(log).stream().map(Member::id).findFirst();
+    return new Placement(view, logs).heirOf(log).map(Member::id);
+  }
+
+  /** As this node sees it now. */
+  public static Placement of(Context context) {
+    return new Placement(context.directory().view(), Context.logsOf(context.layout()));
+  }
+
+  public Optional<Member> heirOf(String log) {
+    return standbysOf(log).stream().findFirst();
   }
 
   List<Member> candidates() {

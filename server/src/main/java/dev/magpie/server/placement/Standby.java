@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +93,7 @@ final class Standby {
   private final Context context;
   private final Loop loop;
   private final Readiness readiness;
-  private final BiConsumer<String, Mark> catchUp;
+  private final Keeper.Duties duties;
   private final Map<String, Watch> owners = new HashMap<>();
   private final Map<String, Ward> wards = new HashMap<>();
   // Advances by ticks, not by the clock: what this node missed while paused is not others' silence.
@@ -105,9 +104,9 @@ final class Standby {
   private long outOfReachMs = Long.MIN_VALUE;
   private final OwnLink ownLink = new OwnLink();
 
-  Standby(Context context, Loop loop, Readiness readiness, BiConsumer<String, Mark> catchUp) {
+  Standby(Context context, Loop loop, Readiness readiness, Keeper.Duties duties) {
     this.readiness = readiness;
-    this.catchUp = catchUp;
+    this.duties = duties;
     this.context = context;
     this.loop = loop;
     this.lastTickMs = loop.nowMs();
@@ -144,8 +143,9 @@ final class Standby {
         continue;
       }
       watched.put(owner.id(), owner);
-      if (ward.rank == 0 && ward.mark != null && shouldCatchUp(ward, owner)) {
-        catchUp.accept(log, ward.mark);
+      if (ward.mark != null && shouldCatchUp(log, ward, owner)) {
+        context.logs().expectReads(log, ward.mark);
+        duties.catchUp(log, ward.mark);
       }
       if (shouldClaim(ward, owner, fit, placement)) {
         abandoned.add(log);
@@ -205,7 +205,11 @@ final class Standby {
     return ward;
   }
 
-  private boolean shouldCatchUp(Ward ward, Member owner) {
+  private boolean shouldCatchUp(String log, Ward ward, Member owner) {
+    return duties.isStandingIn(log) || (ward.rank == 0 && shouldPrepare(ward, owner));
+  }
+
+  private boolean shouldPrepare(Ward ward, Member owner) {
     return switch (readiness) {
       case REPLAY -> false;
       case EARLY -> watchedMs - ward.attendedMs >= patienceFor(owner) / 2;
@@ -300,9 +304,11 @@ final class Standby {
       if (ward != null && !state.stuck() && state.epoch() >= ward.epoch) {
         ward.attendedMs = watchedMs;
       }
-      if (ward != null && ward.rank == 0 && state.mark() != null) {
+      if (ward != null && state.mark() != null) {
         ward.mark = state.mark();
-        context.logs().expectReads(state.log(), state.mark());
+        if (ward.rank == 0) {
+          context.logs().expectReads(state.log(), state.mark());
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.magpie.server.shard;
 
+import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.placement.Tenure;
 import java.util.concurrent.CancellationException;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * same under every owner. Thread-safe.
  */
 final class Follower {
+  private record Wish(long window, CompletableFuture<WindowPart> part) {}
+
   private final Context context;
   private final int group;
   private final GroupLog log;
@@ -21,6 +24,7 @@ final class Follower {
   private CompletableFuture<GroupState.@Nullable Replayer> last =
       CompletableFuture.completedFuture(null);
   private volatile @Nullable Tenure tenure;
+  private volatile @Nullable Wish wish;
 
   Follower(Context context, int group, LongSupplier published) {
     this.context = context;
@@ -31,7 +35,30 @@ final class Follower {
 
   /** Replays the entries below this index, unless it is still busy with earlier ones. */
   synchronized CompletableFuture<?> catchUp(long end) {
-    return last.isDone() && end > 0 ? extend(end, true) : last;
+    if (last.isDone() && end > 0) {
+      last = extend(end, true).thenApply(this::grantWish);
+    }
+    return last;
+  }
+
+  /**
+   * Completes if a replay comes upon this window's seal, and the window is then the last that is
+   * sealed. Only the oldest unpublished one of those asked for is looked out for.
+   */
+  synchronized CompletableFuture<WindowPart> partOf(long window) {
+    Wish current = wish;
+    if (current == null || current.window() > window || current.window() <= published.getAsLong()) {
+      current = new Wish(window, new CompletableFuture<>());
+      wish = current;
+    }
+    return current.window() == window
+        ? current.part()
+        : CompletableFuture.failedFuture(Refusal.unavailable("an older window comes first"));
+  }
+
+  boolean isAwaited() {
+    Wish current = wish;
+    return current != null && !current.part().isDone() && current.window() > published.getAsLong();
   }
 
   /** The state at the end of a log that has just been taken over. Must be the last call. */
@@ -40,21 +67,33 @@ final class Follower {
     return extend(taken.nextIndex(), false).thenApply(GroupState.Replayer::state);
   }
 
+  private GroupState.Replayer grantWish(GroupState.Replayer replayer) {
+    Wish current = wish;
+    GroupState state = replayer.state();
+    // After a takeover the recorder is the new owner's.
+    if (current != null
+        && tenure == null
+        && state.recordedFrom() == current.window()
+        && state.oldestOpen() > current.window()) {
+      WindowRecorder recorder = state.release(current.window());
+      state.dropRecordersBelow(current.window() + 1);
+      current.part().completeAsync(recorder::seal, context.compute());
+    }
+    return replayer;
+  }
+
   private CompletableFuture<GroupState.Replayer> extend(long end, boolean mayBeAhead) {
-    CompletableFuture<GroupState.Replayer> next =
-        last.exceptionally(failure -> null)
-            .thenCompose(
-                replayer ->
-                    replayer == null || (replayer.next() > end && !mayBeAhead)
-                        ? begin(end)
-                        : CompletableFuture.completedFuture(replayer))
-            .thenCompose(
-                replayer ->
-                    log.scan(replayer.next(), end)
-                        .forEach(entry -> apply(entry, replayer))
-                        .thenApply(done -> replayer));
-    last = next.thenApply(replayer -> replayer);
-    return next;
+    return last.exceptionally(failure -> null)
+        .thenCompose(
+            replayer ->
+                replayer == null || (replayer.next() > end && !mayBeAhead)
+                    ? begin(end)
+                    : CompletableFuture.completedFuture(replayer))
+        .thenCompose(
+            replayer ->
+                log.scan(replayer.next(), end)
+                    .forEach(entry -> apply(entry, replayer))
+                    .thenApply(done -> replayer));
   }
 
   private CompletableFuture<GroupState.Replayer> begin(long end) {

@@ -71,11 +71,32 @@ public final class Groups {
         () -> followers.values().removeIf(one -> loop.nowMs() - one.askedMs() > FOLLOWER_IDLE_MS));
   }
 
+  /** Like {@link #partOf}, for a group that this node only stands by for. */
+  public CompletableFuture<WindowPart> standIn(int group, long window) {
+    return CompletableFuture.supplyAsync(
+            () ->
+                runs(group) || window <= published.getAsLong()
+                    ? partOf(group, window)
+                    : followerOf(group).partOf(window),
+            loop)
+        .thenCompose(part -> part);
+  }
+
+  /** Whether somebody waits for {@link #standIn}. Call on the loop. */
+  public boolean isStandingIn(int group) {
+    Following following = followers.get(group);
+    return following != null && following.follower().isAwaited();
+  }
+
   /** Replays a group that this node may soon run, as far as the mark. Call on the loop. */
   public CompletableFuture<?> catchUp(int group, Mark mark) {
+    return followerOf(group).catchUp(mark.end());
+  }
+
+  private Follower followerOf(int group) {
     Follower follower = takeFollower(group);
     followers.put(group, new Following(follower, loop.nowMs()));
-    return follower.catchUp(mark.end());
+    return follower;
   }
 
   private Follower takeFollower(int group) {

@@ -113,6 +113,15 @@ class FailureScenariosTest {
     assertThat(world.metadata.claims()).isEqualTo(claims);
   }
 
+  @RepeatedTest(SEEDS_IF_SLOW)
+  void standbysMakeThePartsOfAnOwnerThatSealsButCannotFold() {
+    Simulation world = settled(seed, Plan.of(nodes, 10_000, 8000));
+    long claims = world.metadata.claims();
+    world.hosts.get((world.ownerOf(Context.RESULTS_LOG).index + 1) % nodes).computeHangs = true;
+    assertCompleteFor(world, 60_000, 1500);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
   @RepeatedTest(SEEDS)
   void aSlowNodeGivesUpItsLogsAndSeldomTriesAgain() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, 8000));

@@ -17,6 +17,10 @@ final class Host {
   final Spell noLogs;
   final Spell noDirectory;
   final Spell wrongClock;
+
+  /** Its folds never end, while all else works. */
+  boolean computeHangs;
+
   long cpuDelayMs;
   long logDelayMs;
   long clockErrorMs;

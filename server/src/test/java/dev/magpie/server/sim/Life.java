@@ -39,7 +39,9 @@ final class Life {
   }
 
   void compute(Runnable task) {
-    later(host.taskDelayMs() + scheduler.between(0, 2), task);
+    if (!host.computeHangs) {
+      later(host.taskDelayMs() + scheduler.between(0, 2), task);
+    }
   }
 
   Loop newLoop() {

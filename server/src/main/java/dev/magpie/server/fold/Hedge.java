@@ -1,0 +1,76 @@
+package dev.magpie.server.fold;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.placement.Placement;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.shard.WindowPart;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Asks standbys for the parts that are much later than the rest of their window's. Once a seal is
+ * durable anyone can make the part from the log, so it does not matter why the owner is late, and
+ * no log has to move. When all are late, nothing is added to the load. Belongs to its loop.
+ */
+final class Hedge {
+  /** A part is late after twice the time that half of them took, and this much. */
+  private static final long SLACK_MS = 200;
+
+  private static final long WAIT_MS = 400;
+  private static final long TIMEOUT_MS = 2000;
+  private static final long PAUSE_MS = 100;
+
+  private final Context context;
+  private final Loop loop;
+  private final long window;
+  private final Consumer<WindowPart> onPart;
+  private final long beganMs;
+  private final Map<Integer, Long> nextAskMs = new HashMap<>();
+  private long lateFromMs = Long.MAX_VALUE;
+
+  Hedge(Context context, Loop loop, long window, Consumer<WindowPart> onPart) {
+    this.context = context;
+    this.loop = loop;
+    this.window = window;
+    this.onPart = onPart;
+    this.beganMs = loop.nowMs();
+  }
+
+  /** To be called often. */
+  void pursue(Set<Integer> missing) {
+    long nowMs = loop.nowMs();
+    if (lateFromMs == Long.MAX_VALUE && 2 * missing.size() <= context.layout().groups()) {
+      lateFromMs = nowMs + (nowMs - beganMs) + SLACK_MS;
+    }
+    List<Integer> due =
+        missing.stream()
+            .filter(group -> nowMs >= nextAskMs.getOrDefault(group, lateFromMs))
+            .toList();
+    if (due.isEmpty()) {
+      return;
+    }
+    Placement placement = Placement.of(context);
+    for (int group : due) {
+      nextAskMs.put(group, nowMs + TIMEOUT_MS);
+      placement.heirOf(Context.groupLog(group)).ifPresent(heir -> ask(group, heir));
+    }
+  }
+
+  private void ask(int group, Member standby) {
+    long sentMs = loop.nowMs();
+    loop.after(
+        context
+            .peers()
+            .ask(standby.peerAddress(), new Folder.StandIn(window, group, WAIT_MS), TIMEOUT_MS)
+            .thenApplyAsync(Folder.Fetched::decode, context.compute()),
+        part -> {
+          nextAskMs.put(group, sentMs + PAUSE_MS);
+          part.ifPresent(onPart);
+        },
+        failure -> {});
+  }
+}
