@@ -6,6 +6,7 @@ import dev.magpie.server.fold.Folder;
 import dev.magpie.server.fold.SecondRound;
 import dev.magpie.server.ingest.Ingest;
 import dev.magpie.server.log.Mark;
+import dev.magpie.server.placement.Demand;
 import dev.magpie.server.placement.Keeper;
 import dev.magpie.server.placement.Readiness;
 import dev.magpie.server.placement.Tenure;
@@ -124,8 +125,8 @@ public final class Core {
     }
 
     @Override
-    public boolean isStandingIn(String log) {
-      return groups.isStandingIn(logs.indexOf(log));
+    public Demand demandOn(String log) {
+      return groups.demandOn(logs.indexOf(log));
     }
 
     @Override

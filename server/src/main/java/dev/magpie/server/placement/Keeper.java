@@ -59,8 +59,7 @@ public final class Keeper {
     /** Does, up to the mark, the replay that a tenure would begin with. May be called often. */
     CompletableFuture<?> catchUp(String log, Mark mark);
 
-    /** Whether the publisher waits for this node to catch up with the log. */
-    boolean isStandingIn(String log);
+    Demand demandOn(String log);
 
     /** True just after a result, when a new owner has the least to replay. */
     boolean isCheapToMove();

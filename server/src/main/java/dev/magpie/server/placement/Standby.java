@@ -72,6 +72,9 @@ final class Standby {
   /** At each tick; a delay is half forgotten after five seconds. */
   private static final double DELAY_FADING = 0.986;
 
+  /** A new owner has this long to replay, before it is expected to seal on time. */
+  private static final long NEW_OWNER_MS = 2000;
+
   /** The further wait if no witness answers. */
   private static final long UNWITNESSED_PATIENCE_MS = 2400;
 
@@ -85,8 +88,10 @@ final class Standby {
 
   private static final class Ward {
     long epoch;
+    long sinceMs;
     long attendedMs;
     int rank;
+    int unsealedTicks;
     @Nullable Mark mark;
   }
 
@@ -143,11 +148,15 @@ final class Standby {
         continue;
       }
       watched.put(owner.id(), owner);
-      if (ward.mark != null && shouldCatchUp(log, ward, owner)) {
+      Demand demand = duties.demandOn(log);
+      boolean freshMark = watchedMs - watchOf(owner).heardDirectlyMs <= PING_MS;
+      ward.unsealedTicks = demand == Demand.SEAL && freshMark ? ward.unsealedTicks + 1 : 0;
+      if (ward.mark != null
+          && (demand != Demand.NONE || (ward.rank == 0 && shouldPrepare(ward, owner)))) {
         context.logs().expectReads(log, ward.mark);
         duties.catchUp(log, ward.mark);
       }
-      if (shouldClaim(ward, owner, fit, placement)) {
+      if (shouldClaim(ward, owner, fit, placement) || (fit && failsToSeal(ward))) {
         abandoned.add(log);
       }
     }
@@ -159,7 +168,7 @@ final class Standby {
         }
       }
     }
-    ownLink.tick(loop.nowMs(), watched.size() >= 2 && patienceWith(context.self()) == PATIENCE_MS);
+    ownLink.tick(loop.nowMs(), watched.size() >= 2 && isCalm());
     owners.keySet().retainAll(watched.keySet());
     watched.values().forEach(owner -> ping(owner, placement, fit));
     return abandoned;
@@ -198,15 +207,12 @@ final class Standby {
     ward = wards.computeIfAbsent(log, unused -> new Ward());
     if (!known) {
       ward.epoch = epoch;
+      ward.sinceMs = watchedMs;
       ward.attendedMs = watchedMs;
     }
     line.sort(Comparator.comparing(watchOf(owner).unfit::contains));
     ward.rank = line.indexOf(context.self());
     return ward;
-  }
-
-  private boolean shouldCatchUp(String log, Ward ward, Member owner) {
-    return duties.isStandingIn(log) || (ward.rank == 0 && shouldPrepare(ward, owner));
   }
 
   private boolean shouldPrepare(Ward ward, Member owner) {
@@ -215,6 +221,17 @@ final class Standby {
       case EARLY -> watchedMs - ward.attendedMs >= patienceFor(owner) / 2;
       case FOLLOW -> true;
     };
+  }
+
+  /** An owner that answers, yet keeps a window waiting that most others have delivered. */
+  private boolean failsToSeal(Ward ward) { // The first replay may have gone by an old mark.
+    return ward.unsealedTicks > 1
+        && watchedMs - ward.sinceMs > NEW_OWNER_MS + context.settings().graceMs()
+        && isCalm();
+  }
+
+  private boolean isCalm() {
+    return patienceWith(context.self()) == PATIENCE_MS;
   }
 
   private boolean shouldClaim(Ward ward, Member owner, boolean fit, Placement placement) {
@@ -229,8 +246,7 @@ final class Standby {
     long silentMs = watchedMs - watch.heardMs;
     if (silentMs < PATIENCE_MS) {
       // The owner is alive, so this node must be able to do better.
-      boolean calm = patienceWith(context.self()) == PATIENCE_MS;
-      return fit && calm && watchedMs - ward.attendedMs > 2 * PATIENCE_MS + turnMs;
+      return fit && isCalm() && watchedMs - ward.attendedMs > 2 * PATIENCE_MS + turnMs;
     }
     long patienceMs = patienceFor(owner);
     boolean witnessed = watchedMs - PATIENCE_MS < watch.silenceWitnessedMs;

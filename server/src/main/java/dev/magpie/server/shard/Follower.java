@@ -2,9 +2,11 @@ package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.placement.Demand;
 import dev.magpie.server.placement.Tenure;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * same under every owner. Thread-safe.
  */
 final class Follower {
-  private record Wish(long window, CompletableFuture<WindowPart> part) {}
+  private record Wish(long window, CompletableFuture<WindowPart> part, AtomicBoolean unsealed) {}
 
   private final Context context;
   private final int group;
@@ -48,7 +50,7 @@ final class Follower {
   synchronized CompletableFuture<WindowPart> partOf(long window) {
     Wish current = wish;
     if (current == null || current.window() > window || current.window() <= published.getAsLong()) {
-      current = new Wish(window, new CompletableFuture<>());
+      current = new Wish(window, new CompletableFuture<>(), new AtomicBoolean());
       wish = current;
     }
     return current.window() == window
@@ -56,9 +58,12 @@ final class Follower {
         : CompletableFuture.failedFuture(Refusal.unavailable("an older window comes first"));
   }
 
-  boolean isAwaited() {
+  synchronized Demand demand() {
     Wish current = wish;
-    return current != null && !current.part().isDone() && current.window() > published.getAsLong();
+    if (current == null || current.part().isDone() || current.window() <= published.getAsLong()) {
+      return Demand.NONE;
+    }
+    return last.isDone() && current.unsealed().get() ? Demand.SEAL : Demand.CATCH_UP;
   }
 
   /** The state at the end of a log that has just been taken over. Must be the last call. */
@@ -71,10 +76,11 @@ final class Follower {
     Wish current = wish;
     GroupState state = replayer.state();
     // After a takeover the recorder is the new owner's.
-    if (current != null
-        && tenure == null
-        && state.recordedFrom() == current.window()
-        && state.oldestOpen() > current.window()) {
+    if (current == null || tenure != null) {
+      return replayer;
+    }
+    current.unsealed().set(state.oldestOpen() <= current.window());
+    if (state.oldestOpen() > current.window() && state.recordedFrom() == current.window()) {
       WindowRecorder recorder = state.release(current.window());
       state.dropRecordersBelow(current.window() + 1);
       current.part().completeAsync(recorder::seal, context.compute());

@@ -6,6 +6,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.Mark;
+import dev.magpie.server.placement.Demand;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
@@ -82,10 +83,10 @@ public final class Groups {
         .thenCompose(part -> part);
   }
 
-  /** Whether somebody waits for {@link #standIn}. Call on the loop. */
-  public boolean isStandingIn(int group) {
+  /** What those need who wait for {@link #standIn}. Call on the loop. */
+  public Demand demandOn(int group) {
     Following following = followers.get(group);
-    return following != null && following.follower().isAwaited();
+    return following == null ? Demand.NONE : following.follower().demand();
   }
 
   /** Replays a group that this node may soon run, as far as the mark. Call on the loop. */
