@@ -82,6 +82,8 @@ final class Standby {
   private static final class Watch {
     long heardMs;
     long heardDirectlyMs;
+    // When the latest ping was sent that it has answered.
+    long answeredPingMs = Long.MIN_VALUE / 2;
     long silenceWitnessedMs = Long.MIN_VALUE;
     List<String> unfit = List.of();
   }
@@ -149,7 +151,7 @@ final class Standby {
       }
       watched.put(owner.id(), owner);
       Demand demand = duties.demandOn(log);
-      boolean freshMark = watchedMs - watchOf(owner).heardDirectlyMs <= PING_MS;
+      boolean freshMark = watchedMs - watchOf(owner).answeredPingMs <= 2 * PING_MS;
       ward.unsealedTicks = demand == Demand.SEAL && freshMark ? ward.unsealedTicks + 1 : 0;
       if (ward.mark != null
           && (demand != Demand.NONE || (ward.rank == 0 && shouldPrepare(ward, owner)))) {
@@ -288,12 +290,14 @@ final class Standby {
     Watch watch = watchOf(owner);
     Peers peers = context.peers();
     long sentMs = loop.nowMs();
+    long tickMs = watchedMs;
     loop.after(
         peers.ask(owner.peerAddress(), new Ping(fit ? null : context.self()), PING_TIMEOUT_MS),
         pulse -> {
           noteDelay(owner.id(), loop.nowMs() - sentMs);
           ownLink.replied(loop.nowMs(), loop.nowMs() - sentMs);
           watch.heardDirectlyMs = watchedMs;
+          watch.answeredPingMs = Math.max(watch.answeredPingMs, tickMs);
           hear(pulse, watch);
         },
         silence -> {});
@@ -320,7 +324,9 @@ final class Standby {
       if (ward != null && !state.stuck() && state.epoch() >= ward.epoch) {
         ward.attendedMs = watchedMs;
       }
-      if (ward != null && state.mark() != null) {
+      if (ward != null
+          && state.mark() != null
+          && (ward.mark == null || state.mark().end() >= ward.mark.end())) {
         ward.mark = state.mark();
         if (ward.rank == 0) {
           context.logs().expectReads(state.log(), state.mark());
