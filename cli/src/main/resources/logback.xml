@@ -1,12 +1,13 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!--
-  Logs go to standard error. MAGPIE_LOG sets the level of Magpie's own, and MAGPIE_LIBRARY_LOG that
+  Logs go to standard error: by the pattern on a terminal, and else as JSON, unless MAGPIE_LOG_FORMAT
+  says text or json. MAGPIE_LOG sets the level of Magpie's own, and MAGPIE_LIBRARY_LOG that
   of everything it embeds. -Dlogback.configurationFile=FILE in MAGPIE_JAVA_OPTS replaces this file.
 -->
 <configuration>
   <appender name="stderr" class="dev.magpie.cli.FloodSafeAppender">
     <target>System.err</target>
-    <encoder>
+    <encoder class="dev.magpie.cli.LogEncoder">
       <!-- BookKeeper keeps a line's details in the diagnostic context, which %X prints. -->
       <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX",UTC} %-5level %logger{0}: %replace(%msg %X){'\s+$', ''}%n%ex{20}</pattern>
     </encoder>

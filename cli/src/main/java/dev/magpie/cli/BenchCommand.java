@@ -31,6 +31,10 @@ import picocli.CommandLine.Spec;
     description = {
       "Runs the reference load on a local cluster of its own, and checks every answer.",
       "The last line is a JSON summary, which docs/benchmark.md explains."
+    },
+    footer = {
+      "  magpie bench --rate 200k --sources 400",
+      "  magpie bench --mode kill --duration 2m"
     })
 @SuppressWarnings("NullAway.Init")
 final class BenchCommand implements Callable<Integer> {

@@ -31,7 +31,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bridge",
     description = "Feeds events in from another system.",
-    subcommands = BridgeCommand.Kafka.class)
+    subcommands = BridgeCommand.Kafka.class,
+    footer = {"  magpie bridge kafka --bootstrap-server k1:9092 --topic requests --since now"})
 final class BridgeCommand {
   @Command(
       name = "kafka",
@@ -41,8 +42,6 @@ final class BridgeCommand {
             + " whenever they have changed, at most every 10 s."
       },
       footer = {
-        "",
-        "Examples:",
         "  magpie bridge kafka --bootstrap-server k1:9092 --topic requests --since now",
         "  magpie bridge kafka --bootstrap-server k1:9092 --topic requests --counts"
       })

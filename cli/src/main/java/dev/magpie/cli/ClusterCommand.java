@@ -2,11 +2,13 @@ package dev.magpie.cli;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.joining;
 
 import dev.magpie.lab.local.LocalCluster;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Json;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
 import dev.magpie.server.security.Scope;
@@ -28,7 +30,11 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "cluster",
     description = "Starts and stops a cluster of processes on this machine.",
-    subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class})
+    subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class},
+    footer = {
+      "  magpie cluster start --dir /tmp/magpie",
+      "  magpie cluster stop --dir /tmp/magpie"
+    })
 final class ClusterCommand {
   private ClusterCommand() {}
 
@@ -45,6 +51,10 @@ final class ClusterCommand {
         "Starts local nodes, and returns when they are ready.",
         "Run again with --dir alone, it starts those that are down; with a larger --nodes, it adds"
             + " some. MAGPIE_NODE_JAVA_OPTS is passed to each node's JVM."
+      },
+      footer = {
+        "  magpie cluster start --dir /tmp/magpie",
+        "  magpie cluster start --dir /tmp/five --nodes 5 --window 1s --secure"
       })
   @SuppressWarnings("NullAway.Init")
   static final class Start implements Callable<Integer> {
@@ -67,6 +77,7 @@ final class ClusterCommand {
         description = "With TLS on every port, and tokens, all made in DIR/secrets.")
     private boolean secure;
 
+    @Mixin private JsonOption json;
     @Mixin private LayoutOptions layoutOptions;
 
     @Option(
@@ -107,10 +118,14 @@ final class ClusterCommand {
           secure(cluster);
         }
         warn(cluster);
-        cluster.start();
-        for (LocalNode node : cluster.nodes()) {
-          spec.commandLine().getOut().println(node.id() + " " + node.url());
+        try (Activity activity = new Activity("Starting")) {
+          cluster.start(reason -> activity.update("Starting: " + reason));
         }
+        json.print(
+            Json.MAPPER.readTree(dir.resolve("cluster.json").toFile()),
+            cluster.nodes().stream()
+                .map(node -> node.id() + " " + node.url())
+                .collect(joining("\n")));
         if (cluster.isSecured()) {
           Secrets secrets = cluster.secrets();
           say(
@@ -217,7 +232,10 @@ final class ClusterCommand {
     }
   }
 
-  @Command(name = "stop", description = "Stops the nodes, and keeps their data.")
+  @Command(
+      name = "stop",
+      description = "Stops the nodes, and keeps their data.",
+      footer = {"  magpie cluster stop --dir /tmp/magpie"})
   @SuppressWarnings("NullAway.Init")
   static final class Stop implements Callable<Integer> {
     @Spec private CommandSpec spec;
@@ -230,7 +248,8 @@ final class ClusterCommand {
       if (!LocalCluster.existsIn(dir)) {
         throw new IllegalArgumentException("there is no cluster in " + dir);
       }
-      try (FileChannel lock = lock(dir)) {
+      try (FileChannel lock = lock(dir);
+          Activity activity = new Activity("Stopping")) {
         List<String> killed = LocalCluster.open(dir).stop();
         killed.forEach(
             id ->

@@ -36,7 +36,8 @@ import picocli.CommandLine.Spec;
     name = "demo",
     description =
         "Starts three local nodes and some load, and shows their answers, each checked against an"
-            + " exact replay. It leaves nothing behind.")
+            + " exact replay. It leaves nothing behind.",
+    footer = {"  magpie demo", "  magpie demo --duration 1m --rate 20k"})
 @SuppressWarnings("NullAway.Init")
 final class DemoCommand implements Callable<Integer> {
   // Half the usual window, for a livelier screen, and a short retention, for a small disk.
@@ -78,7 +79,9 @@ final class DemoCommand implements Callable<Integer> {
         // The optimising compilers of three JVMs would take these cores for the first minute.
         cluster.setJavaOptions(List.of("-XX:TieredStopAtLevel=1"));
       }
-      cluster.start();
+      try (Activity activity = new Activity("Starting")) {
+        cluster.start(reason -> activity.update("Starting: " + reason));
+      }
       String heading =
           String.format(
               Locale.ROOT,

@@ -14,22 +14,21 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "drain",
     description = {
       "Moves all shards and stored copies off nodes, and says when they may be switched off.",
       "The cluster does the work, so this command can be stopped and run again at any time. It also works for a node that is down."
-    })
+    },
+    footer = {"  magpie drain n4 n5", "  magpie drain n5 --cancel"})
 @SuppressWarnings("NullAway.Init")
 final class DrainCommand implements Callable<Integer> {
   private static final long POLL_MS = 500;
 
-  @Spec private CommandSpec spec;
+  @Mixin private JsonOption json;
   @Mixin private UrlOption url;
 
   @Parameters(paramLabel = "NODE", arity = "1..*", description = "The nodes' ids.")
@@ -75,7 +74,7 @@ final class DrainCommand implements Callable<Integer> {
 
   private void show(DrainStatus status, Map<String, DrainStatus> shown) {
     if (!status.equals(shown.put(status.node(), status))) {
-      spec.commandLine().getOut().println(status.node() + describe(status));
+      json.print(status, status.node() + describe(status));
     }
   }
 

@@ -30,16 +30,21 @@ public final class FloodSafeAppender extends ConsoleAppender<ILoggingEvent> {
         return;
       }
       if (leftOut > 0) {
-        super.append(notice(origin, "(" + leftOut + " lines left out)"));
+        super.append(notice(origin, leftOut));
       }
     }
     super.append(event);
   }
 
-  private ILoggingEvent notice(Origin origin, String text) {
+  private ILoggingEvent notice(Origin origin, long leftOut) {
     LoggerContext loggers = (LoggerContext) getContext();
     return new LoggingEvent(
-        getClass().getName(), loggers.getLogger(origin.logger), origin.level, text, null, null);
+        getClass().getName(),
+        loggers.getLogger(origin.logger),
+        origin.level,
+        "({} lines left out)",
+        null,
+        new Object[] {leftOut});
   }
 
   private static final class Ration {

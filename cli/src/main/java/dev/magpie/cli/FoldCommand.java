@@ -23,6 +23,10 @@ import picocli.CommandLine.Parameters;
     description = {
       "Shards, summarises and folds a CSV file as a cluster would.",
       "Prints one JSON result a line for each window from the first to the last."
+    },
+    footer = {
+      "  magpie fold events.csv",
+      "  magpie fold events.csv --window 1m --counter-tree balanced"
     })
 final class FoldCommand implements Callable<Integer> {
   @Parameters(

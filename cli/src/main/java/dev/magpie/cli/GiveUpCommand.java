@@ -1,6 +1,7 @@
 package dev.magpie.cli;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,7 +15,8 @@ import picocli.CommandLine.Spec;
     description = {
       "Tells the cluster to stop waiting for a node that will never return.",
       GiveUpCommand.RISK
-    })
+    },
+    footer = {"  magpie give-up n3 --yes"})
 @SuppressWarnings("NullAway.Init")
 final class GiveUpCommand implements Callable<Integer> {
   static final String RISK =
@@ -24,6 +26,7 @@ final class GiveUpCommand implements Callable<Integer> {
           + " instead. 'magpie status' says what the cluster is waiting for.";
 
   @Spec private CommandSpec spec;
+  @Mixin private JsonOption json;
   @Mixin private UrlOption url;
 
   @Parameters(paramLabel = "NODE", description = "The node's id.")
@@ -38,7 +41,10 @@ final class GiveUpCommand implements Callable<Integer> {
       throw new IllegalArgumentException(RISK + "\nNothing was done. To accept this, add --yes.");
     }
     String path = DrainCommand.pathOf(node) + "/give-up";
-    url.named().readOnce(api -> api.send("POST", path, new byte[0]));
+    try (Activity activity = new Activity("Giving up on " + node)) {
+      url.named().readOnce(api -> api.send("POST", path, new byte[0]));
+    }
+    json.print(Map.of("given_up", node), "");
     spec.commandLine().getErr().println("The cluster no longer waits for " + node + ".");
     return 0;
   }

@@ -23,6 +23,10 @@ import picocli.CommandLine.Spec;
     description = {
       "Sends generated events, or a file's, through the Java client.",
       "The last line is a JSON summary. The exit status is 1 unless every event was saved."
+    },
+    footer = {
+      "  magpie load --url http://127.0.0.1:7401 --rate 100k --sources 100",
+      "  magpie load --url http://127.0.0.1:7401 --csv events.csv"
     })
 @SuppressWarnings("NullAway.Init")
 final class LoadCommand implements Callable<Integer> {

@@ -1,6 +1,7 @@
 package dev.magpie.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.RegionRegistry.Listing;
@@ -16,12 +17,20 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "regions", description = "Lists or changes the regions that events may name.")
+@Command(
+    name = "regions",
+    description = "Lists or changes the regions that events may name.",
+    footer = {
+      "  magpie regions",
+      "  magpie regions retire eu-west-9",
+      "  magpie regions fix eu-west-1 us-east-1"
+    })
 @SuppressWarnings("NullAway.Init")
 final class RegionsCommand implements Callable<Integer> {
   private static final String PATH = "/v1/regions";
 
   @Spec private CommandSpec spec;
+  @Mixin private JsonOption json;
   @Mixin private UrlOption url;
 
   @Parameters(
@@ -55,9 +64,8 @@ final class RegionsCommand implements Callable<Integer> {
       default -> require(false, "'" + action + "' is not list, retire, fix or open");
     }
     Listing listing = list();
-    listing
-        .regions()
-        .forEach(name -> spec.commandLine().getOut().println(TextTable.printable(name)));
+    json.print(
+        listing, listing.regions().stream().map(TextTable::printable).collect(joining("\n")));
     spec.commandLine()
         .getErr()
         .println(

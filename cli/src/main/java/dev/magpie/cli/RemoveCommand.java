@@ -3,20 +3,20 @@ package dev.magpie.cli;
 import dev.magpie.lab.http.ClusterApi;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "remove",
     description =
-        "Strikes nodes from the cluster for good. Drain them first, and then switch them off.")
+        "Strikes nodes from the cluster for good. Drain them first, and then switch them off.",
+    footer = {"  magpie remove n4 n5"})
 @SuppressWarnings("NullAway.Init")
 final class RemoveCommand implements Callable<Integer> {
-  @Spec private CommandSpec spec;
+  @Mixin private JsonOption json;
   @Mixin private UrlOption url;
 
   @Parameters(paramLabel = "NODE", arity = "1..*", description = "The nodes' ids.")
@@ -26,8 +26,10 @@ final class RemoveCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterApi cluster = url.named();
     for (String node : nodes) {
-      cluster.read(api -> api.send("DELETE", DrainCommand.pathOf(node), null));
-      spec.commandLine().getOut().println(node + " is removed");
+      try (Activity activity = new Activity("Waiting until " + node + " is known to be off")) {
+        cluster.read(api -> api.send("DELETE", DrainCommand.pathOf(node), null));
+      }
+      json.print(Map.of("removed", node), node + " is removed");
     }
     return 0;
   }

@@ -9,21 +9,20 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "replace-voter",
     description = {
       "Gives a voter's seat to another node that is up, and waits until that has caught up.",
       "The old voter may be up or down. No node needs a restart, and the command can be run again."
-    })
+    },
+    footer = {"  magpie replace-voter n1 n4"})
 @SuppressWarnings("NullAway.Init")
 final class ReplaceVoterCommand implements Callable<Integer> {
   private record Reply(List<String> voters) {}
 
-  @Spec private CommandSpec spec;
+  @Mixin private JsonOption json;
   @Mixin private UrlOption url;
 
   @Parameters(index = "0", paramLabel = "OLD", description = "The voter's id.")
@@ -39,8 +38,11 @@ final class ReplaceVoterCommand implements Callable<Integer> {
             + URLEncoder.encode(leaver, UTF_8)
             + "?node="
             + URLEncoder.encode(heir, UTF_8);
-    Reply reply = Json.read(url.discover().read(api -> api.send("PUT", path, null)), Reply.class);
-    spec.commandLine().getOut().println("The voters are now " + String.join(", ", reply.voters()));
+    Reply reply;
+    try (Activity activity = new Activity("Waiting for " + heir + " to catch up")) {
+      reply = Json.read(url.discover().read(api -> api.send("PUT", path, null)), Reply.class);
+    }
+    json.print(reply, "The voters are now " + String.join(", ", reply.voters()));
     return 0;
   }
 }

@@ -18,7 +18,8 @@ import picocli.CommandLine.Option;
     description = {
       "Prints the saved events of some windows as CSV, one group of shards after another.",
       "The output is whole only if the exit status is 0."
-    })
+    },
+    footer = {"  magpie replay --from 179900000 --to 179900005 > events.csv"})
 @SuppressWarnings("NullAway.Init")
 final class ReplayCommand implements Callable<Integer> {
   @Mixin private UrlOption url;
@@ -40,8 +41,14 @@ final class ReplayCommand implements Callable<Integer> {
     // System.out would hide a full disk or a closed pipe.
     EventCsv.Writer csv =
         new EventCsv.Writer(new FileOutputStream(FileDescriptor.out), EventCsv.REPLAY_COLUMNS);
-    for (int group = 0; group < layout.groups(); group++) {
-      node.replay(group, from, to, saved -> write(saved, layout, csv));
+    // Rows on the screen are progress enough.
+    try (Activity activity = Terminal.OUT.isWatched() ? null : new Activity("Replaying")) {
+      for (int group = 0; group < layout.groups(); group++) {
+        if (activity != null) {
+          activity.update("Replaying group " + (group + 1) + " of " + layout.groups());
+        }
+        node.replay(group, from, to, saved -> write(saved, layout, csv));
+      }
     }
     csv.flush();
     return 0;

@@ -21,9 +21,8 @@ final class ResultView {
   private ResultView() {}
 
   /** On a terminal each result replaces the last, under this heading. In a pipe it follows it. */
-  @SuppressWarnings("SystemConsoleNull") // Java 22 to 24 have a console in a pipe too: no harm.
   static String newPage(String heading) {
-    return System.console() == null ? "\n" : CLEAR_SCREEN + heading;
+    return Terminal.OUT.canRedraw() ? CLEAR_SCREEN + heading : "\n";
   }
 
   /** Shows at most {@code rows} merchants and as many regions. */
@@ -34,9 +33,10 @@ final class ResultView {
             "window %d, ended %s, %s\n%s events (%s a second), %s redated\n",
             result.window(),
             Instant.ofEpochMilli(result.endMs()),
-            result.complete()
-                ? "complete"
-                : "PARTIAL, without shards " + runs(result.missingShards()),
+            Terminal.OUT.verdict(
+                result.complete(),
+                "complete",
+                "PARTIAL, without shards " + runs(result.missingShards())),
             number(result.events()),
             number(result.events() * 1000 / (result.endMs() - result.startMs())),
             number(result.redatedEvents()));
@@ -73,6 +73,9 @@ final class ResultView {
           String.format(Locale.ROOT, "%.2f%%", 100.0 * merchant.count() / result.events()),
           number(merchant.lower()) + ".." + number(merchant.upper()),
           merchant.certain() ? "certain" : "unproven");
+      if (!merchant.certain()) {
+        table.stress(Terminal.Style.DOUBTFUL);
+      }
     }
     return String.format(
         Locale.ROOT,

@@ -7,7 +7,6 @@ import dev.magpie.lab.http.NodeApi;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.MerchantHistory;
-import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
@@ -24,7 +23,6 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "rollup",
     description = "Shows one bounded answer for a range of the last 24 hours.",
-    footerHeading = "%nExamples:%n",
     footer = {
       "  magpie rollup --last 6h",
       "  magpie rollup --last 15m --merchant acct_5d8b",
@@ -113,12 +111,8 @@ final class RollupCommand implements Callable<Integer> {
 
   private static byte[] read(ClusterApi cluster, String path)
       throws IOException, InterruptedException {
-    try {
+    try (Activity activity = new Activity("Waiting for the answer")) {
       return cluster.read(node -> node.get(path));
-    } catch (Refusal refusal) {
-      throw refusal.status() == Refusal.INVALID
-          ? new IllegalArgumentException(refusal.detail(), refusal)
-          : refusal;
     }
   }
 }

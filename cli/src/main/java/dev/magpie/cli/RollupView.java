@@ -37,6 +37,9 @@ final class RollupView {
           number(point.lower()) + ".." + number(point.upper()),
           number(point.events()),
           point.status().equals(WindowResult.COMPLETE) ? "complete" : "PARTIAL");
+      if (!point.status().equals(WindowResult.COMPLETE)) {
+        table.stress(Terminal.Style.BAD);
+      }
     }
     return heading(
             history.from(), history.to(), history.startMs(), history.endMs(), history.missing())
@@ -53,7 +56,9 @@ final class RollupView {
       long from, long to, long startMs, long endMs, List<Missing> missing) {
     StringBuilder text = new StringBuilder("windows " + from + " to " + to + ", ");
     text.append(Instant.ofEpochMilli(startMs)).append(" to ").append(Instant.ofEpochMilli(endMs));
-    text.append(missing.isEmpty() ? ", complete\n" : ", PARTIAL\n");
+    text.append(", ")
+        .append(Terminal.OUT.verdict(missing.isEmpty(), "complete", "PARTIAL"))
+        .append('\n');
     for (Missing run : missing.subList(0, Math.min(missing.size(), MAX_MISSING_LINES))) {
       String shards = run.whole() ? "" : " (" + ResultView.runs(run.shards()) + ")";
       text.append("  ").append(run.describe()).append(shards).append('\n');

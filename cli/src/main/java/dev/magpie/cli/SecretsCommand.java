@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,14 +21,11 @@ import picocli.CommandLine.Spec;
       "Makes a cluster's authority, its nodes' certificates, and a token for each scope.",
       "Run again, it keeps the authority and the tokens, and certifies the named nodes anew."
     },
-    footer = {
-      "",
-      "Example:",
-      "  magpie secrets --dir secrets n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,magpie.corp"
-    })
+    footer = {"  magpie secrets --dir secrets n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,magpie.corp"})
 @SuppressWarnings("NullAway.Init")
 final class SecretsCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
+  @Mixin private JsonOption json;
 
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Gets the files.")
   private Path dir;
@@ -43,11 +42,13 @@ final class SecretsCommand implements Callable<Integer> {
     Secrets secrets = Secrets.open(dir);
     for (Map.Entry<String, String> node : nodes.entrySet()) {
       SecurityFiles files = secrets.certify(node.getKey(), List.of(node.getValue().split(",")));
-      spec.commandLine()
-          .getOut()
-          .printf(
-              "%s: %s %s %s %s%n",
-              node.getKey(), files.ca(), files.certificate(), files.key(), files.tokens());
+      List<String> paths =
+          Stream.of(files.ca(), files.certificate(), files.key(), files.tokens())
+              .map(Path::toString)
+              .toList();
+      json.print(
+          Map.of("node", node.getKey(), "files", paths),
+          node.getKey() + ": " + String.join(" ", paths));
     }
     spec.commandLine()
         .getErr()

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,10 +32,13 @@ import picocli.CommandLine.Spec;
       "Makes a folder for each host in a list: configurations, certificates, systemd units, and a script that installs them.",
       "Run again with a changed list, it keeps the secrets that it has made."
     },
-    footer = {"", "Example:", "  magpie setup machines.toml --out fleet"})
+    footer = {"  magpie setup machines.toml --out fleet"})
 @SuppressWarnings("NullAway.Init")
 final class SetupCommand implements Callable<Integer> {
+  private record Placed(String host, String id, String url) {}
+
   @Spec private CommandSpec spec;
+  @Mixin private JsonOption json;
 
   @Parameters(
       paramLabel = "FILE",
@@ -50,6 +54,9 @@ final class SetupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (!Files.isRegularFile(list)) {
+      throw new IllegalArgumentException("cannot read " + list);
+    }
     Inventory inventory = Inventory.parse(Files.readString(list));
     Map<String, List<Inventory.Node>> hosts =
         inventory.nodes().stream()
@@ -74,8 +81,14 @@ final class SetupCommand implements Callable<Integer> {
               .replace("@DATA_DIR@", dataDir.toString()));
       Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwxr-xr-x"));
     }
-    spec.commandLine().getOut().print(table);
-    spec.commandLine().getOut().flush();
+    json.print(
+        Map.of(
+            "nodes",
+            inventory.nodes().stream()
+                .map(Inventory.Node::config)
+                .map(node -> new Placed(node.machine(), node.id(), node.url()))
+                .toList()),
+        table.toString());
     spec.commandLine()
         .getErr()
         .printf(

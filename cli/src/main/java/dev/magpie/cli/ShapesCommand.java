@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
@@ -36,10 +38,13 @@ import picocli.CommandLine.TypeConversionException;
     description = {
       "Compares merge trees for each summary type, beside exact counting.",
       "The events, from a file or generated, are held in memory and taken as one window."
-    })
+    },
+    footer = {"  magpie shapes", "  magpie shapes events.csv --trees chain,balanced --svg plots"})
 final class ShapesCommand implements Callable<Integer> {
   private static final int GENERATED_EVENTS = 3_000_000;
   private static final int FILE_EVENTS = 30_000_000;
+
+  @Mixin private JsonOption json = new JsonOption();
 
   @Parameters(arity = "0..1", paramLabel = "FILE.csv", description = "Events; - for stdin.")
   private @Nullable Path file;
@@ -135,15 +140,17 @@ final class ShapesCommand implements Callable<Integer> {
     }
     Sample sample = file == null ? generate() : read(file);
     List<Measurement> rows = study.run(sample, ShapesCommand::note);
-    System.out.printf(
-        Locale.ROOT,
-        "%,d events of %,d merchants in %,d regions, %s, over %d shards%n%s",
-        sample.size(),
-        sample.merchants(),
-        sample.regions(),
-        file == null ? "from seed " + seed : "from " + file,
-        shards,
-        ShapeTable.render(rows));
+    String text =
+        String.format(
+            Locale.ROOT,
+            "%,d events of %,d merchants in %,d regions, %s, over %d shards%n%s",
+            sample.size(),
+            sample.merchants(),
+            sample.regions(),
+            file == null ? "from seed " + seed : "from " + file,
+            shards,
+            ShapeTable.render(rows));
+    json.print(Map.of("events", sample.size(), "seed", seed, "measurements", rows), text);
     if (svgFolder != null) {
       plot(rows, svgFolder);
     }

@@ -24,7 +24,11 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "status",
-    description = "Shows nodes, roles, shards, lag, and what the cluster is waiting for.")
+    description = "Shows nodes, roles, shards, lag, and what the cluster is waiting for.",
+    footer = {
+      "  magpie status --url https://n1:7401 --ca ca.pem --token-file read.token",
+      "  magpie status --json | jq .waiting_for"
+    })
 @SuppressWarnings("NullAway.Init")
 final class StatusCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -46,7 +50,11 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   static void print(ClusterStatus status, PrintWriter out) {
-    out.println((status.ready() ? "ready" : "NOT READY") + ", as " + status.node() + " sees it");
+    out.println(
+        Terminal.OUT.verdict(status.ready(), "ready", "NOT READY")
+            + ", as "
+            + status.node()
+            + " sees it");
     status.waitingFor().forEach(what -> out.println("waiting for: " + TextTable.printable(what)));
     out.printf(
         Locale.ROOT,
@@ -103,6 +111,9 @@ final class StatusCommand implements Callable<Integer> {
           String.join(",", node.roles()),
           node.up() ? String.format(Locale.ROOT, "%,.1f MB", node.storedBytes() / 1e6) : "",
           ResultView.runs(shards(status, group -> node.id().equals(group.owner()))));
+      if (!node.up()) {
+        table.stress(Terminal.Style.BAD);
+      }
     }
     return table;
   }

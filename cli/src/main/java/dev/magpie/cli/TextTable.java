@@ -2,12 +2,15 @@ package dev.magpie.cli;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** Columns of text for a terminal. */
 final class TextTable {
   private final List<String[]> rows = new ArrayList<>();
+  private final Map<Integer, Terminal.Style> styles = new HashMap<>();
   private final boolean[] rightAligned;
 
   /** A heading that begins with {@code >} is that of a right-aligned column. */
@@ -17,6 +20,7 @@ final class TextTable {
       rightAligned[column] = headings[column].startsWith(">");
     }
     rows.add(Arrays.stream(headings).map(h -> h.replaceFirst("^>", "")).toArray(String[]::new));
+    stress(Terminal.Style.BOLD);
   }
 
   /** Names come from outside, and must not be able to steer the terminal. */
@@ -32,6 +36,11 @@ final class TextTable {
     rows.add(Arrays.stream(cells).map(cell -> printable(cell.toString())).toArray(String[]::new));
   }
 
+  /** Colours the row that was added last. */
+  void stress(Terminal.Style style) {
+    styles.put(rows.size() - 1, style);
+  }
+
   @Override
   public String toString() {
     int[] widths = new int[rightAligned.length];
@@ -39,14 +48,17 @@ final class TextTable {
       Arrays.setAll(widths, column -> Math.max(widths[column], row[column].length()));
     }
     StringBuilder text = new StringBuilder();
-    for (String[] row : rows) {
+    for (int index = 0; index < rows.size(); index++) {
+      String[] row = rows.get(index);
       StringBuilder line = new StringBuilder();
       for (int column = 0; column < row.length; column++) {
         String padding = " ".repeat(widths[column] - row[column].length());
         line.append(rightAligned[column] ? padding + row[column] : row[column] + padding);
         line.append("  ");
       }
-      text.append(line.toString().stripTrailing()).append('\n');
+      String plain = line.toString().stripTrailing();
+      Terminal.Style style = styles.get(index);
+      text.append(style == null ? plain : Terminal.OUT.paint(style, plain)).append('\n');
     }
     return text.toString();
   }

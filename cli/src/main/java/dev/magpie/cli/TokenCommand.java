@@ -5,14 +5,13 @@ import dev.magpie.server.security.TokenFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "token",
@@ -21,8 +20,6 @@ import picocli.CommandLine.Spec;
       "A node follows its copy of that file within seconds, without a restart."
     },
     footer = {
-      "",
-      "Example:",
       "  magpie token add --file secrets/tokens.toml grafana read > grafana.token",
       "  magpie token revoke --file secrets/tokens.toml grafana"
     })
@@ -33,11 +30,13 @@ final class TokenCommand {
     private Path path;
   }
 
-  @Spec private CommandSpec spec;
-
-  @Command(name = "add", description = "Prints a new token. The file keeps only its hash.")
+  @Command(
+      name = "add",
+      description = "Prints a new token. The file keeps only its hash.",
+      footer = {"  magpie token add --file secrets/tokens.toml grafana read > grafana.token"})
   void add(
       @Mixin FileOption file,
+      @Mixin JsonOption json,
       @Parameters(paramLabel = "NAME", description = "By which to revoke it.") String name,
       @Parameters(
               arity = "1..*",
@@ -47,10 +46,14 @@ final class TokenCommand {
           List<String> scopes)
       throws IOException {
     Set<Scope> allowed = scopes.stream().map(Scope::parse).collect(Collectors.toSet());
-    spec.commandLine().getOut().println(TokenFile.add(file.path, name, allowed));
+    String token = TokenFile.add(file.path, name, allowed);
+    json.print(Map.of("name", name, "token", token), token);
   }
 
-  @Command(name = "revoke", description = "Removes a token, which also ends its connections.")
+  @Command(
+      name = "revoke",
+      description = "Removes a token, which also ends its connections.",
+      footer = {"  magpie token revoke --file secrets/tokens.toml grafana"})
   void revoke(
       @Mixin FileOption file,
       @Parameters(paramLabel = "NAME", description = "As it was added.") String name)
@@ -58,11 +61,16 @@ final class TokenCommand {
     TokenFile.revoke(file.path, name);
   }
 
-  @Command(name = "list", description = "Prints each token's name and scopes.")
-  void list(@Mixin FileOption file) throws IOException {
+  @Command(
+      name = "list",
+      description = "Prints each token's name and scopes.",
+      footer = {"  magpie token list --file secrets/tokens.toml"})
+  void list(@Mixin FileOption file, @Mixin JsonOption json) throws IOException {
     for (TokenFile.Entry token : TokenFile.read(file.path)) {
-      String scopes = token.scopes().stream().map(Scope::toString).collect(Collectors.joining(","));
-      spec.commandLine().getOut().println(token.name() + " " + scopes);
+      List<String> scopes = token.scopes().stream().map(Scope::toString).toList();
+      json.print(
+          Map.of("name", token.name(), "scopes", scopes),
+          token.name() + " " + String.join(",", scopes));
     }
   }
 }

@@ -15,12 +15,16 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "top", description = "Shows the live answer.")
+@Command(
+    name = "top",
+    description = "Shows the live answer.",
+    footer = {"  magpie top --rows 30", "  magpie top --once --json | jq '.top_merchants[0]'"})
 @SuppressWarnings("NullAway.Init")
 final class TopCommand implements Callable<Integer> {
   private static final long OVERDUE_MS = 3_000;
 
   @Spec private CommandSpec spec;
+  @Mixin private JsonOption json;
   @Mixin private UrlOption url;
 
   @Option(names = "--rows", paramLabel = "N", description = "Merchants and regions to show (16).")
@@ -39,9 +43,10 @@ final class TopCommand implements Callable<Integer> {
     ClusterSettings settings = cluster.read(NodeApi::settings);
     Optional<WindowResult> latest = cluster.read(NodeApi::latest);
     if (once) {
-      out.print(
-          ResultView.render(latest.orElseThrow(() -> new IOException("no result yet")), rows));
-      out.flush();
+      WindowResult result =
+          latest.orElseThrow(
+              () -> new IOException("no window is published yet; try again in a moment"));
+      json.print(result, ResultView.render(result, rows));
       return 0;
     }
     if (latest.isEmpty()) {
@@ -56,7 +61,8 @@ final class TopCommand implements Callable<Integer> {
       while (!out.checkError()) {
         Optional<ResultFeed.Arrival> next = feed.next(patienceMs);
         if (next.isPresent()) {
-          out.print(ResultView.newPage("") + ResultView.render(next.get().result(), rows));
+          WindowResult result = next.get().result();
+          json.print(result, ResultView.newPage("") + ResultView.render(result, rows));
         } else {
           spec.commandLine().getErr().println("The next result is overdue. " + feed.trouble());
         }

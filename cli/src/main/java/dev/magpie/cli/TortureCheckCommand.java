@@ -24,7 +24,8 @@ import picocli.CommandLine.Spec;
     description = {
       "Judges the records of one run, from any number of machines, and draws its report.",
       "The last line is a JSON summary. The exit status is 1 unless every promise passes."
-    })
+    },
+    footer = {"  magpie torture check records/ --faults faults.txt"})
 @SuppressWarnings("NullAway.Init")
 final class TortureCheckCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;

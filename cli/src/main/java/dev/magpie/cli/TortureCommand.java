@@ -30,7 +30,8 @@ import picocli.CommandLine.Spec;
       "Loads a local cluster of its own through seeded faults, and judges the record.",
       "The last line is a JSON summary. The exit status is 1 unless every promise passes."
     },
-    subcommands = {TortureRecordCommand.class, TortureCheckCommand.class})
+    subcommands = {TortureRecordCommand.class, TortureCheckCommand.class},
+    footer = {"  magpie torture --seed 7", "  magpie torture --nodes 5 --voters 5 --duration 1h"})
 @SuppressWarnings("NullAway.Init")
 final class TortureCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;

@@ -25,7 +25,8 @@ import picocli.CommandLine.Spec;
     description = {
       "Loads and reads a running cluster while you inject faults, and judges the record.",
       "Nothing else may send to the cluster meanwhile."
-    })
+    },
+    footer = {"  magpie torture record --url http://n1:7401 --rate 200k --until stop"})
 @SuppressWarnings("NullAway.Init")
 final class TortureRecordCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;

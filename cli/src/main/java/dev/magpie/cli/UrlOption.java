@@ -14,8 +14,8 @@ final class UrlOption {
       names = "--url",
       split = ",",
       paramLabel = "U",
-      defaultValue = "http://127.0.0.1:" + Ports.DEFAULT,
-      description = "Any node, or several (${DEFAULT-VALUE}).")
+      defaultValue = "${env:MAGPIE_URL:-http://127.0.0.1:" + Ports.DEFAULT + "}",
+      description = "Any node, or several (MAGPIE_URL, or http://127.0.0.1:" + Ports.DEFAULT + ").")
   private List<URI> urls = List.of();
 
   @Mixin AccessOptions access = new AccessOptions();

@@ -1,5 +1,7 @@
 package dev.magpie.cli;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.magpie.lab.http.ClusterApi;
 import dev.magpie.lab.http.NodeApi;
 import dev.magpie.lab.http.ResultFeed;
@@ -8,28 +10,34 @@ import dev.magpie.lab.verify.Verdict;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "verify",
     description = {
       "Checks published results against an exact replay of the saved events.",
       "Exits with 1 if a claim is false, and also if a window cannot be checked."
+    },
+    footer = {
+      "  magpie verify --follow",
+      "  magpie verify --from 179900000 --to 179900359 --rollup"
     })
 @SuppressWarnings("NullAway.Init")
 final class VerifyCommand implements Callable<Integer> {
+  private record Total(
+      boolean ok, long windows, long partialWindows, long events, long falseWindows) {}
+
   private static final long GIVE_UP_MS = 120_000;
 
-  @Spec private CommandSpec spec;
+  @Mixin private JsonOption json;
   @Mixin private UrlOption url;
 
   @Option(names = "--from", paramLabel = "W", description = "The first window (the newest).")
@@ -77,15 +85,16 @@ final class VerifyCommand implements Callable<Integer> {
         }
       }
     }
-    out()
-        .printf(
+    json.print(
+        new Total(wrong == 0, checked, partial, events, wrong),
+        String.format(
             Locale.ROOT,
-            "%s: %d windows (%d partial), %,d events, %d windows with false claims%n",
-            wrong == 0 ? "ok" : "FAILED",
+            "%s: %d windows (%d partial), %,d events, %d windows with false claims",
+            Terminal.OUT.verdict(wrong == 0, "ok", "FAILED"),
             checked,
             partial,
             events,
-            wrong);
+            wrong));
     return wrong == 0 ? 0 : 1;
   }
 
@@ -96,9 +105,14 @@ final class VerifyCommand implements Callable<Integer> {
       throw new IOException(
           "there is no summary of windows " + first + " to " + last + " to check");
     }
-    Verdict verdict = verifier.verify(answer);
-    print("rollup of " + answer.windows() + " windows", verdict);
-    answer.missing().forEach(run -> out().println("  without " + run.describe()));
+    Verdict verdict;
+    try (Activity activity = new Activity("Replaying " + answer.windows() + " windows")) {
+      verdict = verifier.verify(answer);
+    }
+    json.print(
+        Map.of("ok", verdict.holds(), "verdict", verdict, "missing", answer.missing()),
+        describe("rollup of " + answer.windows() + " windows", verdict)
+            + indented(answer.missing().stream().map(run -> "without " + run.describe())));
     return verdict.holds() ? 0 : 1;
   }
 
@@ -129,25 +143,24 @@ final class VerifyCommand implements Callable<Integer> {
     events += verdict.events();
     partial += verdict.complete() ? 0 : 1;
     wrong += verdict.holds() ? 0 : 1;
-    print("window " + verdict.window(), verdict);
+    json.print(verdict, describe("window " + verdict.window(), verdict));
   }
 
-  private void print(String subject, Verdict verdict) {
-    out()
-        .printf(
+  private static String describe(String subject, Verdict verdict) {
+    return String.format(
             Locale.ROOT,
             "%s %s: %s, %,d events, %d certain, widest count bound %.3f%%, latency %.3f%%%n",
             subject,
-            verdict.holds() ? "ok" : "FAILED",
+            Terminal.OUT.verdict(verdict.holds(), "ok", "FAILED"),
             verdict.complete() ? WindowResult.COMPLETE : WindowResult.PARTIAL,
             verdict.events(),
             verdict.certain(),
             100 * verdict.widestCount(),
-            100 * verdict.widestLatency());
-    verdict.violations().forEach(violation -> out().println("  " + TextTable.printable(violation)));
+            100 * verdict.widestLatency())
+        + indented(verdict.violations().stream());
   }
 
-  private PrintWriter out() {
-    return spec.commandLine().getOut();
+  private static String indented(Stream<String> lines) {
+    return lines.map(line -> "  " + TextTable.printable(line) + "\n").collect(joining());
   }
 }

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.LoggingEvent;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.magpie.protocol.Json;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
@@ -19,6 +23,7 @@ class LoggingTest {
     Logger logger = (Logger) LoggerFactory.getLogger("dev.magpie.Flood");
     List<String> lines =
         stderrOf(
+            "text",
             () -> {
               for (int i = 0; i < FloodSafeAppender.BURST + 900; i++) {
                 logAt(5_000_000, logger, Level.WARN, "again");
@@ -39,11 +44,31 @@ class LoggingTest {
   void bookKeeperIsHeardOnlyAboutItsDisk() {
     List<String> lines =
         stderrOf(
+            "text",
             () -> {
               slog("org.apache.bookkeeper.proto.Client").error("cannot connect");
               slog("org.apache.bookkeeper.bookie.Journal").error().attr("file", "a").log("broken");
             });
     assertThat(lines).singleElement().asString().endsWith("Z ERROR Journal: broken file=a");
+  }
+
+  @Test
+  void aJsonLineKeepsItsValuesAndItsStackWithinOneLine() throws IOException {
+    String hostile = "a\"}\n{\033é";
+    List<String> lines =
+        stderrOf(
+            "json",
+            () ->
+                LoggerFactory.getLogger("dev.magpie.Client")
+                    .warn("{} took {} ms", hostile, 7L, new IOException("why")));
+    assertThat(lines).hasSize(1);
+    JsonNode line = Json.MAPPER.readTree(lines.get(0));
+    assertThat(Instant.parse(line.path("time").asText())).isBeforeOrEqualTo(Instant.now());
+    assertThat(line.path("level").asText()).isEqualTo("WARN");
+    assertThat(line.path("message").asText()).isEqualTo(hostile + " took 7 ms");
+    assertThat(line.path("template").asText()).isEqualTo("{} took {} ms");
+    assertThat(line.at("/values/1").intValue()).isEqualTo(7);
+    assertThat(line.path("stack").asText()).contains("IOException: why", "LoggingTest");
   }
 
   private static io.github.merlimat.slog.Logger slog(String name) {
@@ -56,7 +81,8 @@ class LoggingTest {
     logger.callAppenders(event);
   }
 
-  private static List<String> stderrOf(Runnable action) {
+  private static List<String> stderrOf(String format, Runnable action) {
+    System.setProperty("MAGPIE_LOG_FORMAT", format);
     PrintStream real = System.err;
     ByteArrayOutputStream captured = new ByteArrayOutputStream();
     System.setErr(new PrintStream(captured, true, UTF_8));
@@ -64,12 +90,13 @@ class LoggingTest {
       action.run();
     } finally {
       System.setErr(real);
+      System.clearProperty("MAGPIE_LOG_FORMAT");
     }
     // Threads that other tests left behind may log too.
     return captured
         .toString(UTF_8)
         .lines()
-        .filter(l -> l.matches(".* (Flood|Client|Journal): .*"))
+        .filter(l -> l.matches(".*[ .](Flood|Client|Journal)[:\"].*"))
         .toList();
   }
 }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -178,6 +179,11 @@ public final class LocalCluster {
    * cluster is ready. Otherwise throws, with the nodes' own reasons, and leaves them running.
    */
   public void start() throws IOException, InterruptedException {
+    start(reason -> {});
+  }
+
+  /** The same, and tells again and again of one thing that it waits for. */
+  public void start(Consumer<String> progress) throws IOException, InterruptedException {
     long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(READY_WITHIN_MS);
     Set<LocalNode> launched = new HashSet<>();
     while (true) {
@@ -197,6 +203,7 @@ public final class LocalCluster {
         writeListing();
         return;
       }
+      progress.accept(reasons.get(0));
       if (System.nanoTime() > deadline) {
         throw new IOException(
             "the cluster in " + dir + " is not ready:\n  " + String.join("\n  ", reasons));

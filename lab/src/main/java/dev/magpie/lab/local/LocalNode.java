@@ -176,6 +176,8 @@ public final class LocalNode {
     arguments.add(configFile().toString());
     ProcessBuilder java = Processes.detachedJava(arguments);
     java.command().addAll(0, wrapper);
+    // Its log is read by people, though it is a file.
+    java.environment().putIfAbsent("MAGPIE_LOG_FORMAT", "text");
     logStart = logFile().toFile().length();
     process =
         java.directory(folder.toFile())
