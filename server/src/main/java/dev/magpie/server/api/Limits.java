@@ -19,6 +19,7 @@ record Limits(
     long idleMs,
     long keepAliveMs) {
   private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
+  private static final int HEAP_BYTES_PER_REPLAY = 16 << 20;
 
   static Limits forThisProcess() {
     long heap = Runtime.getRuntime().maxMemory();
@@ -29,6 +30,7 @@ record Limits(
       connections = Math.min(connections, Math.max(descriptors / 2, descriptors - 2048));
     }
     long bufferBytes = Math.max(heap / 8, 2L * Request.MAX_BODY_BYTES);
-    return new Limits((int) connections, 64, bufferBytes, 60_000, 300_000, 5_000);
+    int replays = (int) Math.max(16, Math.min(64, heap / HEAP_BYTES_PER_REPLAY));
+    return new Limits((int) connections, replays, bufferBytes, 60_000, 300_000, 5_000);
   }
 }

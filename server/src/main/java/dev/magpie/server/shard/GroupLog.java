@@ -107,15 +107,20 @@ final class GroupLog {
 
     /** The next entries, or none at the end. */
     CompletableFuture<List<Entry>> next() {
+      return next(MAX_STEP_BYTES);
+    }
+
+    /** The same, but stops with the entry that reaches this size. */
+    CompletableFuture<List<Entry>> next(int stepBytes) {
       if (next >= end) {
         return CompletableFuture.completedFuture(List.of());
       }
-      return logs.read(name, next, end).thenApplyAsync(this::take, compute);
+      return logs.read(name, next, end).thenApplyAsync(read -> take(read, stepBytes), compute);
     }
 
-    private List<Entry> take(List<byte[]> read) {
+    private List<Entry> take(List<byte[]> read, int stepBytes) {
       List<Entry> entries = new ArrayList<>();
-      for (int bytes = 0; entries.size() < read.size() && bytes < MAX_STEP_BYTES; next++) {
+      for (int bytes = 0; entries.size() < read.size() && bytes < stepBytes; next++) {
         Entry entry = Entry.parse(read.get(entries.size()));
         if (entry.open().oldest() > lastWindow) {
           end = next;

@@ -9,6 +9,7 @@ import dev.magpie.server.runtime.Retry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Reads saved events back from the logs, on any node. Thread-safe. */
@@ -17,7 +18,10 @@ public final class Replays {
   private static final long ASK_TIMEOUT_MS = 1000;
 
   /** A step ends at this size. Batches can take 30 times the room of their entries' columns. */
-  private static final int STEP_BYTES = 2 << 20;
+  private static final int STEP_BYTES = 256 << 10;
+
+  /** What a reader that stalls keeps in memory, beside one step. */
+  private static final int READ_BYTES = 2 << 20;
 
   private final Context context;
   private final Loop loop;
@@ -39,7 +43,7 @@ public final class Replays {
             PATIENCE_MS + context.settings().graceMs(),
             loop,
             () -> sealedThrough(group, to).thenCompose(end -> log.scanWindows(first, to, end)))
-        .thenApply(Reading::new)
+        .thenApply(scan -> new Reading(() -> scan.next(READ_BYTES), context.compute()))
         .thenApply(reading -> () -> Retry.within(PATIENCE_MS, loop, reading::next));
   }
 
@@ -64,19 +68,21 @@ public final class Replays {
   }
 
   /** Turns a scan's entries into batches, a few at a time. One call at a time. */
-  private final class Reading {
-    private final GroupLog.Scan scan;
+  static final class Reading {
+    private final Supplier<CompletableFuture<List<Entry>>> scan;
+    private final Executor compute;
     private final List<Entry> unread = new ArrayList<>();
 
-    Reading(GroupLog.Scan scan) {
+    Reading(Supplier<CompletableFuture<List<Entry>>> scan, Executor compute) {
+      this.compute = compute;
       this.scan = scan;
     }
 
     CompletableFuture<List<SavedBatch>> next() {
       if (!unread.isEmpty()) {
-        return CompletableFuture.supplyAsync(this::step, context.compute());
+        return CompletableFuture.supplyAsync(this::step, compute);
       }
-      return scan.next()
+      return scan.get()
           .thenCompose(
               entries -> {
                 entries.stream()

@@ -1,0 +1,39 @@
+package dev.magpie.server.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.OpenWindows;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReplaysTest {
+  @Test
+  void entriesThatAreSmallOnlyAsColumnsBecomeBatchesOneByOne() {
+    Entry checkpoint = new Entry(Entry.Kind.CHECKPOINT_END, OpenWindows.ALL, 0, 0, List.of());
+    List<Entry> entries = IntStream.range(0, 20).mapToObj(ReplaysTest::ofOneLongName).toList();
+    Queue<List<Entry>> reads = new ArrayDeque<>(List.of(List.of(checkpoint), entries, List.of()));
+    Replays.Reading steps =
+        new Replays.Reading(() -> completedFuture(reads.remove()), Runnable::run);
+
+    for (long sequence = 0; sequence < 20; sequence++) {
+      assertThat(steps.next().join())
+          .map(saved -> saved.batch().id().sequence())
+          .containsExactly(sequence);
+    }
+    assertThat(steps.next().join()).isEmpty();
+  }
+
+  private static Entry ofOneLongName(int sequence) {
+    List<Event> events = Collections.nCopies(10_000, new Event(0, "m".repeat(128), "r", 1));
+    Batch batch = Batch.of(new BatchId("s", "t", sequence), events);
+    return new Entry(Entry.Kind.BATCHES, OpenWindows.ALL, 0, 0, Columns.encode(List.of(batch)));
+  }
+}
