@@ -26,10 +26,12 @@ fi
 "$release/bin/magpie" --version
 ln -sfn "$release" @INSTALL_DIR@/current
 
+# The group may read the node's key only if that group is to be magpie.
+if [ $# -eq 1 ]; then mode=640; else mode=600; fi
 for node in $nodes; do
   install -d -m 750 "@CONFIG_DIR@/$node"
   install -d -m 700 "@DATA_DIR@/$node"
-  install -m 640 "$here/$node"/* "@CONFIG_DIR@/$node"
+  install -m $mode "$here/$node"/* "@CONFIG_DIR@/$node"
 done
 [ $# -eq 1 ] || exit 0
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +107,8 @@ class ReleaseIT {
 
   private Process installAndStart(String host, Path archive) throws Exception {
     run("fleet/hosts/" + host + "/install.sh", archive, "--no-systemd");
+    assertThat(Files.getPosixFilePermissions(dir.resolve("etc/" + host + "/" + host + ".key")))
+        .doesNotContain(PosixFilePermission.GROUP_READ, PosixFilePermission.OTHERS_READ);
     Path unit = dir.resolve("etc").resolve(host).resolve("magpie-" + host + ".service");
     if (Files.isExecutable(ANALYZER)) {
       assertThat(run(ANALYZER, "verify", unit)).doesNotContain("magpie");

@@ -15,6 +15,8 @@ public record SecurityFiles(
 
   /** By the names that {@code magpie secrets} gives them. */
   public static SecurityFiles in(Path dir, String nodeId) {
+    NodeConfig.require(
+        !nodeId.equalsIgnoreCase("ca"), "no node can be called ca, like the authority's files");
     Path certificate = dir.resolve(nodeId + ".pem");
     Path key = dir.resolve(nodeId + ".key");
     return new SecurityFiles(

@@ -1,10 +1,14 @@
 package dev.magpie.server.security;
 
+import dev.magpie.protocol.Pem;
 import dev.magpie.server.config.SecurityFiles;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.List;
+import javax.net.ssl.X509TrustManager;
 
 /** What guards the port for clients and readers: TLS proves the node, and tokens its callers. */
 public record ApiSecurity(SslContext tls, Tokens tokens) implements AutoCloseable {
@@ -20,9 +24,28 @@ public record ApiSecurity(SslContext tls, Tokens tokens) implements AutoCloseabl
           "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384");
 
   public static ApiSecurity open(SecurityFiles files) throws IOException {
-    SslContextBuilder server = Identity.read(files.apiCertificate(), files.apiKey()).asServer();
+    Identity shown = Identity.read(files.apiCertificate(), files.apiKey());
+    if (!shown.chain().get(0).equals(Pem.certificates(files.certificate()).get(0))) {
+      requireNoNode(shown, files);
+    }
+    SslContextBuilder server = shown.asServer();
     SslContext tls = Identity.resumable(server.protocols("TLSv1.3", "TLSv1.2").ciphers(CIPHERS));
     return new ApiSecurity(tls, new Tokens(files.tokens()));
+  }
+
+  /** Its key is often shared with balancers, and its authority signs for other servers too. */
+  private static void requireNoNode(Identity shown, SecurityFiles files) throws IOException {
+    X509TrustManager nodes = (X509TrustManager) Pem.trust(files.ca()).getTrustManagers()[0];
+    try {
+      nodes.checkServerTrusted(shown.chain().toArray(X509Certificate[]::new), "UNKNOWN");
+    } catch (CertificateException fromAnotherAuthority) {
+      return;
+    }
+    throw new IllegalArgumentException(
+        files.ca()
+            + " vouches for "
+            + files.apiCertificate()
+            + ", whose holders could then pass for a node; give the nodes an authority of their own");
   }
 
   @Override

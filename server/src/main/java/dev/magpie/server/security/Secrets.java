@@ -48,8 +48,8 @@ public final class Secrets {
 
   /** Gives a node a new key and certificate. The hosts are those by which clients reach it. */
   public SecurityFiles certify(String nodeId, List<String> hosts) throws IOException {
-    if (nodeId.equalsIgnoreCase("ca") || hosts.isEmpty()) {
-      throw new IllegalArgumentException("a node needs a host, and cannot be called ca");
+    if (hosts.isEmpty()) {
+      throw new IllegalArgumentException("a node needs a host");
     }
     // An endpoint refuses names that no node could have.
     hosts.forEach(host -> new Endpoint(nodeId, host, Ports.from(Ports.DEFAULT)));
@@ -84,6 +84,8 @@ public final class Secrets {
     Path draft =
         Files.createTempFile(
             file.toAbsolutePath().resolveSibling(""), ".", ".new", mode(permissions));
+    // The umask may have taken away a node's leave to read it.
+    Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
     Files.writeString(draft, text, StandardOpenOption.SYNC);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }

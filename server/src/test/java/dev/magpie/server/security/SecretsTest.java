@@ -47,6 +47,60 @@ class SecretsTest {
   }
 
   @Test
+  void aCertificateForClientsMustNotMakeANode(@TempDir Path dir) throws Exception {
+    Secrets ours = Secrets.open(dir.resolve("a"));
+    SecurityFiles node = ours.certify("n1", HOSTS);
+    SecurityFiles company = Secrets.open(dir.resolve("b")).certify("front", HOSTS);
+
+    ApiSecurity.open(showing(node, company)).close();
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ApiSecurity.open(showing(node, ours.certify("front", HOSTS))))
+        .withMessageContaining("pass for a node");
+  }
+
+  @Test
+  void noNodeGetsTheAuthoritysFiles() {
+    assertThatIllegalArgumentException().isThrownBy(() -> SecurityFiles.in(Path.of(""), "ca"));
+  }
+
+  /** Or a node could not read the file that root has revoked a token in, and would keep it. */
+  @Test
+  void aStrictUmaskLeavesTheTokenFileReadable(@TempDir Path dir) throws Exception {
+    Path file = dir.resolve("tokens.toml");
+    TokenFile.add(file, "old", Set.of(Scope.READ));
+    Process revoke =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "umask 077; exec \"$@\"",
+                "sh",
+                System.getProperty("java.home") + "/bin/java",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Revoke.class.getName(),
+                file.toString())
+            .start();
+
+    assertThat(revoke.waitFor()).isZero();
+    assertThat(TokenFile.read(file)).isEmpty();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-r--r--");
+  }
+
+  static final class Revoke {
+    private Revoke() {}
+
+    public static void main(String[] args) throws Exception {
+      TokenFile.revoke(Path.of(args[0]), "old");
+    }
+  }
+
+  private static SecurityFiles showing(SecurityFiles node, SecurityFiles api) {
+    return new SecurityFiles(
+        node.ca(), node.certificate(), node.key(), node.tokens(), api.certificate(), api.key());
+  }
+
+  @Test
   void aSpoiltTokenFileChangesNothingUntilItIsMended(@TempDir Path dir) throws Exception {
     Path file = dir.resolve("tokens.toml");
     String token = TokenFile.add(file, "old", Set.of(Scope.READ));
