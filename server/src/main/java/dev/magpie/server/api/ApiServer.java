@@ -6,15 +6,12 @@ import dev.magpie.protocol.Frames;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.runtime.EventLoops;
 import dev.magpie.server.security.ApiSecurity;
-import dev.magpie.server.security.Lobby;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
@@ -33,16 +30,15 @@ import org.jspecify.annotations.Nullable;
 /** A node's port for clients and readers. The first byte tells HTTP from the binary protocol. */
 public final class ApiServer implements AutoCloseable {
   private static final long DRAIN_MS = 2000;
-  private static final int MAX_HEADER_BYTES = 16 << 10;
 
   private final Backend backend;
   private final Limits limits;
-  private final @Nullable ApiSecurity security;
-  private final Lobby strangers;
+  private final Gate.Port port;
   private final Refusals refusals = new Refusals();
   private final Budget slots;
   private final Budget arrivingRequests;
   private final Budget unreadAnswers;
+  private final Budget strangersAnswers;
   private final ExecutorService workers;
   private final Routes routes;
   private final ChannelGroup channels;
@@ -68,12 +64,11 @@ public final class ApiServer implements AutoCloseable {
       throws IOException {
     this.backend = backend;
     this.limits = limits;
-    this.security = security;
-    strangers = new Lobby(limits.connections() / 4);
+    port = new Gate.Port(listen, security, limits);
     slots = new Budget(limits.connections());
     arrivingRequests = new Budget(limits.bufferBytes());
     unreadAnswers = new Budget(limits.bufferBytes());
-    // The queue needs no bound of its own: a connection has at most one task in it.
+    strangersAnswers = new Budget(limits.bufferBytes() / 4);
     workers =
         Executors.newFixedThreadPool(
             Math.min(4, Runtime.getRuntime().availableProcessors()),
@@ -109,7 +104,7 @@ public final class ApiServer implements AutoCloseable {
     }
     Connection connection =
         new Connection(
-            channel, Gate.of(channel, security, strangers), limits, unreadAnswers, refusals);
+            channel, new Gate(channel, port), limits, unreadAnswers, strangersAnswers, refusals);
     neighbours.add(connection);
     channels.add(channel);
     channel
@@ -137,8 +132,7 @@ public final class ApiServer implements AutoCloseable {
         context.pipeline().addLast(new BinarySession(connection, backend, inflow));
       } else {
         HttpSession session = new HttpSession(connection, routes, inflow);
-        HttpDecoderConfig config = new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES);
-        context.pipeline().addLast(new HttpRequestDecoder(config), session.encoder(), session);
+        context.pipeline().addLast(new RequestDecoder(), session.encoder(), session);
       }
       context.fireChannelRead(first);
       context.pipeline().remove(this);

@@ -43,13 +43,22 @@ final class Connection extends ChannelDuplexHandler {
   private long waitedMs;
   private long stalledMs;
   private long chargedBytes;
+  // Strangers have room of their own, or they could get every slow reader cut off.
+  private Budget charged;
 
-  Connection(Channel channel, Gate gate, Limits limits, Budget unreadAnswers, Refusals refusals) {
+  Connection(
+      Channel channel,
+      Gate gate,
+      Limits limits,
+      Budget unreadAnswers,
+      Budget strangersAnswers,
+      Refusals refusals) {
     this.refusals = refusals;
     this.channel = channel;
     this.gate = gate;
     this.limits = limits;
     this.unreadAnswers = unreadAnswers;
+    charged = strangersAnswers;
   }
 
   Channel channel() {
@@ -181,7 +190,12 @@ final class Connection extends ChannelDuplexHandler {
       // Netty's way to say that output has ended, and so holds nothing.
       unread = 0;
     }
-    if (unreadAnswers.tryTake(unread - chargedBytes)) {
+    if (!charged.equals(unreadAnswers) && !gate.isStranger()) {
+      charged.giveBack(chargedBytes);
+      chargedBytes = 0;
+      charged = unreadAnswers;
+    }
+    if (charged.tryTake(unread - chargedBytes)) {
       chargedBytes = unread;
     } else {
       channel.close();

@@ -14,32 +14,67 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what one connection may do. Without tokens to check, that is everything. */
 final class Gate {
+  /** What the gates of one listener share. */
+  static final class Port {
+    private final InetSocketAddress address;
+    private final @Nullable ApiSecurity security;
+    private final Lobby strangers;
+    // No scope gets every connection, so that readers cannot shut out senders, nor either an admin.
+    private final Map<Scope, Budget> shares = new EnumMap<>(Scope.class);
+
+    Port(InetSocketAddress address, @Nullable ApiSecurity security, Limits limits) {
+      this.address = address;
+      this.security = security;
+      int quarter = limits.connections() / 4;
+      strangers = new Lobby(quarter);
+      for (Scope scope : Scope.values()) {
+        shares.put(scope, new Budget(limits.connections() - quarter));
+      }
+    }
+  }
+
+  /** A name without dots, an address, or a name under localhost: none is anyone's to register. */
+  private static final Pattern LOCAL_HOST =
+      Pattern.compile("[^.]*|[0-9.]+|\\[.*]|.*\\.localhost", Pattern.CASE_INSENSITIVE);
+
+  private final Channel channel;
+  private final Port port;
   private final @Nullable Tokens tokens;
   private final Runnable leaveLobby;
+  private final Set<Scope> used = EnumSet.noneOf(Scope.class);
   private Tokens.@Nullable Pass pass;
 
-  private Gate(@Nullable Tokens tokens, Runnable leaveLobby) {
-    this.tokens = tokens;
-    this.leaveLobby = leaveLobby;
-  }
-
   /** If the port is secured, also puts TLS at the head of the channel's pipeline. */
-  static Gate of(Channel channel, @Nullable ApiSecurity security, Lobby lobby) {
-    if (security == null) {
-      return new Gate(null, () -> {});
+  Gate(Channel channel, Port port) {
+    this.channel = channel;
+    this.port = port;
+    if (port.security == null) {
+      tokens = null;
+      leaveLobby = () -> {};
+    } else {
+      channel.pipeline().addFirst(new TlsOnly(port.security.tls()));
+      tokens = port.security.tokens();
+      leaveLobby = port.strangers.enter(channel);
     }
-    channel.pipeline().addFirst(new TlsOnly(security.tls()));
-    return new Gate(security.tokens(), lobby.enter(channel));
   }
 
-  /** Throws a {@link Refusal} unless the token has the scope. */
+  /** Throws a {@link Refusal} unless the token has the scope, and the scope has room. */
   void admit(@Nullable String token, Scope scope) {
     if (tokens != null) {
-      pass = tokens.check(token, scope);
+      Tokens.Pass checked = tokens.check(token, scope);
+      takeShare(scope);
+      pass = checked;
       leaveLobby.run();
     }
   }
@@ -48,7 +83,38 @@ final class Gate {
     if (tokens != null) {
       String[] words = headers.get("Authorization", "").split(" +", 2);
       admit(words.length == 2 && words[0].equalsIgnoreCase("Bearer") ? words[1] : null, scope);
+    } else if (port.address.getAddress().isLoopbackAddress()) {
+      requireLocal(headers.get("Host", ""));
     }
+  }
+
+  private void takeShare(Scope scope) {
+    if (!used.contains(scope)) {
+      Budget share = Objects.requireNonNull(port.shares.get(scope));
+      if (!share.tryTake(1)) {
+        throw Refusal.overloaded("this node has too many connections with the scope " + scope);
+      }
+      used.add(scope);
+      channel.closeFuture().addListener(gone -> share.giveBack(1));
+    }
+  }
+
+  /** A web page can point its own name at loopback, and is then no other site to the browser. */
+  private void requireLocal(String authority) {
+    int colon = authority.lastIndexOf(':');
+    String host = colon > authority.lastIndexOf(']') ? authority.substring(0, colon) : authority;
+    if (!LOCAL_HOST.matcher(host).matches()
+        && !host.equalsIgnoreCase(port.address.getHostString())) {
+      throw new Refusal(
+          Refusal.FORBIDDEN,
+          "Host",
+          "without [security], a node on loopback must be called by its address or as localhost");
+    }
+  }
+
+  /** Whether the caller has yet to show the token that this port asks for. */
+  boolean isStranger() {
+    return tokens != null && pass == null;
   }
 
   /** Whether the token by which the caller last got in no longer allows that. */

@@ -43,17 +43,19 @@ final class Routes {
 
   private final Backend backend;
   private final Executor workers;
+  private final Parsers parsers;
   private final List<Route> routes = new ArrayList<>();
 
   Routes(Backend backend, Executor workers, Limits limits, Consumer<Page> port) {
     this.backend = backend;
     this.workers = workers;
+    parsers = new Parsers(limits);
     Results results = new Results(backend, limits.keepAliveMs());
     Ranges ranges = new Ranges(backend, workers);
     Budget replays = new Budget(limits.replays());
 
     add("POST", "/v1/events", (request, none) -> save(request));
-    Traces traces = new Traces(backend, workers);
+    Traces traces = new Traces(backend, parsers);
     add("POST", Traces.PATH, (request, none) -> traces.export(request));
     add("GET", "/v1/windows/latest", (request, none) -> ranges.single(request, results::latest));
     add(
@@ -173,7 +175,7 @@ final class Routes {
   private CompletableFuture<Response> save(Request request) {
     CompletableFuture<Batch> batch =
         request.gzipped() || request.body().length > INLINE_BYTES
-            ? supplyAsync(() -> BatchJson.parse(request.content()), workers)
+            ? parsers.run(() -> BatchJson.parse(request.content()))
             : completedFuture(BatchJson.parse(request.body()));
     return json(batch.thenCompose(backend::save));
   }

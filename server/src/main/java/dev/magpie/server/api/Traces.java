@@ -1,7 +1,6 @@
 package dev.magpie.server.api;
 
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Batch;
@@ -12,12 +11,11 @@ import dev.magpie.server.otlp.Export;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** OpenTelemetry's OTLP/HTTP, for traces. */
-record Traces(Backend backend, Executor workers) {
+record Traces(Backend backend, Parsers parsers) {
   static final String PATH = "/v1/traces";
 
   private static final Pattern TARGET = Pattern.compile("(https?://[^/]*)?" + PATH + "(\\?.*)?");
@@ -32,14 +30,14 @@ record Traces(Backend backend, Executor workers) {
       throw new Refusal(
           415, "Content-Type", "Content-Type must be application/x-protobuf or application/json");
     }
-    return supplyAsync(
-            () -> Export.read(encoding, request.content(), backend.spanAttributes()), workers)
+    return parsers
+        .run(() -> Export.read(encoding, request.content(), backend.spanAttributes()))
         .thenCompose(export -> saveAll(export).thenApply(saved -> success(encoding, export)));
   }
 
   private CompletableFuture<Void> saveAll(Export export) {
     return CompletableFuture.allOf(
-        export.batches().stream()
+        export.takeBatches().stream()
             .map(batch -> save(batch, export))
             .toArray(CompletableFuture<?>[]::new));
   }

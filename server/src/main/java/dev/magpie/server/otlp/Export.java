@@ -60,11 +60,15 @@ public final class Export {
           "the body is not an export of traces: " + new String(printable, UTF_8));
     }
     export.drafts.values().forEach(Draft::finish);
+    export.drafts.clear();
     return export;
   }
 
-  public List<Batch> batches() {
-    return batches;
+  /** Gives them once. The export lives until its slowest batch is saved, and must not keep all. */
+  public List<Batch> takeBatches() {
+    List<Batch> taken = List.copyOf(batches);
+    batches.clear();
+    return taken;
   }
 
   /** Notes spans that will never be saved. Thread-safe. */

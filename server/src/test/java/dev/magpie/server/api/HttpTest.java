@@ -153,6 +153,20 @@ class HttpTest extends ServedApi {
   }
 
   @Test
+  void aPageWhoseNameWasPointedAtLoopbackGetsNothing() throws Exception {
+    String page = "Host: evil.example:7401\r\nOrigin: http://evil.example:7401\r\n";
+    for (String request : List.of("POST /v1/nodes/n2/give-up", "GET /v1/regions")) {
+      Socket socket = connectAndSay(request + " HTTP/1.1\r\n" + page + "\r\n");
+      assertThat(readUntil(socket, "\r\n")).startsWith("HTTP/1.1 403");
+    }
+    assertThat(backend.givenUp).isEmpty();
+    for (String host : List.of("localhost:1", "n1.localhost", "127.0.0.2:1", "[::1]:1")) {
+      Socket socket = connectAndSay("GET /v1/regions HTTP/1.1\r\nHost: " + host + "\r\n\r\n");
+      assertThat(readUntil(socket, "\r\n")).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
   void anOperatorManagesRegionsAndOverrules() throws Exception {
     call("PUT", "/v1/regions", "{\"regions\":[\"a+b/é\",\"eu\"],\"fixed\":true}");
     call("DELETE", "/v1/regions/a+b%2F%C3%A9", "");

@@ -8,7 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.protocol.Receipt;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -65,6 +69,41 @@ class LimitsTest extends ServedApi {
     readToEnd(onlyAnnounces);
     while (call("POST", "/v1/events", large).statusCode() != 200) {
       Thread.sleep(20);
+    }
+  }
+
+  @Test
+  void aHeadOfManyTinyFieldsIsRefusedBeforeItEnds() throws Exception {
+    String fields = "a:b\r\n".repeat(200);
+    String chunked = "POST /v1/events HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n";
+    for (String start : List.of("GET / HTTP/1.1\r\n", chunked)) {
+      Socket socket = connectAndSay(start + fields);
+      socket.setSoTimeout(20_000);
+      assertThat(readToEnd(socket)).startsWith("HTTP/1.1 400");
+    }
+    String usual = "GET /-/healthy HTTP/1.1\r\n" + "a:b\r\n".repeat(50) + "\r\n";
+    Socket polite = connectAndSay(usual + usual);
+    readUntil(polite, "healthy\n");
+    readUntil(polite, "healthy\n");
+  }
+
+  @Test
+  void bodiesThatWaitToBeParsedAreFewAndHoldNoReaderUp() throws Exception {
+    restartWith(new Limits(200, 1, 64 << 20, LONG_MS, LONG_MS, LONG_MS));
+    CompletableFuture<Receipt> gate = new CompletableFuture<>();
+    backend.saver = batch -> completedFuture(gate.join());
+    String large = batchJson(0, 2000);
+    try {
+      List<CompletableFuture<HttpResponse<String>>> answers = new ArrayList<>();
+      for (int i = 0; i < 100; i++) {
+        HttpRequest post = at("/v1/events").POST(BodyPublishers.ofString(large)).build();
+        answers.add(HTTP.sendAsync(post, BodyHandlers.ofString()));
+      }
+      await(() -> answers.stream().anyMatch(CompletableFuture::isDone));
+      problem(429, answers.stream().filter(CompletableFuture::isDone).findAny().get().join());
+      assertThat(get("/v1/replay?from=1&to=1").statusCode()).isEqualTo(200);
+    } finally {
+      gate.complete(new Receipt(2000, List.of()));
     }
   }
 

@@ -6,12 +6,18 @@ import static dev.magpie.server.api.BinaryTest.frame;
 import static dev.magpie.server.api.BinaryTest.read;
 import static dev.magpie.server.api.BinaryTest.say;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Frames;
+import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Pem;
 import dev.magpie.protocol.Reply;
+import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Secrets;
@@ -21,7 +27,10 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLContext;
@@ -148,6 +157,49 @@ class SecuredApiTest extends ServedApi {
   }
 
   @Test
+  void readersCannotTakeEveryConnection() throws Exception {
+    restartWith(new Limits(40, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
+    String request = "GET /v1/windows/1 HTTP/1.1\r\n" + bearer(token(Scope.READ)) + "\r\n";
+    Socket first = stream(token(Scope.READ));
+    for (int i = 1; i < 30; i++) {
+      stream(token(Scope.READ));
+    }
+    assertThat(readUntil(sayOverTls(request), "\r\n")).startsWith("HTTP/1.1 429");
+    assertThat(read(say(sender(token(Scope.INGEST)), frame(batch(0, 1)))))
+        .isInstanceOf(Reply.Saved.class);
+
+    first.close();
+    while (!ask("GET /v1/windows/1", bearer(token(Scope.READ))).startsWith("HTTP/1.1 200")) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
+  void strangersThatNeverReadUseNoneOfTheReadersRoom() throws Exception {
+    restartWith(new Limits(1000, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
+    for (int i = 0; i < 40; i++) {
+      sayOverTls(rawGet("/assets/1/uPlot.iife.min.js").repeat(200));
+    }
+    // The node gets to their requests, until their sockets take no more.
+    Thread.sleep(1000);
+    Event event = new Event(0, "m".repeat(128), "r", 1);
+    Batch large = Batch.of(new BatchId("s", "t", 0), Collections.nCopies(4000, event));
+    Queue<SavedBatch> left =
+        new ArrayDeque<>(Collections.nCopies(30, new SavedBatch(OpenWindows.ALL, large)));
+    backend.replays =
+        group ->
+            completedFuture(
+                () -> completedFuture(left.isEmpty() ? List.of() : List.of(left.remove())));
+
+    String replay = "GET /v1/replay?from=0&to=0&group=0&format=binary";
+    Socket slow =
+        sayOverTls(
+            replay + " HTTP/1.1\r\nConnection: close\r\n" + bearer(token(Scope.READ)) + "\r\n");
+    Thread.sleep(500);
+    assertThat(readToEnd(slow).endsWith("\r\n0\r\n\r\n")).as("it came to its end").isTrue();
+  }
+
+  @Test
   void aReaderThatNeverReadsIsHungUpOn() throws Exception {
     restartWith(new Limits(10, 1, 1 << 20, 1000, LONG_MS, LONG_MS));
     Socket deaf = overTls();
@@ -195,7 +247,10 @@ class SecuredApiTest extends ServedApi {
   }
 
   private String ask(String request, String headers) throws IOException {
-    return readToEnd(sayOverTls(request + " HTTP/1.1\r\nConnection: close\r\n" + headers + "\r\n"));
+    try (Socket socket =
+        sayOverTls(request + " HTTP/1.1\r\nConnection: close\r\n" + headers + "\r\n")) {
+      return readToEnd(socket);
+    }
   }
 
   private Socket stream(String token) throws IOException {

@@ -28,13 +28,17 @@ import io.opentelemetry.proto.trace.v1.ScopeSpans;
 import io.opentelemetry.proto.trace.v1.Span;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.lang.ref.WeakReference;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -86,7 +90,7 @@ class TracesTest extends ServedApi {
                 export(
                     resource("api-1", "eu", span(1, "acct").setStartTimeUnixNano(START_NANOS - 1))))
             .stream()
-            .map(body -> read(body).batches().get(0).id())
+            .map(body -> read(body).takeBatches().get(0).id())
             .toList();
 
     assertThat(ids).extracting(BatchId::session).doesNotHaveDuplicates();
@@ -96,17 +100,41 @@ class TracesTest extends ServedApi {
   void aLargeExportIsSplitAndEqualPartsAreNotTakenForRetries() {
     Span.Builder[] spans =
         Collections.nCopies(60_000, span(1, "m".repeat(128))).toArray(Span.Builder[]::new);
-    List<Batch> batches = read(export(resource("api-1", "eu", spans))).batches();
+    List<Batch> batches = read(export(resource("api-1", "eu", spans))).takeBatches();
 
     assertThat(batches.stream().mapToInt(Batch::size).sum()).isEqualTo(60_000);
     assertThat(batches).extracting(Batch::id).doesNotHaveDuplicates();
   }
 
   @Test
+  void aBatchThatWaitsDoesNotKeepTheRestOfItsExportInMemory() throws Exception {
+    Span.Builder[] spans = Collections.nCopies(10_000, span(1, "m")).toArray(Span.Builder[]::new);
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    Queue<CompletableFuture<Receipt>> receipts =
+        new ArrayDeque<>(List.of(slow, CompletableFuture.failedFuture(Refusal.overloaded("full"))));
+    backend.saver = batch -> receipts.remove();
+    HTTP.sendAsync(
+        at("/v1/traces")
+            .header("Content-Type", Encoding.PROTOBUF.contentType())
+            .POST(BodyPublishers.ofByteArray(export(resource("api-1", "eu", spans))))
+            .build(),
+        BodyHandlers.discarding());
+    backend.received.take();
+    WeakReference<Batch> refused = new WeakReference<>(backend.received.take());
+
+    while (refused.get() != null) {
+      System.gc();
+      Thread.sleep(100);
+    }
+    slow.complete(new Receipt(5000, List.of()));
+  }
+
+  @Test
   void exportsWithoutASourceAreSpread() {
     assertThat(
             IntStream.range(0, 200)
-                .mapToObj(i -> read(export(resource("", "eu", span(i, "acct")))).batches().get(0))
+                .mapToObj(
+                    i -> read(export(resource("", "eu", span(i, "acct")))).takeBatches().get(0))
                 .map(batch -> batch.id().source())
                 .distinct())
         .hasSizeGreaterThan(100);
@@ -206,7 +234,7 @@ class TracesTest extends ServedApi {
 
   @Test
   void aClientCannotPassItsBatchOffAsAnExport() throws Exception {
-    String session = read(ONE_SPAN).batches().get(0).id().session();
+    String session = read(ONE_SPAN).takeBatches().get(0).id().session();
     String batch = batchJson(0, 1).replace("\"s\"", '"' + session + '"');
 
     assertThat(problem(400, call("POST", "/v1/events", batch)).path("field").asText())
@@ -226,7 +254,7 @@ class TracesTest extends ServedApi {
       }
       try {
         Export export = Export.read(encoding, body, SpanAttributes.DEFAULT);
-        assertThat(export.batches()).hasSizeLessThan(2);
+        assertThat(export.takeBatches()).hasSizeLessThan(2);
       } catch (Refusal refusal) {
         assertThat(refusal.status()).isEqualTo(400);
       }
