@@ -1,6 +1,5 @@
 """A local cluster, known only through `magpie`, cluster.json and HTTP, and the faults that hit it."""
 
-import http.client
 import json
 import os
 import re
@@ -12,21 +11,10 @@ import threading
 import time
 from pathlib import Path
 
+from wire import call, use_secrets
+
 MAGPIE = str(Path(__file__).resolve().parent.parent / "magpie")
 PATIENCE = 120  # Seconds after which "slow" counts as "never".
-
-
-def call(url, method, path, body=None, headers=None, timeout=5):
-    """Gives (status, body, headers). The status is 0 if no whole answer came."""
-    connection = http.client.HTTPConnection(url[len("http://"):], timeout=timeout)
-    try:
-        connection.request(method, path, body, headers or {})
-        answer = connection.getresponse()
-        return answer.status, answer.read(), {k.lower(): v for k, v in answer.getheaders()}
-    except (OSError, http.client.HTTPException):
-        return 0, b"", {}
-    finally:
-        connection.close()
 
 
 class Stuck(Exception):
@@ -36,7 +24,7 @@ class Stuck(Exception):
 class Cluster:
     def __init__(self, folder, rng, record, own_network):
         self.dir, self.rng, self.record, self.own_network = folder, rng, record, own_network
-        self.nodes = {}
+        self.nodes, self.voters, self.guests = {}, ["n1", "n2", "n3"], []  # Guests are URLs that cluster.json lacks.
         self.ancient = rng.choice(["n1", "n2", "n3"])  # Its disk is copied before the first event.
         self.preload = {}
         if shutil.which("cc"):
@@ -53,12 +41,23 @@ class Cluster:
         if done.returncode:
             raise Stuck(f"cluster start exited with {done.returncode}: {done.stderr[-700:]}")
 
+    def found(self, *options):
+        """The first start. Then the nodes get standbys of every kind, which takes a second one."""
+        self.start(*options)
+        if "--secure" in options:
+            use_secrets(self.dir / "secrets")
+        for node, kind in zip(self.pick(len(self.nodes)), ["follow", "early", "replay", "early", "follow"]):
+            config = self.dir / node / "node.toml"
+            config.write_text(re.sub(r'(?m)^standby = .*', f'standby = "{kind}"', config.read_text()))
+        self.send(self.nodes, signal.SIGKILL)
+        self.start()
+
     def refresh(self):
         if (self.dir / "cluster.json").exists():
             self.nodes = {n["id"]: n for n in json.loads((self.dir / "cluster.json").read_text())["nodes"]}
 
     def urls(self):
-        return [n["url"] for n in self.nodes.values()]
+        return [n["url"] for n in self.nodes.values()] + self.guests
 
     def alive(self, node):
         try:
@@ -97,19 +96,21 @@ class Cluster:
         code, body, _ = call(self.nodes[node]["url"], "GET", "/v1/status")
         return json.loads(body) if code == 200 else None
 
-    def settle(self):
+    def settle(self, asked=None, members=None):
         """Waits until every node says that all are up and repaired, and results have caught up."""
+        asked = asked or list(self.nodes)
         window = int(time.time() * 1000) // self.record["window_ms"] - 1
 
         def well(status):
             return (status and status["ready"] and (status["latest_window"] or 0) >= window
-                    and all(n["up"] and n["short_segments"] == 0 for n in status["nodes"]))
+                    and all(n["up"] and n["short_segments"] == 0 for n in status["nodes"])
+                    and {n["id"] for n in status["nodes"]} == set(members or self.nodes))
 
         def all_well():
-            for node in self.nodes:
+            for node in asked:
                 if not self.alive(node):
                     raise Stuck(f"{node} exited by itself")
-            return all(well(self.status(n)) for n in self.nodes)
+            return all(well(self.status(n)) for n in asked)
 
         self.until(all_well, "repair and new results")
 
@@ -246,6 +247,14 @@ class Cluster:
             self.outage([self.rng.choice([self.publisher(), *self.pick()])], signal.SIGSTOP, 0.4, 1.6)
             self.wait(0, 0.7)
 
+    def at_close(self):
+        """Owners fall silent around a seal: too briefly for a takeover, just long enough, or for longer."""
+        for _ in range(8):
+            node, length = self.pick(), self.record["window_ms"] / 1000
+            time.sleep((0.5 + self.rng.uniform(-0.05, 0.06) - time.time()) % length)
+            self.outage(node, signal.SIGSTOP, *self.rng.choice([(0.2, 0.6), (0.6, 1), (1, 3)]))
+            self.wait(0.5, 2)
+
     def cascade(self):
         """A second node dies while it may be taking over from the first."""
         first = self.publisher()
@@ -272,6 +281,7 @@ FAULTS = {
     "pause-two": lambda c: c.outage(c.pick(2, but=c.publisher()), STOP, 6, 9),
     "pause-all-but-one": lambda c: c.outage(c.pick(len(c.nodes) - 1), STOP, 4, 13),
     "flap": Cluster.flap,
+    "at-close": Cluster.at_close,
     "clean-stop": lambda c: c.outage(c.pick(), TERM, 0, 2),
     "stop-all": Cluster.stop_and_start,
     "crash-all": lambda c: c.outage(list(c.nodes), KILL, 0, 10),

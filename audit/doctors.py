@@ -1,8 +1,10 @@
 """Lies told in a real record, one at a time, to show that each judge can fail."""
 
 import json
+import re
 
 from judges import JUDGES, answers, receipted, refused
+from views import included
 
 
 def with_result(record, change, wanted=lambda r: len(r["top_merchants"]) == 100):
@@ -41,7 +43,7 @@ def with_answer(record, replace=False, **changes):
 
 def with_read(record, kind, status, body):
     return {"reads": [*record["reads"], {"url": "", "kind": kind, "asked": record["first"], "began": 2e10,
-                                         "ended": 2e10, "status": status, "body": body}]}
+                                         "ended": 2e10, "status": status, "body": body, "strict": False}]}
 
 
 def first_result(record):
@@ -76,9 +78,48 @@ def falsely_certain(record):
                        and r["top_merchants"][99]["lower"] > 5)
 
 
-def wrong_rollup(record):
-    read = next(r for r in record["reads"] if r["kind"] == "rollup" and r["status"] == 200)
-    return {"reads": [{**read, "body": json.dumps({**json.loads(read["body"]), "events": -1}).encode()}]}
+def with_view(kind, change, wanted=lambda answer: answer["status"] == "complete", **changes):
+    """Tells one answer again, long after the run and altered."""
+    def doctor(record):
+        read, answer = next((r, a) for r in record["reads"] if r["kind"] == kind and r["status"] == 200
+                            and wanted(a := json.loads(r["body"])) and a.get("events", a.get("points")))
+        change(answer)
+        final = [r for r in record["reads"] if r["kind"] == "range"][-1]
+        return {"reads": [final, read, {**read, "body": json.dumps(answer).encode(), "began": 2e10, "ended": 2e10, **changes}]}
+    return doctor
+
+
+def above(part, *keys):
+    part.update(dict.fromkeys(keys, part[keys[-1]] * 2 + 10**6))
+
+
+def has_gap(answer):
+    return any(gap["reason"] == "shards" for gap in answer["missing"])
+
+
+def unpublish(answer):
+    answer.update(status="partial", windows=answer["windows"] - 1,
+                  missing=[{"from": answer["to"], "to": answer["to"], "reason": "not_published", "shards": []}])
+
+
+def with_scrape(pattern, replacement):
+    def doctor(record):
+        read = next(r for r in record["reads"] if r["kind"] == "metrics" and b"\nmagpie_merchant_events{" in r["body"])
+        return {"reads": [{**read, "body": re.sub(pattern, replacement, read["body"])}], "faults": []}
+    return doctor
+
+
+def saved_export(record):
+    return next(e for e in record["exports"] if answers(e, 200) and e["events"] and e["events"][0][1] != "otlp")
+
+
+def span_row(record):
+    event = saved_export(record)["events"][0]
+    return next(row for row in record["replay"] if row[:5] == event)
+
+
+def kafka_row(record):
+    return next(row for row in record["replay"] if row[1].startswith("kafka:"))
 
 
 def java_row(record):
@@ -139,7 +180,36 @@ DOCTORS = [
         "replays": [{**r["replays"][0], "rows": [*r["replays"][0]["rows"], good_row(r)]}]}),
     ("placement", "an event in a second shard", lambda r: {
         "replay": [good_row(r), (*good_row(r)[:5], good_row(r)[5] ^ 1, 0)]}),
-    ("rollup", "a wrong total", wrong_rollup),
+    ("timed", "an untimely batch is saved", lambda r: {"batches": [{**good(r), "kind": "untimely"}]}),
+    ("rollup", "a wrong total", with_view("rollup", lambda x: x.update(events=-1))),
+    ("rollup", "a count above the truth", with_view("rollup", lambda x: above(x["top_merchants"][0], "count", "lower", "upper"))),
+    ("rollup", "a percentile above the truth", with_view("rollup", lambda x: above(
+        x["regions"][0]["percentiles"][1], "value_us", "lower_us", "upper_us"))),
+    ("rollup", "a wide percentile", with_view("rollup", lambda x: above(x["regions"][0]["percentiles"][1], "upper_us"))),
+    ("rollup-gaps", "missing shards go unnamed", with_view("rollup", lambda x: x.update(missing=[], status="complete"), has_gap)),
+    ("rollup-gaps", "a window that was seen is unpublished", with_view("rollup", unpublish)),
+    ("rollup-same", "another node says otherwise", with_view("rollup", lambda x: x.update(unlisted_upper=x["unlisted_upper"] + 1))),
+    ("rollup-agrees", "one event too many", with_view("rollup", lambda x: x.update(events=x["events"] + 1))),
+    ("rollup-agrees", "the largest merchant is gone", with_view("rollup", lambda x: x["top_merchants"].pop(0))),
+    ("rollup-agrees", "a count is too high", with_view("rollup", lambda x: above(x["top_merchants"][0], "lower", "upper"))),
+    ("points", "a point is left out", with_view("series", lambda x: x["points"].pop(), included)),
+    ("points", "a wrong total", with_view("merchant", lambda x: above(x["points"][0], "events"), included)),
+    ("history", "a count above the truth", with_view("merchant", lambda x: above(x["points"][0], "count", "lower", "upper"), included)),
+    ("history", "a percentile above the truth", with_view("series", lambda x: above(
+        x["points"][-1]["regions"][0]["percentiles"][0], "value_us", "lower_us", "upper_us"), lambda x: x["points"] and x["points"][-1]["regions"])),
+    ("complete-only", "a partial answer", with_view("rollup", lambda x: x.update(status="partial"), strict=True)),
+    ("complete-only", "a complete range is refused", with_view("rollup", lambda x: None, strict=True, status=409)),
+    ("metrics", "a count is altered", with_scrape(rb"(magpie_merchant_events\{.*\} )", rb"\g<1>1")),
+    ("metrics", "a bound is left out", with_scrape(rb"magpie_region_latency_upper", b"#")),
+    ("metrics", "a fresh answer is withdrawn", with_scrape(rb"magpie_(?!window_end)", b"#")),
+    ("otlp-once", "a span is doubled", lambda r: {"replay": [*r["replay"], span_row(r)]}),
+    ("otlp-once", "a span is lost", lambda r: {"replay": without(r["replay"], span_row(r))}),
+    ("otlp-answers", "a rejection goes unreported", lambda r: {"exports": [{**saved_export(r), "rejected": 999}]}),
+    ("kafka", "a record is doubled", lambda r: {"replay": [*r["replay"], kafka_row(r)]}),
+    ("kafka", "a record is lost", lambda r: {"replay": without(r["replay"], kafka_row(r))}),
+    ("kafka", "a bad record goes uncounted", lambda r: {"kafka": kafka_row(r) and {**r["kafka"], "bad": r["kafka"]["bad"] + 1}}),
+    ("guarded", "a revoked token works", lambda r: {"intrusions": [("", "GET", "/v1/status", "revoked", 200)]}),
+    ("guarded", "a stranger is kept", lambda r: {"knocks": {"doctored": "kept"}}),
     ("fold", "a wrong total", lambda r: {"fold": [{**next(iter(r["fold"])), "events": -1}, *r["fold"][1:]]}),
     ("recovers", "a batch is never answered", lambda r: with_answer(r, True, status=503)),
     ("surface", "a page is missing", lambda r: {"surface": {"GET /doctored": (404, 200)}}),
@@ -149,7 +219,7 @@ DOCTORS = [
 def try_doctors(record):
     """For each lie that the record allows: whether its judge makes a complaint that it did not make before."""
     caught, before = {}, {}
-    for name, lie, doctor in DOCTORS:
+    for name, lie, doctor in (d for d in DOCTORS if d[0] in JUDGES):
         try:
             doctored = {**record, **doctor(record)}
         except StopIteration:

@@ -11,6 +11,7 @@ JUDGES = {}
 REFUSED = (400, 401, 403, 413)
 QUANTILES = {0.5: 500, 0.99: 990, 0.999: 999}
 GRACE_MS = 500
+JUDGED_APART = ("java-", "otlp-", "kafka:")  # Sources that get no receipt for each batch.
 CLOCK_SLACK_MS = 250  # Nodes follow the voters' time, which is near ours but not the same.
 
 
@@ -49,7 +50,7 @@ def receipted(record, batch):
 
 
 def refused(batch):
-    return not answers(batch, 200) and (batch["kind"] in ("bad", "torn") or bool(answers(batch, *REFUSED)))
+    return not answers(batch, 200) and (batch["kind"] in ("bad", "torn", "untimely") or bool(answers(batch, *REFUSED)))
 
 
 @derived("batches", "replay")
@@ -61,7 +62,7 @@ def ledger(record):
             promised.update(receipted(record, batch))
         elif not refused(batch):
             unknown.update(batch["events"])
-    return promised, unknown, Counter((row[:5], row[6]) for row in record["replay"] if not row[1].startswith("java-"))
+    return promised, unknown, Counter((row[:5], row[6]) for row in record["replay"] if not row[1].startswith(JUDGED_APART))
 
 
 @derived("replay")
@@ -107,6 +108,18 @@ def sightings(record):
                 window = windows.get(line) or windows.setdefault(line, json.loads(line)["window"])
                 seen.append((read["asked"] if read["kind"] == "window" else window, line, read["ended"], read["url"]))
     return seen
+
+
+@derived("reads", "streams")
+def progress(record):
+    seen = sorted((when, window) for window, _, when, _ in sightings(record))
+    return seen, [0, *accumulate((window for _, window in seen), max)]
+
+
+def known_at(record, when):
+    """The newest window that anyone had seen by then."""
+    seen, newest = progress(record)
+    return newest[bisect_right(seen, (when, 0))]
 
 
 @judge
@@ -164,9 +177,17 @@ def too_old(record):
         if batch["attempts"] and not refused(batch):
             sessions[batch["id"][:2]].append((batch["id"][2], min(a["began"] for a in batch["attempts"])))
     for batch in record["batches"]:
-        for answer in answers(batch, 409):  # The other reason, 15 minutes of silence, outlasts a run.
+        for answer in answers(batch, 409) * (batch["kind"] != "untimely"):  # 15 minutes of silence outlast a run.
             ahead = any(n >= batch["id"][2] + 1024 and sent < answer["ended"] for n, sent in sessions[batch["id"][:2]])
             yield unless(ahead, "too old too soon", batch["id"], answer)
+
+
+@judge
+def timed(record):
+    """A timed session that is not known gets 409 for a time that is over 15 minutes old, or a day ahead."""
+    for batch in record["batches"]:
+        if batch["kind"] == "untimely":
+            yield unless(not answers(batch, 200), "an untimely batch was saved", batch["id"])
 
 
 @judge
@@ -207,7 +228,7 @@ def refusal(record):
     present, excused = {e for e, _ in found}, {e for e, _ in promised} | set(unknown)
     for batch in record["batches"]:
         if batch["kind"] == "bad":
-            yield unless(not answers(batch, 200, 409), "a bad batch was not refused", batch["id"], batch["sent"])
+            yield unless(not answers(batch, 200, 409), "a bad batch was not refused", batch["id"], batch.get("sent"))
         elif batch["kind"] != "new-region" or answers(batch, 200):
             yield unless(not answers(batch, *REFUSED), "a good batch was refused", batch["id"], answers(batch, *REFUSED))
         if refused(batch):
@@ -229,7 +250,7 @@ def errors(record):
                 yield unless(right, "wrong error", batch["id"], batch.get("field"), answer)
     for read in record["reads"]:
         if read["kind"] in ("latest", "window", "range") and read["status"]:
-            yield unless(read["status"] in (200, 404, 429, 503), "wrong status", read)
+            yield unless(read["status"] in (200, 404, 429, 503, 409 if read["strict"] else 200), "wrong status", read)
 
 
 @judge
@@ -414,10 +435,8 @@ def in_order(record):
 @judge
 def never_back(record):
     """Once anyone has seen a window, no node calls it or an earlier one unpublished, or an earlier one the latest."""
-    seen = sorted((when, window) for window, _, when, _ in sightings(record))
-    newest = [0, *accumulate((window for _, window in seen), max)]
     for read in record["reads"]:
-        known = newest[bisect_right(seen, (read["began"], 0))]
+        known = known_at(record, read["began"])
         about = (known, {k: v for k, v in read.items() if k != "body"})
         if read["kind"] == "window" and read["status"] == 404:
             yield unless(read["asked"] > known, "404 for a published window", *about)
@@ -449,16 +468,6 @@ def placement(record):
 
 
 @judge
-def rollup(record):
-    """A rollup's totals are exact and its bounds hold, over the shards that its windows include."""
-    results = {result["window"]: result for result, _ in published(record)}
-    for read in {(r["asked"], r["body"]): r for r in record["reads"] if r["kind"] == "rollup" and r["status"] == 200}.values():
-        answer, (first, last) = json.loads(read["body"]), read["asked"]
-        windows = range(first, last + 1)
-        yield from all_cases({**answer, "window": windows}, truth_of(record, [results[w] for w in windows]))
-
-
-@judge
 def fold(record):
     """`magpie fold` gives a true result for each window of a file, in order."""
     if record["fold"]:
@@ -478,6 +487,17 @@ def recovers(record):
     for batch in record["batches"]:
         if batch["kind"] in ("valid", "new-region"):
             yield unless(answers(batch, 200, 409, *REFUSED), "never answered", batch["id"], batch["attempts"][-1:])
+
+
+@judge
+def guarded(record):
+    """Without a known token the answer is 401, without the scope 403, and without TLS none. Inner ports need a certificate."""
+    for url, method, path, scope, status in record["intrusions"]:
+        due = {"read": 403, "ingest": 403, "no TLS": 400}.get(scope, 401)
+        if status or scope == "no TLS":
+            yield unless(status in (0, due) or (".." in path and status in (400, 404)), "let in", url, method, path, scope, status)
+    for what, got in record["knocks"].items():
+        yield unless(got != "kept", "an inner port kept a stranger", what)
 
 
 @judge

@@ -9,7 +9,6 @@ import pickle
 import random
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
@@ -19,10 +18,14 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
+import changes  # noqa: F401 (it adds faults)
 import traffic
-from cluster import FAULTS, MAGPIE, PATIENCE, Cluster, Stuck, call
+from cluster import FAULTS, MAGPIE, PATIENCE, Cluster, Stuck
 from doctors import DOCTORS, try_doctors
 from judges import JUDGES, answers, verdicts
+from topic import Topic, find_jars
+from views import RANGES
+from wire import TOKENS, call, free_ports, knock
 
 HERE = Path(__file__).resolve().parent
 RUNS = {
@@ -34,7 +37,12 @@ RUNS = {
               "kill kill-two pause-publisher stop-all crash-all-wiped crash-all-damaged ancient last-copy-rotten cut-outgoing add-node clock-fast-crash-all"),
     "d": dict(nodes=5, spread=1, window_ms=1000, partial_after="3s", client=True, faults=
               "kill-two pause-all-but-one flap wiped old rotten last-copy-old crash-all cut-publisher clock-fast"),
+    "e": dict(nodes=5, spread=16, window_ms=1000, partial_after="1s", client=True, faults=
+              "drain-two replace-paused-voter twin at-close kill-two crash-all-old cut-publisher"),
+    "f": dict(nodes=4, spread=256, window_ms=2000, partial_after="2s", client=False, faults=
+              "drain-one replace-voter replace-dead-voter-crash-all twin at-close pause-two last-copy-old"),
 }
+PLAIN, KAFKA = "c", "be"  # The runs without TLS and tokens, and those with bridges.
 PAGES = ["/v1/status", "/-/healthy", "/-/ready", "/"]
 PLANNED = ["/metrics", "/openapi.json", "/v1/rollup", "/v1/traces"]
 UNJUDGED = {"faults": [], "unbuilt": set(), "verdicts": {}, "doctors": {}, "figures": {}, "unfinished": "the audit itself failed"}
@@ -43,17 +51,6 @@ CLIENT_SECONDS, CLIENT_RATE = 90, 2500
 
 def magpie(*arguments):
     return subprocess.run([MAGPIE, *map(str, arguments)], capture_output=True, timeout=5 * PATIENCE)
-
-
-def free_ports():
-    while True:
-        base = random.SystemRandom().randrange(10_000, 32_000)
-        try:
-            for port in range(base, base + 40):
-                socket.create_server(("127.0.0.1", port)).close()
-            return base
-        except OSError:
-            pass
 
 
 def fetch(cluster, url, path):
@@ -82,11 +79,34 @@ def check_pages(record, url, window):
             record["surface"][url + page] = (status, 200)
 
 
-def exercise(cluster, load, record, folder, faults):
+def revoke_a_token(cluster, record):
+    """It must first have worked on every node. The intruder goes on trying it."""
+    file = cluster.dir / "secrets/tokens.toml"
+    TOKENS["revoked"] = magpie("token", "add", "--file", file, "leaver", "read").stdout.decode().strip()
+    TOKENS["false"] = TOKENS["admin"][:-4] + TOKENS["read"][-4:]
+    cluster.until(lambda: all(call(url, "GET", "/v1/status", scope="revoked")[0] == 200 for url in cluster.urls()), "a new token")
+    record["surface"]["magpie token revoke"] = (magpie("token", "revoke", "--file", file, "leaver").returncode, 0)
+    time.sleep(5)
+
+
+def knock_on_inner_ports(cluster, record, folder):
+    """With no certificate, and with another cluster's. A node's own shows that the knock can tell the difference."""
+    magpie("secrets", "--dir", folder / "foreign", "n1=127.0.0.1")
+    own, foreign = ((f / "n1.pem", f / "n1.key") for f in (cluster.dir / "secrets", folder / "foreign"))
+    for node in cluster.nodes:
+        ports = list(map(int, cluster.ports(node).split(", ")[1:]))
+        for port in ports:
+            record["knocks"].update({(node, port, "no certificate"): knock(port), (node, port, "foreign"): knock(port, *foreign)})
+    record["surface"]["a node's certificate on a peer port"] = (knock(ports[0], *own), "kept")
+
+
+def exercise(cluster, load, topic, record, folder, faults):
     """Traffic and faults, until every sender has its answers."""
     url = cluster.urls()[0]
     regions = json.dumps({"regions": traffic.REGIONS, "limit": traffic.REGION_LIMIT})
     cluster.until(lambda: call(url, "PUT", "/v1/regions", regions)[0] == 200, "the regions")
+    if TOKENS:
+        revoke_a_token(cluster, record)
     cluster.settle()
     cluster.snapshot(cluster.ancient, "ancient")
     record["first"] = json.loads(fetch(cluster, url, f"/v1/windows?from=0&to={2**40}").splitlines()[0])["window"]
@@ -94,6 +114,8 @@ def exercise(cluster, load, record, folder, faults):
         [MAGPIE, "load", "--url", ",".join(cluster.urls()), "--csv", folder / "client.csv"],
         stdout=subprocess.PIPE, stderr=open(folder / "client.log", "w"))
     try:
+        if topic:
+            topic.start()
         load.start()
         for name in faults:
             cluster.wait(1, 3)
@@ -119,13 +141,15 @@ def exercise(cluster, load, record, folder, faults):
     deadline = time.time() + PATIENCE
     for sender in load.senders:
         sender.join(max(0, deadline - time.time()))
+    if topic:
+        topic.catch_up()
     time.sleep(4)  # The senders whose clocks are 3 s fast have written that far ahead.
     load.over.set()
     for thread in load.senders + load.readers:
         thread.join()
 
 
-def collect(cluster, record, folder):
+def collect(cluster, load, record, folder):
     """The last word: every result from every node, the whole replay, and what the commands say."""
     urls = [n["url"] for name, n in cluster.nodes.items() if cluster.alive(name)]
     first, last = record["first"], int(time.time() * 1000) // record["window_ms"]
@@ -133,12 +157,18 @@ def collect(cluster, record, folder):
         fetch(cluster, url, f"/v1/windows/{last}")
         body = fetch(cluster, url, f"/v1/windows?from={first}&to={last}")
         record["reads"].append({"url": url, "kind": "range", "asked": (first, last), "began": time.time(),
-                                "ended": time.time(), "status": 200, "body": body})
+                                "ended": time.time(), "status": 200, "body": body, "strict": False})
         record["results"] = {json.loads(line)["window"]: line for line in body.splitlines()}
         record["regions"][url] = json.loads(fetch(cluster, url, "/v1/regions"))
         check_pages(record, url, first)
+        for question in [("rollup", (first, last)), *load.questions]:
+            if question[1][1] <= last:
+                cluster.until(lambda: load.ask(url, *question)[0] == 200, f"{question} from {url}")
+    if TOKENS:
+        knock_on_inner_ports(cluster, record, folder)
     span = ("--url", urls[-1], "--from", first, "--to", last)
-    commands = [(("replay", *span), 0), (("verify", *span), 0), (("status", "--url", urls[0]), 0),
+    commands = [(("replay", *span), 0), (("verify", *span), 0), (("verify", "--rollup", *span), 0),
+                (("status", "--url", urls[0]), 0),
                 (("verify", "--url", urls[0], "--from", last + 10**6, "--to", last + 10**6), 1), (("replay",), 2)]
     if record["client"]:
         commands.append((("fold", folder / "client.csv", "--window", "20s", "--spread", record["spread"]), 0))
@@ -164,6 +194,9 @@ def figures(record):
         "batches with several receipts": sum(len(answers(b, 200)) > 1 for b in record["batches"]),
         "events in the replay": len(record["replay"]),
         "of them from the Java client": sum(row[1].startswith("java-") for row in record["replay"]),
+        "OTLP exports, and those with several 200s": f'{len(record["exports"])}, {sum(len(answers(e, 200)) > 1 for e in record["exports"])}',
+        "Kafka records, and blows to bridges": f'{len(t["committed"])}, {t["blows"]}' if (t := record["kafka"]) else "",
+        "answers for ranges": sum(r["kind"] in RANGES and r["status"] == 200 for r in record["reads"]),
         "reads": len(record["reads"]) + sum(map(len, record["streams"])),
         "results": len(results),
         "partial results": sum(r["status"] == "partial" for r in results),
@@ -177,20 +210,26 @@ def one_run(name, seed, folder, own_network, only_faults):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     plan, rng = RUNS[name], random.Random(f"{seed} {name}")
     record = {**plan, "faults": [], "batches": [], "reads": [], "streams": [], "alone": [], "replays": [], "fold": [],
-              "regions": {}, "surface": {}, "unbuilt": set(), "unfinished": None, "region_limit": traffic.REGION_LIMIT}
+              "regions": {}, "surface": {}, "exports": [], "intrusions": [], "knocks": {}, "kafka": None,
+              "unbuilt": set(), "unfinished": None, "region_limit": traffic.REGION_LIMIT}
     if plan["client"]:
         record["client"] = {"events": traffic.client_file(folder / "client.csv", rng, CLIENT_SECONDS, CLIENT_RATE)}
     cluster = Cluster(folder / "cluster", rng, record, own_network)
     faults = list(filter(cluster.can, (only_faults or plan["faults"]).split()))
     rng.shuffle(faults)
+    load = traffic.Traffic(cluster, record, f"{seed} {name}")
+    topic = Topic(cluster, load, folder) if name in KAFKA else None
     try:
-        cluster.start(*map(str, ["--nodes", plan["nodes"], "--base-port", free_ports(), "--spread", plan["spread"],
-                                 "--window", f"{plan['window_ms']}ms", "--partial-after", plan["partial_after"]]))
-        exercise(cluster, traffic.Traffic(cluster, record, f"{seed} {name}"), record, folder, faults)
-        collect(cluster, record, folder)
+        cluster.found(*map(str, ["--nodes", plan["nodes"], "--base-port", free_ports(40), "--spread", plan["spread"],
+                                 "--window", f"{plan['window_ms']}ms", "--partial-after", plan["partial_after"],
+                                 *["--secure"] * (name not in PLAIN)]))
+        exercise(cluster, load, topic, record, folder, faults)
+        collect(cluster, load, record, folder)
     except Stuck as stuck:
         record["unfinished"] = str(stuck)
     finally:
+        if topic:
+            topic.close()
         cluster.refresh()
         cluster.send(cluster.nodes, signal.SIGKILL)
         (folder / "record.pickle").write_bytes(pickle.dumps(record))
@@ -220,7 +259,7 @@ def report(seed, commit, seconds, runs):
         found = {n: run["verdicts"][name] for n, run in runs.items() if run["verdicts"]}
         cases, wrong = (sum(v[key] for v in found.values()) for key in ("cases", "wrong"))
         lies = len({lie for lie, caught in doctors if caught and lie.startswith(name + ":")})
-        unchecked = "not built yet" if name == "rollup" and "/v1/rollup" in unbuilt else "not checked"
+        unchecked = "not built yet" if name == "metrics" and "/metrics" in unbuilt else "not checked"
         promises.append([name, function.__doc__, "**broken**" if wrong else "kept" if cases else unchecked,
                          f"{cases:,}", wrong, f"{lies} of {sum(d[0] == name for d in DOCTORS)}"])
         trouble += [f"Run {n}, {name}: {example}" for n, v in found.items() for example in v["examples"][:3]]
@@ -233,6 +272,7 @@ def report(seed, commit, seconds, runs):
     if trouble:
         lines += ["## What went wrong", "", "```", *trouble, "```", ""]
     rows = [[key, *(RUNS[n][key] for n in runs)] for key in ("nodes", "spread", "window_ms", "partial_after")]
+    rows += [["TLS and tokens", *("no" if n in PLAIN else "yes" for n in runs)]]
     rows += [["faults, in order", *(", ".join(f["name"] for f in run["faults"]) for run in runs.values())]]
     keys = dict.fromkeys(key for run in runs.values() for key in run["figures"])
     rows += [[key, *(run["figures"].get(key, "") for run in runs.values())] for key in keys]
@@ -254,6 +294,8 @@ def main():
     subprocess.run([MAGPIE, "--version"], check=True, stdout=sys.stderr)
     commit = subprocess.check_output(["git", "describe", "--always", "--dirty"], cwd=HERE, text=True).strip()
     began, root = time.time(), Path(tempfile.mkdtemp(prefix=f"magpie-audit-{options.seed}-"))
+    if set(options.runs) & set(KAFKA):
+        find_jars(root)
     namespace = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
     own_network = bool(shutil.which("unshare")) and subprocess.run([*namespace, "nft", "list", "ruleset"]).returncode == 0
     print(f"Seed {options.seed}, in {root}." + ("" if own_network else " No partitions: they need root and nft."), file=sys.stderr)
@@ -267,7 +309,7 @@ def main():
         return UNJUDGED if done.returncode else judging.submit(judge_run, root / name).result()
 
     clusters = threading.Semaphore(2)
-    with ProcessPoolExecutor(4, multiprocessing.get_context("spawn")) as judging, ThreadPoolExecutor(4) as pool:
+    with ProcessPoolExecutor(4, multiprocessing.get_context("spawn")) as judging, ThreadPoolExecutor(len(RUNS)) as pool:
         runs = dict(zip(options.runs, pool.map(launch, options.runs)))
     text, well = report(options.seed, commit, time.time() - began, runs)
     options.report.write_text(text)

@@ -7,11 +7,13 @@ import io
 import itertools
 import json
 import random
-import socket
 import threading
 import time
+from contextlib import closing, suppress
+from urllib.parse import quote
 
-from cluster import call
+from spans import exporter
+from wire import TOKENS, bearer, call, connect
 
 AWKWARD = ["a,b", 'say "hi"', "two\nlines", "cr\rlf\r\n", " padded ", "\\", "é", "e\u0301", "\U0001f426" * 32,
            "x" * 128, "x" * 127 + "y", "\0", "nul\0a", "nul\0b", "\u2028", "\ufeff", "\uffff", "</script>",
@@ -23,6 +25,11 @@ BAD_EVENTS = [("latency_us", v) for v in (-1, 2**40, 2**64 + 5, "7", 7.0, None, 
     ("time_ms", v) for v in (2**53, -(2**53), 1.5, "now")] + [
     (f, v) for f in ("merchant", "region") for v in ("", "x" * 129, "é" * 65, "\ud800", 7, None)]
 BAD_HEADS = [("sequence", -1), ("sequence", 2**62), ("sequence", "1"), ("session", ""), ("source", "s" * 129)]
+GUARDED = [("POST", "/v1/events", "ingest")] * 4 + [("POST", "/v1/traces", "ingest")] + [
+    ("GET", path, "read") for path in ("/v1/windows/latest", "/v1/status", "/metrics", "/v1/stream", "/v1/merchants/hot",
+                                       "/v1/replay?from=0&to=0", "/v1/rollup?from=0&to=0", "/-/ready/../../v1/status")] + [
+    ("PUT", "/v1/nodes/n1/drain", "admin"), ("DELETE", "/v1/nodes/n1", "admin"), ("POST", "/v1/nodes/n1/give-up", "admin"),
+    ("PUT", "/v1/voters/n1?node=n4", "admin"), ("DELETE", "/v1/regions/rare", "admin")]
 
 
 def now_ms():
@@ -69,11 +76,13 @@ def client_file(path, rng, seconds, rate):
 
 
 class Traffic:
+    replays = 1  # How often a reader asks for one.
+
     def __init__(self, cluster, record, seed):
         self.cluster, self.record, self.seed = cluster, record, seed
         self.quiet, self.over = threading.Event(), threading.Event()  # No new batches; no more requests.
         self.senders, self.readers, self.watched, self.saved = [], [], set(), []
-        self.newest, self.bodies = None, {}
+        self.newest, self.bodies, self.questions = None, {}, []
 
     def spawn(self, threads, work, *arguments):
         rng = random.Random(f"{self.seed} {work.__name__} {arguments}")
@@ -86,17 +95,23 @@ class Traffic:
         names += [(f"api-{i // 2}", f"s{i}") for i in range(11)]
         for (source, session), skew in zip(names, itertools.cycle([0, 0, -3000, 0, 3000, 0, -3_600_000, 86_400_000])):
             self.spawn(self.senders, self.sender, source, session, skew)
-        for work in (self.repeater, self.vandal, self.region_maker, self.ties, self.leaper, self.walker, self.tearer):
+        for work in (self.repeater, self.vandal, self.region_maker, self.ties, self.leaper, self.walker, self.tearer, self.timed):
             self.spawn(self.senders, work)
+        if TOKENS:
+            self.spawn(self.senders, self.intruder)
+        for index in range(3):
+            self.spawn(self.senders, lambda rng, _: exporter(rng, self, draw), index)
         for index in range(4):
             self.spawn(self.senders, self.flood, index)
-        self.spawn(self.readers, self.listener, None)
         self.watch()
 
     def watch(self):
+        if not self.watched:
+            self.spawn(self.readers, self.listener, None)
+            self.spawn(self.readers, self.questioner)
         for url in set(self.cluster.urls()) - self.watched:
             self.watched.add(url)
-            for work in (self.poller, self.historian, self.listener):
+            for work in (self.poller, self.historian, self.analyst, self.listener):
                 self.spawn(self.readers, work, url)
 
     def batch(self, source, session, sequence, events, kind="valid"):
@@ -193,11 +208,33 @@ class Traffic:
                 return
             batch = self.batch("torn", "s", sequence, [draw(rng, now_ms(), "torn")], "torn")
             body = json.dumps(document(*batch["id"], batch["events"])).encode()
-            try:
-                with socket.create_connection(("127.0.0.1", int(rng.choice(self.cluster.urls()).split(":")[2])), 1) as s:
-                    s.sendall(b"POST /v1/events HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n" % len(body) + body[:-1])
-            except OSError:
-                pass
+            with suppress(OSError), closing(connect(rng.choice(self.cluster.urls()), 1)) as connection:
+                connection.request("POST", "/v1/events", body[:-1], {"Content-Length": len(body), **bearer("ingest")})
+
+    def timed(self, rng):
+        """Numbers its batches by the time. Some are too old or too new for a session that nobody knows."""
+        while not self.quiet.wait(rng.uniform(0.01, 1)):
+            events = [draw(rng, now_ms(), "clock") for _ in range(10)]
+            if rng.random() < 0.8:
+                self.deliver(rng, self.batch("clock", "timed:s", now_ms(), events))
+            else:
+                wrong = now_ms() + rng.choice([-20, 25 * 60]) * 60_000
+                self.deliver(rng, self.batch("clock", f"timed:{rng.getrandbits(64)}", wrong, events, "untimely"))
+
+    def intruder(self, rng):
+        """Sends, reads and rules with no token, a false or revoked one, the wrong scope, or no TLS."""
+        for sequence in itertools.count():
+            if self.quiet.wait(0.1):
+                return
+            batch = self.batch("intruder", "s", sequence, [draw(rng, now_ms(), "intruder")], "bad")
+            method, path, needed = rng.choice(GUARDED)
+            url, scope = rng.choice(self.cluster.urls()), rng.choice(["none", "false", "revoked", "no TLS", "read", "ingest"])
+            if scope == "no TLS":
+                url = url.replace("https", "http")
+            if scope != needed:
+                body = json.dumps(document(*batch["id"], batch["events"])) if method == "POST" else None
+                status = call(url, method, path, body, timeout=1, scope="admin" if scope == "no TLS" else scope)[0]
+                self.record["intrusions"].append((url, method, path, scope, status))
 
     def region_maker(self, rng):
         for sequence in itertools.count():
@@ -233,11 +270,11 @@ class Traffic:
             batch["sent"] = body[:5000]
             self.deliver(rng, batch, body=body, headers=headers)
 
-    def read(self, url, kind, path, asked=None, timeout=3):
-        began = time.time()
-        status, body, _ = call(url, "GET", path, timeout=timeout)
+    def read(self, url, kind, path, asked=None, timeout=3, strict=False):
+        began, option = time.time(), ("&" if "?" in path else "?") + "complete_only=true"
+        status, body, _ = call(url, "GET", path + option * strict, timeout=timeout)
         self.record["reads"].append({"url": url, "kind": kind, "asked": asked, "began": began, "ended": time.time(),
-                                     "status": status, "body": self.bodies.setdefault(body, body)})
+                                     "status": status, "body": self.bodies.setdefault(body, body), "strict": strict})
         return status, body
 
     def poller(self, rng, url):
@@ -254,7 +291,7 @@ class Traffic:
             if self.newest:
                 first = rng.choice([self.newest, rng.randint(self.record["first"], max(self.record["first"], self.newest))])
                 last = first + rng.randrange(4)
-                kind = rng.choices(["window", "range", "rollup", "replay"], [10, 5, 2, 1])[0]
+                kind = rng.choices(["window", "range", "rollup", "replay"], [10, 5, 2, self.replays])[0]
                 if kind == "window":
                     self.read(url, kind, f"/v1/windows/{first}", first)
                 else:
@@ -262,16 +299,44 @@ class Traffic:
                     path = "windows" if kind == "range" else kind
                     self.read(url, kind, f"/v1/{path}?from={first}&to={last}", (first, last))
 
+    def questioner(self, rng):
+        """Thinks of ranges, for all nodes to be asked again and again. Some reach past the first or the newest window."""
+        while not self.over.wait(2):
+            if self.newest:
+                last = self.newest + rng.choice([0, 0, 2, -rng.randrange(20)])
+                first = max(self.record["first"] - rng.choice([0, 2]), last - rng.choice([0, 3, 8, 12, 30, 80, 500]))
+                merchant = rng.choice(["hot", "m1", "m40", "f7", "tie-3", "nobody", *rng.sample(AWKWARD, 3), *self.listed(rng)])
+                kind, step = rng.choice(["rollup", "rollup", "series", "merchant"]), rng.choice([1, 5, 64])
+                self.questions.append((kind, (first, max(first, last), step, merchant)[:{"rollup": 2, "series": 3}.get(kind)]))
+
+    def listed(self, rng):
+        seen = max(self.record["streams"], key=len)
+        names = [m["merchant"] for m in json.loads(seen[-1]["body"])["top_merchants"]] if seen else []
+        return rng.sample(names, min(6, len(names)))
+
+    def ask(self, url, kind, asked, **options):
+        path = f"merchants/{quote(asked[3], safe='')}" if kind == "merchant" else kind
+        query = "&".join(f"{name}={value}" for name, value in zip(("from", "to", "step"), asked))
+        return self.read(url, kind, f"/v1/{path}?{query}", asked, 12, **options)
+
+    def analyst(self, rng, url):
+        while not self.over.wait(rng.uniform(0.1, 0.5)):
+            if self.questions:
+                self.ask(url, *rng.choice(self.questions[-rng.choice([2, 10**9]):]), strict=rng.random() < 0.25)
+                window = max(self.record["first"], self.newest - rng.randrange(-1, 5))
+                kind, path, asked = rng.choice([("latest", "/v1/windows/latest", None), ("metrics", "/metrics", None),
+                                                ("window", f"/v1/windows/{window}", window)])
+                self.read(url, kind, path, asked, strict=kind != "metrics")
+
     def listener(self, rng, home):
         """Follows the stream on one node, or with no home on one node after another."""
         seen = []
         self.record["streams"].append(seen)
         while not self.over.wait(0.2):
             url, leave = home or rng.choice(self.cluster.urls()), time.time() + rng.uniform(1, 60 if home else 5)
-            connection = http.client.HTTPConnection(url[len("http://"):], timeout=7)
-            try:
+            with suppress(OSError, http.client.HTTPException), closing(connect(url, 7)) as connection:
                 connection.request("GET", f"/v1/stream?from={self.record['first']}",
-                                   headers={"Last-Event-ID": str(seen[-1]["id"])} if seen else {})
+                                   headers={**bearer("read"), **({"Last-Event-ID": str(seen[-1]["id"])} if seen else {})})
                 answer, event = connection.getresponse(), {}
                 while answer.status == 200 and time.time() < leave and not self.over.is_set():
                     line = answer.readline()
@@ -284,7 +349,3 @@ class Traffic:
                             seen.append({"url": url, "id": int(event[b"id"]), "ended": time.time(),
                                          "body": self.bodies.setdefault(event[b"data"], event[b"data"])})
                         event = {}
-            except (OSError, http.client.HTTPException):
-                pass
-            finally:
-                connection.close()
