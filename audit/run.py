@@ -200,6 +200,7 @@ def figures(record):
         "reads": len(record["reads"]) + sum(map(len, record["streams"])),
         "results": len(results),
         "partial results": sum(r["status"] == "partial" for r in results),
+        "results with a second round": sum(r["fold"]["second_round"] for r in results),
         "inexact counts": sum(m["lower"] < m["upper"] for r in results for m in r["top_merchants"]),
         "inexact percentiles": sum(p["lower_us"] < p["upper_us"] for r in results for g in r["regions"] for p in g["percentiles"]),
     }

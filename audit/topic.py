@@ -29,7 +29,7 @@ group.initial.rebalance.delay.ms=0
 
 def find_jars(root):
     """Maven may need the network, so this comes before a run has its own."""
-    subprocess.run(["mvn", "-B", "-q", "-f", HERE / "pom.xml", "dependency:3.11.0:build-classpath",
+    subprocess.run(["mvn", "-B", "-q", "-f", HERE / "pom.xml", "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:build-classpath",
                     f"-Dmdep.outputFile={root / 'kafka.classpath'}"], check=True, stdout=2)
 
 
