@@ -91,3 +91,37 @@ machine, reading the keys and loading the engine took 0.6 s before the first por
 
 To see that `SecurityIT` can fail, I made the caller's certificate optional, once on Netty's ports and once
 on ZooKeeper's quorum and election ports. It failed both times.
+
+## Under attack
+
+A review then attacked three secured nodes on loopback, each with a heap of 1 GB. Nothing got past a
+token or a certificate. What gave way were the limits: they counted bytes on the wire, not what those cost.
+
+| Who | Did | Before | Now |
+|---|---|---|---|
+| Anyone | Sent 16 KiB of tiny headers, and never ended them | Each took a hundred bytes. The node ran out of memory after 1,792 connections, in 11 s | 64 headers and 8 KiB. It outlives 8,000 such connections |
+| Anyone | Asked for the dashboard's files, and never read | Filled the room for unread answers, so that real readers were cut off | Strangers have room of their own |
+| A reader | Stalled 64 replays of events with one long name | Each made all of a step's columns into batches, thirty times as large. Out of memory | Batches are made a few at a time; fewer replays on a small heap |
+| A reader or a sender | Took every connection | Nobody else got in | A scope gets three quarters |
+| A sender | Sent 400 gzipped exports of 16 KB | The next export waited 23 s, in the queue that readers use too. Hanging up made room for more | 4 s. Parsing has its own threads, and a queue bounded in length and time |
+| A sender | Exported while one log was slow | One waiting batch kept the whole export in memory, uncounted | Only that batch stays |
+| A web page | Pointed its name at a plain node on loopback | It was the same site, and could give a node up | `Host` must be local |
+
+Four more needed only a slip by the operator:
+
+- Under `umask 077`, `token revoke` wrote a file that only its caller could read. A node under another user
+  would warn, and keep the revoked token.
+- `api_certificate` could come from `ca`. Nodes do not check names, so any server of that authority could pose as one.
+- `setup` took the authority's files for those of a host called `ca`, and would have shipped the key.
+- `install.sh --no-systemd` let the caller's group read the node's key.
+
+Each has a test. My first one for unread answers passed on the old code, because its reader was too quick
+ever to need room.
+
+What held: tricks with paths and methods; a ticket from the client port shown to the inner ports; a node
+with the wrong name, which never saw the client's token; tokens in logs; `listen = "0.0.0.0"` without
+`[security]`.
+
+Two holes stay open, and both need a token. A connection with the largest head and a small body begun
+takes 45 KB, where the limit reckons with 32, so about 20,000 would fill 1 GB. And a sender can fill a
+log's sessions, which are kept as long as the events. The cure for both is a quota for each token.
