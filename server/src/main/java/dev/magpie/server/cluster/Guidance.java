@@ -14,13 +14,16 @@ import java.util.TreeMap;
  * @param drains by node, the number of its drain, until that is cancelled or the node is removed
  * @param weights by log, its load, where that differs from {@link #EVEN}
  * @param seats the voters, once they differ from those that founded the cluster
+ * @param handicaps by node, a weight that it is taken to carry besides its logs; may be negative
  */
 public record Guidance(
     long drainsBegun,
     SortedMap<String, Long> drains,
     SortedMap<String, Integer> weights,
-    List<Seat> seats) {
-  public static final Guidance NONE = new Guidance(0, new TreeMap<>(), new TreeMap<>(), List.of());
+    List<Seat> seats,
+    SortedMap<String, Integer> handicaps) {
+  public static final Guidance NONE =
+      new Guidance(0, new TreeMap<>(), new TreeMap<>(), List.of(), new TreeMap<>());
 
   /** The weight of a group with the mean load. */
   public static final int EVEN = 10;
@@ -29,6 +32,7 @@ public record Guidance(
     drains = Collections.unmodifiableSortedMap(new TreeMap<>(drains));
     weights = Collections.unmodifiableSortedMap(new TreeMap<>(weights));
     seats = List.copyOf(seats);
+    handicaps = Collections.unmodifiableSortedMap(new TreeMap<>(handicaps));
   }
 
   public boolean isDraining(String node) {
@@ -45,23 +49,31 @@ public record Guidance(
     }
     SortedMap<String, Long> more = new TreeMap<>(drains);
     more.put(node, drainsBegun + 1);
-    return new Guidance(drainsBegun + 1, more, weights, seats);
+    return new Guidance(drainsBegun + 1, more, weights, seats, handicaps);
   }
 
   public Guidance withoutDrainOf(String node) {
     SortedMap<String, Long> fewer = new TreeMap<>(drains);
     fewer.remove(node);
-    return new Guidance(drainsBegun, fewer, weights, seats);
+    return new Guidance(drainsBegun, fewer, weights, seats, handicaps);
   }
 
   public Guidance withWeights(Map<String, Integer> changed) {
     SortedMap<String, Integer> all = new TreeMap<>(weights);
     all.putAll(changed);
     all.values().removeIf(weight -> weight == EVEN);
-    return new Guidance(drainsBegun, drains, all, seats);
+    return new Guidance(drainsBegun, drains, all, seats, handicaps);
+  }
+
+  public int handicapOf(String node) {
+    return handicaps.getOrDefault(node, 0);
+  }
+
+  public Guidance withHandicaps(Map<String, Integer> all) {
+    return new Guidance(drainsBegun, drains, weights, seats, new TreeMap<>(all));
   }
 
   public Guidance withSeats(List<Seat> now) {
-    return new Guidance(drainsBegun, drains, weights, now);
+    return new Guidance(drainsBegun, drains, weights, now, handicaps);
   }
 }

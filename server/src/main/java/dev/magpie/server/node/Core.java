@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** All of a node's protocol logic, wired up and running. It does no I/O of its own. */
@@ -55,7 +56,8 @@ public final class Core {
       RegionRegistry regions,
       boolean ownsShards,
       Readiness readiness,
-      long resultsRetentionMs) {
+      long resultsRetentionMs,
+      DoubleSupplier machineBusy) {
     this.context = context;
     this.control = control;
     this.groupLoops = groupLoops;
@@ -69,7 +71,7 @@ public final class Core {
     SecondRound.serve(context, groups);
     Keeper.serveAsWitness(context);
     if (ownsShards) {
-      Weigher.start(context, control, groups::eventsOf);
+      Weigher.start(context, control, groups::eventsOf, machineBusy);
     }
     keeper = ownsShards ? new Keeper(context, control, logs, readiness, new Duties()) : null;
   }

@@ -1,5 +1,6 @@
 package dev.magpie.server.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.magpie.server.Context;
 import dev.magpie.server.api.ApiServer;
 import dev.magpie.server.cluster.Crowd;
@@ -24,6 +25,7 @@ import dev.magpie.server.time.ClusterClock;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -142,7 +144,8 @@ public final class Node implements AutoCloseable {
             member.regions(),
             config.has(Role.SHARD),
             config.standby(),
-            config.resultsRetentionMs());
+            config.resultsRetentionMs(),
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad);
     services.begin(new Services.Joined(member, storage, core));
     LOG.info("{} has joined, and listens at {}", config.id(), config.url());
     throw member.evicted().get();

@@ -45,7 +45,9 @@ final class Balance {
     Map<String, Load> machines = new HashMap<>();
     for (Member node : nodes) {
       Load machine = machines.computeIfAbsent(node.machine(), unused -> new Load());
-      bins.put(node.id(), new Bin(node, new Load(), machine, new Load()));
+      Load own = new Load();
+      own.weight = view.guidance().handicapOf(node.id());
+      bins.put(node.id(), new Bin(node, own, machine, new Load()));
     }
   }
 
@@ -87,7 +89,8 @@ final class Balance {
 
   private boolean isWorthMoving(String log, Bin to) {
     int machineRelief = placeOf(log).machine().weight - to.machine().weight - weightOf(log);
-    return relief(log, to) >= MARGIN || (to.own().weight == 0 && machineRelief >= MACHINE_MARGIN);
+    return relief(log, to) >= MARGIN
+        || (to.own().weight == 0 && relief(log, to) >= 0 && machineRelief >= MACHINE_MARGIN);
   }
 
   /** How much lighter the log's new node would be than its old one was. */

@@ -107,7 +107,11 @@ public final class Placement {
    * after its death are shared out. A claim that follows this order leaves the rest as they were.
    */
   private void chooseStandbys(Member owner, List<Member> others, Map<Member, List<String>> held) {
-    others.sort(Comparator.comparing(node -> weightOf(held.getOrDefault(node, List.of()))));
+    others.sort(
+        Comparator.comparing(
+            node ->
+                view.guidance().handicapOf(node.id())
+                    + weightOf(held.getOrDefault(node, List.of()))));
     for (String log : held.getOrDefault(owner, List.of())) {
       List<Member> left = new ArrayList<>(others);
       List<Member> chosen = new ArrayList<>();

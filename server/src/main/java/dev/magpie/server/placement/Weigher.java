@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -38,8 +39,10 @@ public final class Weigher {
 
   record AllCounts(Map<String, Counts> byNode) implements Canvass.Answers<Counts> {}
 
-  /** By group, the events that have come to this node since it started. */
-  record Counts(long atMs, List<Long> events) {}
+  /**
+   * By group, the events that have come to this node since it started; and how busy its machine is.
+   */
+  record Counts(long atMs, List<Long> events, double busy) {}
 
   private record Reading(long epoch, long atMs, long events) {}
 
@@ -57,6 +60,7 @@ public final class Weigher {
   private final Loop loop;
   private final int groups;
   private final Canvass<Counts> canvass;
+  private final Handicaps handicaps = new Handicaps();
   private final Map<Integer, Reading> readings = new HashMap<>();
   private final Map<Integer, Double> rates = new HashMap<>();
   // The weights as measured in the last rounds, if each of those heard of every group.
@@ -69,8 +73,14 @@ public final class Weigher {
     this.canvass = new Canvass<>(context.peers(), context.directory(), ASK_MS, Count::new);
   }
 
-  /** {@code events} counts what has come to this node for a group. */
-  public static void start(Context context, Loop loop, IntToLongFunction events) {
+  /**
+   * Starts at once.
+   *
+   * @param events counts what has come to this node for a group
+   * @param busy the share of the machine's processors in use since it was last asked
+   */
+  public static void start(
+      Context context, Loop loop, IntToLongFunction events, DoubleSupplier busy) {
     Weigher weigher = new Weigher(context, loop);
     context
         .peers()
@@ -80,7 +90,8 @@ public final class Weigher {
               Counts own =
                   new Counts(
                       loop.nowMs(),
-                      IntStream.range(0, weigher.groups).mapToLong(events).boxed().toList());
+                      IntStream.range(0, weigher.groups).mapToLong(events).boxed().toList(),
+                      busy.getAsDouble());
               return weigher
                   .canvass
                   .answer(context.self(), own, count.others())
@@ -110,8 +121,24 @@ public final class Weigher {
             }
           }
           judge();
+          relieve(replies);
         },
         impossible -> {});
+  }
+
+  private void relieve(Map<String, Counts> replies) {
+    Map<String, Double> busy = new HashMap<>();
+    replies.forEach((node, counts) -> busy.put(node, counts.busy()));
+    busy.values().removeIf(share -> !(share >= 0));
+    ClusterView view = context.directory().view();
+    Map<String, Integer> now = handicaps.judge(view, busy);
+    if (!now.equals(view.guidance().handicaps())) {
+      LOG.info(
+          "Machines differ in their room; new handicaps, where {} is a log: {}",
+          Guidance.EVEN,
+          now);
+      context.directory().amend(guidance -> guidance.withHandicaps(now));
+    }
   }
 
   private void note(int group, Reading now) {

@@ -55,9 +55,29 @@ class CrowdScenariosTest {
         .allMatch(host -> Objects.requireNonNull(host.core()).feed().latest() >= latest);
   }
 
+  @Test
+  void slowMachinesShedLogsToFastOnesUntilNoneIsNearlyFullAndThenAllStaysPut() {
+    Layout layout = new Layout(2000, 23, 23, 23);
+    Simulation world = settled(3, planOf(6, layout));
+    world.hosts.forEach(host -> host.busyPerLog = 0.2);
+    long claims = world.metadata.claims();
+    assertCompleteFor(world, 60_000, PROMPT_MS);
+    assertThat(world.metadata.claims()).as("moves while all are equally full").isEqualTo(claims);
+
+    world.hosts.forEach(host -> host.busyPerLog = host.index < 2 ? 0.3 : 0.1);
+    assertCompleteFor(world, 100_000, FRESH_MS);
+    assertThat(world.hosts).allMatch(host -> host.busyPerLog * world.logsServedBy(host) < 0.68);
+    claims = world.metadata.claims();
+    assertCompleteFor(world, 60_000, PROMPT_MS);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
   /** A log for every second node, so that the folds grow with the cluster too. */
   private static Plan planOf(int nodes) {
-    Layout layout = new Layout(2000, nodes / 2, nodes / 2, nodes / 2);
+    return planOf(nodes, new Layout(2000, nodes / 2, nodes / 2, nodes / 2));
+  }
+
+  private static Plan planOf(int nodes, Layout layout) {
     return new Plan(
         nodes, nodes, new ClusterSettings(layout, "auto", "auto", 500, 8000, 60_000), 600_000);
   }

@@ -21,6 +21,8 @@ final class Host {
   /** Its folds never end, while all else works. */
   boolean computeHangs;
 
+  // The share of its processors that it reports in use for each of its logs.
+  double busyPerLog;
   long cpuDelayMs;
   long logDelayMs;
   long clockErrorMs;

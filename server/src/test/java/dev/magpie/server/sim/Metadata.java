@@ -82,7 +82,10 @@ final class Metadata {
   /** Cancels all drains, also those that are still on their way, and makes the weights even. */
   void endGuidance() {
     takesDrains = false;
-    amend(old -> new Guidance(old.drainsBegun(), new TreeMap<>(), new TreeMap<>(), List.of()));
+    amend(
+        old ->
+            new Guidance(
+                old.drainsBegun(), new TreeMap<>(), new TreeMap<>(), List.of(), new TreeMap<>()));
   }
 
   private void changed() {

@@ -143,7 +143,8 @@ final class Simulation {
             regions,
             life.host.member.has(Role.SHARD),
             plan.readiness(),
-            plan.resultsRetentionMs());
+            plan.resultsRetentionMs(),
+            () -> Math.min(1, life.host.busyPerLog * logsServedBy(life.host)));
   }
 
   /** Hands the node's logs over as {@code Node} does, ends it, and then runs the task. */
