@@ -4,6 +4,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.fold.Folder.Errand;
 import dev.magpie.server.placement.Placement;
 import dev.magpie.server.runtime.Loop;
@@ -29,8 +30,16 @@ public final class Gathering {
   /** How long a node may hold a request before it replies with what it has. */
   private static final long WAIT_MS = 300;
 
-  /** After this a request is repeated, by another way every other time. Its reply still counts. */
-  private static final long OVERDUE_MS = WAIT_MS + 500;
+  /**
+   * With relays, since the root would have to ask for each group that misses the wait by itself.
+   */
+  private static final long RELAYED_WAIT_MS = 600;
+
+  /**
+   * This long after the wait, a request is repeated, by another way every other time. Its reply
+   * still counts.
+   */
+  private static final long REPLY_MS = 500;
 
   private static final long TIMEOUT_MS = 10_000;
   private static final long RETRY_PAUSE_MS = 30;
@@ -48,6 +57,7 @@ public final class Gathering {
   private final Context context;
   private final Loop loop;
   private final long window;
+  private final long waitMs;
   private final Consumer<List<Integer>> onArrival;
   private final Map<Integer, Search> missing = new TreeMap<>();
   private final List<WindowPart> parts = new ArrayList<>();
@@ -62,9 +72,16 @@ public final class Gathering {
     this.context = context;
     this.loop = loop;
     this.window = window;
+    long owners =
+        context.directory().view().owners().values().stream()
+            .map(Ownership::owner)
+            .distinct()
+            .count();
+    boolean relayed = owners > Folder.FAN_IN + 1;
+    this.waitMs = relayed ? RELAYED_WAIT_MS : WAIT_MS;
     this.beganMs = loop.nowMs();
     this.onArrival = onArrival;
-    this.hedge = new Hedge(context, loop, window, this::accept);
+    this.hedge = new Hedge(context, loop, window, relayed ? waitMs : 0, this::accept);
     for (int group = 0; group < context.layout().groups(); group++) {
       missing.put(group, new Search());
     }
@@ -116,7 +133,7 @@ public final class Gathering {
             roundabout.add(group);
           }
           search.epoch = epoch;
-          search.nextAskMs = loop.nowMs() + OVERDUE_MS;
+          search.nextAskMs = loop.nowMs() + waitMs + REPLY_MS;
           search.asks++;
         });
     Folder.errandsFor(direct, view).forEach(this::send);
@@ -152,7 +169,7 @@ public final class Gathering {
   private void send(Errand errand) {
     long sentMs = loop.nowMs();
     loop.after(
-        Folder.fetch(context, errand, window, WAIT_MS, TIMEOUT_MS)
+        Folder.fetch(context, errand, window, waitMs, TIMEOUT_MS)
             .thenApplyAsync(Folder.Fetched::decode, context.compute()),
         part -> {
           askAgainSoon(errand, sentMs, true);
@@ -164,7 +181,7 @@ public final class Gathering {
   private void askAgainSoon(Errand errand, long sentMs, boolean answered) {
     for (int group : errand.groups()) {
       Search search = missing.get(group);
-      if (search != null && search.nextAskMs <= sentMs + OVERDUE_MS) {
+      if (search != null && search.nextAskMs <= sentMs + waitMs + REPLY_MS) {
         search.nextAskMs = sentMs + RETRY_PAUSE_MS;
         if (answered) {
           search.unanswered = 0;

@@ -29,14 +29,17 @@ final class Hedge {
   private final long window;
   private final Consumer<WindowPart> onPart;
   private final long beganMs;
+  private final long heldMs;
   private final Map<Integer, Long> nextAskMs = new HashMap<>();
   private long lateFromMs = Long.MAX_VALUE;
 
-  Hedge(Context context, Loop loop, long window, Consumer<WindowPart> onPart) {
+  /** {@code heldMs} is how long a relay may hold parts that are ready, which are then not late. */
+  Hedge(Context context, Loop loop, long window, long heldMs, Consumer<WindowPart> onPart) {
     this.context = context;
     this.loop = loop;
     this.window = window;
     this.onPart = onPart;
+    this.heldMs = heldMs;
     this.beganMs = loop.nowMs();
   }
 
@@ -44,13 +47,14 @@ final class Hedge {
   void pursue(Set<Integer> missing) {
     long nowMs = loop.nowMs();
     if (lateFromMs == Long.MAX_VALUE && 2 * missing.size() <= context.layout().groups()) {
-      lateFromMs = nowMs + (nowMs - beganMs) + SLACK_MS;
+      lateFromMs = Math.max(nowMs + (nowMs - beganMs), beganMs + heldMs) + SLACK_MS;
     }
     List<Integer> due =
         missing.stream()
             .filter(group -> nowMs >= nextAskMs.getOrDefault(group, lateFromMs))
             .toList();
-    if (due.isEmpty()) {
+    // Many late parts mean a busy cluster, which a replay of each would make busier.
+    if (due.isEmpty() || missing.size() > 2 * Folder.FAN_IN) {
       return;
     }
     Placement placement = Placement.of(context);
