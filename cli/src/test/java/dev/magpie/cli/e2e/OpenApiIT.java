@@ -4,6 +4,7 @@ import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.BatchId;
@@ -12,12 +13,14 @@ import dev.magpie.protocol.Pem;
 import dev.magpie.server.security.Scope;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,7 @@ class OpenApiIT {
       caller.call(200, "GET", "/metrics");
       rig.cluster.start();
 
+      aWrongAnswerWouldBeNoticed(caller.contract);
       strangers(caller);
       long window = writes(rig, caller);
       rig.awaitPublished(window + 2);
@@ -45,6 +49,20 @@ class OpenApiIT {
       assertThat(caller.contract.succeeded)
           .containsExactlyInAnyOrderElementsOf(
               caller.contract.operations.stream().map(Contract.Operation::id).toList());
+    }
+  }
+
+  private static void aWrongAnswerWouldBeNoticed(Contract contract) {
+    Contract.Operation save = contract.find("POST", URI.create("/v1/events"));
+    HttpHeaders json =
+        HttpHeaders.of(Map.of("Content-Type", List.of("application/json")), (name, value) -> true);
+    for (String wrong :
+        List.of(
+            "{'saved':1}",
+            "{'saved':1,'redated':[],'new':1}",
+            "{'saved':1,'redated':[{'index':0,'window':'7'}]}")) {
+      assertThatThrownBy(() -> contract.checkAnswer(save, 200, json, wrong.replace('\'', '"')))
+          .isInstanceOf(AssertionError.class);
     }
   }
 
@@ -69,10 +87,10 @@ class OpenApiIT {
     String unnamedSpan = "{\"resourceSpans\":[{\"scopeSpans\":[{\"spans\":[{\"kind\":2}]}]}]}";
     assertThat(caller.call(200, "POST", "/v1/traces", unnamedSpan)).contains("rejectedSpans");
     caller.call(400, "POST", "/v1/traces", "[");
-    caller.call(200, "PUT", "/v1/regions", "{\"regions\":[\"eu\",\"us\"]}");
+    eventually(() -> caller.call(200, "PUT", "/v1/regions", "{\"regions\":[\"eu\",\"us\"]}"));
     caller.call(400, "PUT", "/v1/regions", "{}");
     caller.call(200, "DELETE", "/v1/regions/us");
-    caller.call(404, "DELETE", "/v1/regions/us");
+    caller.until(404, "DELETE", "/v1/regions/us");
     return rig.now();
   }
 

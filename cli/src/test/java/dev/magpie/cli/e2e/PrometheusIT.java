@@ -48,6 +48,7 @@ class PrometheusIT {
     Cli.ok(new ProcessBuilder("promtool", "test", "rules", tests.toString()));
     Set<String> alerts = find("(?<=- alert: )\\w+", Prometheus.SHIPPED.resolve("alerts.yml"));
     assertThat(find("(?<=- alertname: )\\w+", tests)).isEqualTo(alerts);
+    assertThat(find("(?<=### )Magpie\\w+", Path.of("../docs/operations.md"))).isEqualTo(alerts);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.magpie.server.cluster.Documents.Document;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -34,6 +35,11 @@ final class LedgerIds {
    */
   record Counter(long next, List<String> logs, Map<String, Long> runs) {
     static final Counter FIRST = new Counter(1, List.of(), Map.of());
+
+    Counter {
+      // Version 0.1.0 stored no runs.
+      runs = Objects.requireNonNullElse(runs, Map.of());
+    }
 
     static Counter parse(Document document) {
       return document.version() == Documents.ABSENT
