@@ -41,6 +41,9 @@ This one stayed a documented limit for longer, because ZooKeeper's quorum protoc
   A roster in memory alone is forgotten if the two others restart and hear only the old process.
 - **Nearly missed:** two runs of one *leader* could share an epoch, since promises named only its number.
 - **Test:** `TwinVoterTest`, which failed first, and four cases in `GuardTest`.
+- **Then the audit found** that the old process could take its id back, old disk and all, if the
+  replacement was paused for as long as a session lasts. Nothing was lost, but the replacement exited.
+  Each start now signs a record that outlives its session (`MetadataTest`).
 
 ## Two more ways for a takeover to go wrong
 

@@ -220,7 +220,8 @@ final class Standby {
   private boolean shouldPrepare(Ward ward, Member owner) {
     return switch (readiness) {
       case REPLAY -> false;
-      case EARLY -> watchedMs - ward.attendedMs >= patienceFor(owner) / 2;
+      // On a saturated machine a replay would only deepen the delay that looks like silence.
+      case EARLY -> isCalm() && watchedMs - ward.attendedMs >= patienceFor(owner) / 2;
       case FOLLOW -> true;
     };
   }

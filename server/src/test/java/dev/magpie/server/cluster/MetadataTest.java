@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -211,6 +213,21 @@ class MetadataTest {
           return view.present().contains("n") && first.equals(view.members().get("n"));
         });
     assertThat(old.evicted()).isNotDone();
+  }
+
+  @Test
+  void aRunStopsForAReplacementThatHasMerelyFallenSilent() throws Exception {
+    Metadata old = unreachableRun("n");
+    // All that is left of a replacement once its session has ended.
+    try (ZooKeeper client =
+        new ZooKeeper("127.0.0.1:" + voter.config.ports().metadata(), 10_000, event -> {})) {
+      client.multi(
+          List.of(
+              Op.setData("/magpie/starts/n", "another run".getBytes(UTF_8), -1),
+              Op.delete("/magpie/view/present/n", -1)));
+    }
+
+    await("the first run gives up", old.evicted()::isDone);
   }
 
   /** It gives an address at which nobody listens. */

@@ -134,6 +134,7 @@ public final class Metadata implements AutoCloseable {
   @Override
   public void close() {
     tender.interrupt();
+    presence.leave();
     watcher.close();
     store.close();
   }
@@ -149,6 +150,7 @@ public final class Metadata implements AutoCloseable {
               StoredDirectory.MEMBERS,
               StoredDirectory.PRESENT,
               StoredDirectory.OWNERS,
+              Presence.STARTS,
               StoredDocuments.FOLDER)) {
         store.makeFolder(folder).get();
       }

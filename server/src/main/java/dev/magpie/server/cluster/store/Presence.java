@@ -1,5 +1,6 @@
 package dev.magpie.server.cluster.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Json;
@@ -20,12 +21,20 @@ import java.util.concurrent.ExecutionException;
  * <p>Only a starting run takes the entry from a silent writer. If a running one did too, twins that
  * cannot reach each other would take it in turns for ever. It waits instead: the entry of a dead
  * twin ends with its session, so one that stays has a living writer.
+ *
+ * <p>The entry of a paused replacement ends too. So each run also signs a record that stays, and a
+ * run that finds a later signature there has been replaced for good.
  */
 final class Presence {
+  static final String STARTS = "starts";
+
   private static final long ASK_MS = 1000;
   private static final long LOOK_MS = 250;
   // An election among the voters gives a dead session one more term.
   private static final long ALIVE_NANOS = MILLISECONDS.toNanos(3L * Store.SESSION_MS);
+
+  // A twin that is stopped so soon was a mistake, and replaces nobody.
+  private static final long MISTAKE_NANOS = MILLISECONDS.toNanos(60_000);
 
   /** One run of a node, and the session with which it wrote this. */
   record Run(String token, String peerAddress, long session) {}
@@ -43,7 +52,9 @@ final class Presence {
   private final Peers peers;
   private final Endpoint self;
   private final String token = UUID.randomUUID().toString();
-  private boolean hasHeld;
+  private final long startNanos = System.nanoTime();
+  // The version of the record that this run signed.
+  private volatile int signed = Documents.ABSENT;
 
   Presence(Store store, Peers peers, Endpoint self) {
     this.store = store;
@@ -66,7 +77,9 @@ final class Presence {
       if (entry.version() != Documents.ABSENT) {
         Run holder = Json.read(entry.bytes(), Run.class);
         if (holder.equals(ours)) {
-          hasHeld = true;
+          if (!hasHeld()) {
+            sign();
+          }
           return untouched;
         }
         if (!holder.token().equals(token)) {
@@ -78,14 +91,49 @@ final class Presence {
             throw new JoinRefused(
                 "another node with the id " + self.id() + " is running at " + holder.peerAddress());
           }
-          if (hasHeld) {
+          if (hasHeld()) {
             Thread.sleep(LOOK_MS);
             continue;
           }
         }
       }
+      if (hasHeld() && isReplaced()) {
+        throw new JoinRefused("another node has started with the id " + self.id() + " since");
+      }
       store.occupy(path, Json.toBytes(ours), entry.version()).get();
     }
+  }
+
+  /** Call before a clean stop. */
+  void leave() {
+    if (hasHeld() && System.nanoTime() - startNanos < MISTAKE_NANOS && store.connected()) {
+      store
+          .write(recordPath(), new byte[0], signed)
+          .exceptionally(failure -> false)
+          .completeOnTimeout(false, LOOK_MS, MILLISECONDS)
+          .join();
+    }
+  }
+
+  private boolean hasHeld() {
+    return signed != Documents.ABSENT;
+  }
+
+  private void sign() throws ExecutionException, InterruptedException {
+    int version;
+    do {
+      version = store.read(recordPath()).get().version();
+    } while (!store.write(recordPath(), token.getBytes(UTF_8), version).get());
+    signed = version + 1;
+  }
+
+  private boolean isReplaced() throws ExecutionException, InterruptedException {
+    Document record = store.readLatest(recordPath()).get();
+    return record.version() > signed && record.bytes().length > 0;
+  }
+
+  private String recordPath() {
+    return STARTS + "/" + self.id();
   }
 
   private boolean stillRuns(Run run) {
