@@ -3,7 +3,12 @@ package dev.magpie.server.log;
 /**
  * A writer's word on how far its log is durable.
  *
+ * @param writer tells this writer from the log's others
  * @param end the entries below this index are
  * @param segment names where the writer was putting entries
  */
-public record Mark(long end, long segment) {}
+public record Mark(long writer, long end, long segment) {
+  public boolean isBehind(Mark other) {
+    return writer == other.writer && end < other.end;
+  }
+}

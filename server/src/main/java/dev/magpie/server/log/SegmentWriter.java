@@ -77,7 +77,7 @@ final class SegmentWriter implements LogWriter {
     this.reported = start;
     this.maxAge = context.settings().segmentAge().apply(log);
     this.current = new Open(segment, ledger);
-    this.mark = new Mark(start, segment.ledger());
+    this.mark = new Mark(segment.ledger(), start, segment.ledger());
     this.hasRoom = ledger.hasRoom();
     this.copies = ledger.reachedMembers();
     this.ticker =
@@ -155,7 +155,7 @@ final class SegmentWriter implements LogWriter {
       pending.remove().durable().complete(null);
       ticksWithoutProgress = 0;
     }
-    mark = new Mark(reported, current.segment().ledger());
+    mark = new Mark(mark.writer(), reported, current.segment().ledger());
     if (current.ledger().isFenced() || (next != null && next.ledger().isFenced())) {
       fail("was taken over");
     }

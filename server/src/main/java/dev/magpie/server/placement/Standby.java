@@ -327,7 +327,7 @@ final class Standby {
       }
       if (ward != null
           && state.mark() != null
-          && (ward.mark == null || state.mark().end() >= ward.mark.end())) {
+          && (ward.mark == null || !state.mark().isBehind(ward.mark))) {
         ward.mark = state.mark();
         if (ward.rank == 0) {
           context.logs().expectReads(state.log(), state.mark());

@@ -2,6 +2,7 @@ package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.log.Mark;
 import dev.magpie.server.placement.Demand;
 import dev.magpie.server.placement.Tenure;
 import java.util.concurrent.CancellationException;
@@ -25,6 +26,7 @@ final class Follower {
   // Each replay continues the one before. After a failure, the next starts afresh.
   private CompletableFuture<GroupState.@Nullable Replayer> last =
       CompletableFuture.completedFuture(null);
+  private long writer;
   private volatile @Nullable Tenure tenure;
   private volatile @Nullable Wish wish;
 
@@ -35,10 +37,15 @@ final class Follower {
     this.published = published;
   }
 
-  /** Replays the entries below this index, unless it is still busy with earlier ones. */
-  synchronized CompletableFuture<?> catchUp(long end) {
-    if (last.isDone() && end > 0) {
-      last = extend(end, true).thenApply(this::grantWish);
+  /** Replays the entries below the mark, unless it is still busy with earlier ones. */
+  synchronized CompletableFuture<?> catchUp(Mark mark) {
+    if (last.isDone() && mark.end() > 0) {
+      if (mark.writer() != writer) {
+        // An operator may have given up the log's end, and the new writer put other entries there.
+        last = CompletableFuture.completedFuture(null);
+        writer = mark.writer();
+      }
+      last = extend(mark.end(), true).thenApply(this::grantWish);
     }
     return last;
   }

@@ -91,7 +91,7 @@ public final class Groups {
 
   /** Replays a group that this node may soon run, as far as the mark. Call on the loop. */
   public CompletableFuture<?> catchUp(int group, Mark mark) {
-    return followerOf(group).catchUp(mark.end());
+    return followerOf(group).catchUp(mark);
   }
 
   private Follower followerOf(int group) {

@@ -31,6 +31,7 @@ final class Logs {
 
   private final Scheduler scheduler;
   private final Model model;
+  private long writers;
   private final Map<String, Log> logs = new HashMap<>();
 
   Logs(Scheduler scheduler, Model model) {
@@ -174,6 +175,7 @@ final class Logs {
     private final long start;
     private final Queue<byte[]> onOneCopy = new ArrayDeque<>();
     private final Queue<CompletableFuture<Void>> untold = new ArrayDeque<>();
+    private final long number = ++writers;
     private long toldBelow;
     private boolean fenced;
     private boolean failed;
@@ -243,7 +245,7 @@ final class Logs {
 
     @Override
     public Mark mark() {
-      return new Mark(toldBelow, start);
+      return new Mark(number, toldBelow, start);
     }
 
     @Override

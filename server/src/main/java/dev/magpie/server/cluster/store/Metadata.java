@@ -150,7 +150,6 @@ public final class Metadata implements AutoCloseable {
               StoredDirectory.MEMBERS,
               StoredDirectory.PRESENT,
               StoredDirectory.OWNERS,
-              Presence.STARTS,
               StoredDocuments.FOLDER)) {
         store.makeFolder(folder).get();
       }

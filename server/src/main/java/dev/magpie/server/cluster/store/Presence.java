@@ -26,7 +26,7 @@ import java.util.concurrent.ExecutionException;
  * run that finds a later signature there has been replaced for good.
  */
 final class Presence {
-  static final String STARTS = "starts";
+  private static final String STARTS = "starts";
 
   private static final long ASK_MS = 1000;
   private static final long LOOK_MS = 250;
@@ -120,6 +120,7 @@ final class Presence {
   }
 
   private void sign() throws ExecutionException, InterruptedException {
+    store.makeFolder(STARTS).get();
     int version;
     do {
       version = store.read(recordPath()).get().version();
