@@ -9,7 +9,11 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.ShardTable;
 import dev.magpie.summary.Stage;
+import dev.magpie.summary.counter.Ceilings;
+import dev.magpie.summary.counter.Recount;
+import dev.magpie.summary.counter.Shortlist;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -39,6 +43,7 @@ public final class Rehearsal {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final BatchBuilder builder = new BatchBuilder();
+  private final List<ShardTable> tables = new ArrayList<>();
 
   private Rehearsal() {}
 
@@ -47,7 +52,23 @@ public final class Rehearsal {
     Rehearsal rehearsal = new Rehearsal();
     List<WindowPart> parts =
         IntStream.range(0, LAYOUT.groups()).mapToObj(rehearsal::playGroup).toList();
-    return WindowPart.fold(parts, FOLD, Stage.ROOT);
+    WindowPart root = WindowPart.fold(parts, FOLD, Stage.ROOT);
+    for (int fold = 0; fold < FOLDS; fold++) {
+      rehearsal.playSecondRound(root.summaries());
+    }
+    return root;
+  }
+
+  /** A real one is rare, so it would always run cold, and miss its deadline. */
+  private void playSecondRound(Contribution root) {
+    Ceilings atNode = new Ceilings(LAYOUT.columns());
+    tables.forEach(table -> table.addTo(atNode));
+    Ceilings atRoot = new Ceilings(LAYOUT.columns());
+    atRoot.add(atNode.toBytes());
+    Shortlist shortlist = atRoot.shortlist(2, Contribution.MERGE_KEEP);
+    int[] cells = shortlist.cells();
+    Recount recount = Recount.merge(tables.stream().map(table -> table.recount(cells)).toList());
+    root.narrowed(shortlist, Recount.fromBytes(recount.toBytes()));
   }
 
   private WindowPart playGroup(int group) {
@@ -69,6 +90,7 @@ public final class Rehearsal {
     for (int fold = 1; fold < FOLDS; fold++) {
       sent(recorder.seal());
     }
+    tables.addAll(recorder.tables());
     return sent(recorder.seal());
   }
 

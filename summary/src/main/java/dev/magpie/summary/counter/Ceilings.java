@@ -22,10 +22,13 @@ public final class Ceilings {
   private final int cellsPerColumn;
   private final long[] floors;
   private final long[] excesses;
+  // Within one addition, 1 + the entry with the highest count in each cell. Otherwise zeros.
+  private final int[] heaviest;
   private long total;
 
   public Ceilings(int columns) {
     cellsPerColumn = cellsPerColumn(columns);
+    heaviest = new int[cellsPerColumn];
     floors = new long[columns];
     excesses = new long[columns * cellsPerColumn];
   }
@@ -33,19 +36,20 @@ public final class Ceilings {
   /** Adds a stream that is disjoint from those before, and has keys of this column only. */
   public void add(CounterTable table, int column) {
     long floor = table.floor();
-    // Sorted by cell and then by entry, which takes far less memory than a maximum for each cell.
-    long[] places = new long[table.size()];
-    Arrays.setAll(
-        places,
-        entry -> (long) cellOf(table.hash(entry), column, cellsPerColumn) << Integer.SIZE | entry);
-    Arrays.sort(places);
-    for (int next = 0; next < places.length; ) {
-      int cell = (int) (places[next] >>> Integer.SIZE);
-      long highest = floor;
-      while (next < places.length && places[next] >>> Integer.SIZE == cell) {
-        highest = Math.max(highest, table.upper((int) places[next++]));
+    int firstCell = column * cellsPerColumn;
+    int[] cells = new int[table.size()];
+    for (int entry = 0; entry < cells.length; entry++) {
+      int cell = cellOf(table.hash(entry), cellsPerColumn);
+      cells[entry] = cell;
+      if (heaviest[cell] == 0 || table.upper(entry) > table.upper(heaviest[cell] - 1)) {
+        heaviest[cell] = entry + 1;
       }
-      excesses[cell] += highest - floor;
+    }
+    for (int entry = 0; entry < cells.length; entry++) {
+      if (heaviest[cells[entry]] == entry + 1) {
+        heaviest[cells[entry]] = 0;
+        excesses[firstCell + cells[entry]] += Math.max(0, table.upper(entry) - floor);
+      }
     }
     floors[column] += floor;
     total += table.total();
@@ -80,32 +84,40 @@ public final class Ceilings {
 
   /** The highest cells that reach {@code count}, {@code limit} of them at most. */
   public Shortlist shortlist(long count, int limit) {
-    int[] reaching =
-        IntStream.range(0, excesses.length)
-            .filter(cell -> excesses[cell] > 0 && ceilingOf(cell) >= count)
-            .toArray();
-    long[] ceilings = Arrays.stream(reaching).mapToLong(this::ceilingOf).toArray();
-    Cut cut = new Cut(ceilings.length, i -> ceilings[i], limit);
-    int[] chosen = Arrays.stream(reaching).filter(cell -> cut.keeps(ceilingOf(cell))).toArray();
     long[] others = floors.clone();
-    for (int cell = 0, next = 0; cell < excesses.length; cell++) {
-      if (next < chosen.length && chosen[next] == cell) {
-        next++;
-      } else if (excesses[cell] > 0) {
-        int column = cell / cellsPerColumn;
-        others[column] = Math.max(others[column], ceilingOf(cell));
+    IntStream.Builder found = IntStream.builder();
+    for (int cell = 0; cell < excesses.length; cell++) {
+      if (excesses[cell] > 0) {
+        sortOut(cell, ceilingOf(cell) >= count, found, others);
       }
     }
-    return new Shortlist(chosen, others, total);
+    int[] reaching = found.build().toArray();
+    long[] ceilings = Arrays.stream(reaching).mapToLong(this::ceilingOf).toArray();
+    Cut cut = new Cut(ceilings.length, i -> ceilings[i], limit);
+    IntStream.Builder chosen = IntStream.builder();
+    for (int i = 0; i < reaching.length; i++) {
+      sortOut(reaching[i], cut.keeps(ceilings[i]), chosen, others);
+    }
+    return new Shortlist(chosen.build().toArray(), others, total);
+  }
+
+  /** A cell that is not kept raises the bound on the other keys of its column. */
+  private void sortOut(int cell, boolean keep, IntStream.Builder kept, long[] others) {
+    if (keep) {
+      kept.add(cell);
+    } else {
+      int column = cell / cellsPerColumn;
+      others[column] = Math.max(others[column], ceilingOf(cell));
+    }
   }
 
   static int cellsPerColumn(int columns) {
     return Math.max(1, CELLS / columns);
   }
 
-  static int cellOf(int hash, int column, int cellsPerColumn) {
-    return column * cellsPerColumn
-        + (int) ((Integer.toUnsignedLong(hash) * cellsPerColumn) >>> Integer.SIZE);
+  /** Counted from the first cell of the key's column. */
+  static int cellOf(int hash, int cellsPerColumn) {
+    return (int) ((Integer.toUnsignedLong(hash) * cellsPerColumn) >>> Integer.SIZE);
   }
 
   private long ceilingOf(int cell) {

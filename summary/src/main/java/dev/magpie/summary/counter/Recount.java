@@ -1,7 +1,6 @@
 package dev.magpie.summary.counter;
 
 import dev.magpie.summary.wire.Envelope;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -27,14 +26,16 @@ public final class Recount {
     int cellsPerColumn = Ceilings.cellsPerColumn(columns);
     int firstCell = column * cellsPerColumn;
     BitSet asked = new BitSet();
-    Arrays.stream(cells)
-        .filter(cell -> cell >= firstCell && cell < firstCell + cellsPerColumn)
-        .forEach(cell -> asked.set(cell - firstCell));
+    for (int cell : cells) {
+      if (cell >= firstCell && cell < firstCell + cellsPerColumn) {
+        asked.set(cell - firstCell);
+      }
+    }
     return new Recount(
         table.select(
             column,
             columns,
-            entry -> asked.get(Ceilings.cellOf(table.hash(entry), 0, cellsPerColumn)),
+            entry -> asked.get(Ceilings.cellOf(table.hash(entry), cellsPerColumn)),
             table.floor()));
   }
 
