@@ -86,5 +86,4 @@ turn. After a few moves one node held groups 1, 5, 9 and 13, and one standby got
 Standbys are now ranked by load within each owner's logs. The fear of ranks shifting in mid-takeover
 was mostly unfounded: a claim that follows the order leaves the order of the rest as it was.
 
-What should come next is a standby that follows the log, so that there is nothing to replay. It
-would summarise every event twice.
+What came next is in [standbys.md](standbys.md) and [late-parts.md](late-parts.md).

@@ -73,7 +73,8 @@ class LimitsIT {
       rig.awaitWhole();
       long emptyBytes = bytesIn(rig.node(1).dataDir().toFile());
       List<Event> events = megabyte();
-      for (int i = 0; i < 120; i++) {
+      // Base64 packs to three quarters, so this many leave 115 MB on each node.
+      for (int i = 0; i < 150; i++) {
         rig.save(rig.node(1 + i % 3), new BatchId("api-" + i, "s", 0), events);
       }
       assertThat(bytesIn(rig.node(1).dataDir().toFile())).isGreaterThan(emptyBytes + 100 * MB);
