@@ -79,9 +79,9 @@ class Manual:
         self.process.wait()
 
 
-def twin(cluster):
+def twin(cluster, hindered):
     """A voter moves to another address and is paused there. It is replaced under its id, with an empty disk.
-    Then it wakes, while its replacement and a second voter are paused, so that it could make a quorum. It must stop."""
+    Then it wakes, perhaps while its replacement and a second voter are paused, so that it could make a quorum. It must stop."""
     node, other = cluster.rng.sample(cluster.voters, 2)
     home, base = cluster.dir / f"twin-{time.time():.0f}", free_ports(6)
     config = (cluster.dir / node / "node.toml").read_text()
@@ -101,7 +101,7 @@ def twin(cluster):
         old.send_signal(SIGSTOP)
         cluster.start()
         cluster.wait(0, 4)
-        paused = [node, other][:cluster.rng.choice([0, 2, 2])]
+        paused = [node, other] if hindered else []
         cluster.note(f"it wakes, while {paused} are paused")
         cluster.send(paused, SIGSTOP)
         old.send_signal(SIGCONT)
@@ -117,5 +117,6 @@ FAULTS.update({
     "replace-dead-voter-crash-all": replace_voter_and_crash,
     "drain-one": lambda c: drain(c, 1),
     "drain-two": lambda c: drain(c, 2),
-    "twin": twin,
+    "twin": lambda c: twin(c, False),
+    "twin-in-pause": lambda c: twin(c, True),
 })

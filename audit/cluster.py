@@ -298,6 +298,7 @@ FAULTS = {
     "crash-all-damaged": lambda c: c.disk_fault("damaged", everyone=True),
     "clock-fast": lambda c: c.wrong_clock([30, 7200, 40 * 86_400], everyone=False),
     "clock-slow": lambda c: c.wrong_clock([-30, -7200, -40 * 86_400], everyone=False),
+    "clock-weeks-slow": lambda c: c.wrong_clock([-40 * 86_400], everyone=False),  # Before the certificates were made.
     "clock-fast-crash-all": lambda c: c.wrong_clock([30, 7200, 40 * 86_400], everyone=True),
     "add-node": lambda c: c.start("--nodes", str(len(c.nodes) + 1)),
     "cut-publisher": lambda c: c.partition([c.publisher()]),

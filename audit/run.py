@@ -38,14 +38,13 @@ RUNS = {
     "d": dict(nodes=5, spread=1, window_ms=1000, partial_after="3s", client=True, faults=
               "kill-two pause-all-but-one flap wiped old rotten last-copy-old crash-all cut-publisher clock-fast"),
     "e": dict(nodes=5, spread=16, window_ms=1000, partial_after="1s", client=True, faults=
-              "drain-two replace-paused-voter twin at-close kill-two crash-all-old cut-publisher"),
+              "drain-two replace-paused-voter twin twin-in-pause at-close kill-two crash-all-old cut-publisher"),
     "f": dict(nodes=4, spread=256, window_ms=2000, partial_after="2s", client=False, faults=
-              "drain-one replace-voter replace-dead-voter-crash-all twin at-close pause-two last-copy-old"),
+              "drain-one replace-voter replace-dead-voter-crash-all twin-in-pause at-close pause-two last-copy-old clock-weeks-slow"),
 }
 PLAIN, KAFKA = "c", "be"  # The runs without TLS and tokens, and those with bridges.
-PAGES = ["/v1/status", "/-/healthy", "/-/ready", "/"]
-PLANNED = ["/metrics", "/openapi.json", "/v1/rollup", "/v1/traces"]
-UNJUDGED = {"faults": [], "unbuilt": set(), "verdicts": {}, "doctors": {}, "figures": {}, "unfinished": "the audit itself failed"}
+PAGES = ["/v1/status", "/-/healthy", "/-/ready", "/", "/metrics", "/openapi.json"]
+UNJUDGED = {"faults": [], "verdicts": {}, "doctors": {}, "figures": {}, "unfinished": "the audit itself failed"}
 CLIENT_SECONDS, CLIENT_RATE = 90, 2500
 
 
@@ -59,24 +58,10 @@ def fetch(cluster, url, path):
     return got[-1][1]
 
 
-def documented(page):
-    root = HERE.parent
-    documents = [root / "README.md", root / "client/README.md", *(root / "docs").rglob("*.md")]
-    return any(page in document.read_text(encoding="utf-8") for document in documents)
-
-
 def check_pages(record, url, window):
-    """A planned page is excused only while it gives 404 and no document names it."""
-    for page in PAGES + PLANNED:
-        if page == "/v1/traces":
-            status = call(url, "POST", page, b"", {"Content-Type": "application/x-protobuf"}, PATIENCE)[0]
-        else:
-            query = f"?from={window}&to={window}" if page == "/v1/rollup" else ""
-            status = call(url, "GET", page + query, timeout=PATIENCE)[0]
-        if page in PLANNED and status == 404 and not documented(page):
-            record["unbuilt"].add(page)
-        else:
-            record["surface"][url + page] = (status, 200)
+    for page in [*PAGES, f"/v1/rollup?from={window}&to={window}"]:
+        record["surface"][url + page] = (call(url, "GET", page, timeout=PATIENCE)[0], 200)
+    record["surface"][url + "/v1/traces"] = (call(url, "POST", "/v1/traces", b"", {"Content-Type": "application/x-protobuf"}, PATIENCE)[0], 200)
 
 
 def revoke_a_token(cluster, record):
@@ -212,7 +197,7 @@ def one_run(name, seed, folder, own_network, only_faults):
     plan, rng = RUNS[name], random.Random(f"{seed} {name}")
     record = {**plan, "faults": [], "batches": [], "reads": [], "streams": [], "alone": [], "replays": [], "fold": [],
               "regions": {}, "surface": {}, "exports": [], "intrusions": [], "knocks": {}, "kafka": None,
-              "unbuilt": set(), "unfinished": None, "region_limit": traffic.REGION_LIMIT}
+              "unfinished": None, "region_limit": traffic.REGION_LIMIT}
     if plan["client"]:
         record["client"] = {"events": traffic.client_file(folder / "client.csv", rng, CLIENT_SECONDS, CLIENT_RATE)}
     cluster = Cluster(folder / "cluster", rng, record, own_network)
@@ -239,7 +224,7 @@ def one_run(name, seed, folder, own_network, only_faults):
 def judge_run(folder):
     gc.disable()
     record = pickle.loads((folder / "record.pickle").read_bytes())
-    summary = {**UNJUDGED, **{key: record[key] for key in ("faults", "unbuilt", "unfinished")}}
+    summary = {**UNJUDGED, **{key: record[key] for key in ("faults", "unfinished")}}
     if not record["unfinished"]:
         summary.update(verdicts=verdicts(record), doctors=try_doctors(record), figures=figures(record))
     return summary
@@ -254,22 +239,17 @@ def report(seed, commit, seconds, runs):
     trouble = [f"Run {n} could not be judged: {run['unfinished']}" for n, run in runs.items() if run["unfinished"]]
     trouble += [f"Run {n}, {f['name']}: {f['stuck']}" for n, run in runs.items() for f in run["faults"] if f["stuck"]]
     trouble += [f"A judge missed a lie: {lie}" for lie, caught in doctors if not caught]
-    unbuilt = sorted(set().union(*(run["unbuilt"] for run in runs.values())))
     promises = []
     for name, function in JUDGES.items():
         found = {n: run["verdicts"][name] for n, run in runs.items() if run["verdicts"]}
         cases, wrong = (sum(v[key] for v in found.values()) for key in ("cases", "wrong"))
         lies = len({lie for lie, caught in doctors if caught and lie.startswith(name + ":")})
-        unchecked = "not built yet" if name == "metrics" and "/metrics" in unbuilt else "not checked"
-        promises.append([name, function.__doc__, "**broken**" if wrong else "kept" if cases else unchecked,
+        promises.append([name, function.__doc__, "**broken**" if wrong else "kept" if cases else "not checked",
                          f"{cases:,}", wrong, f"{lies} of {sum(d[0] == name for d in DOCTORS)}"])
         trouble += [f"Run {n}, {name}: {example}" for n, v in found.items() for example in v["examples"][:3]]
     lines = ["# Audit report", "", f"Commit `{commit}`, by `audit/run.py --seed {seed}`, in {seconds:.0f} s.",
              "[README.md](README.md) says how each promise is judged, and lists those that are **not checked** at all."]
     lines += table(["Judge", "Promise", "Verdict", "Cases", "Wrong", "Lies caught"], promises)
-    if unbuilt:
-        lines += ["## Not built yet", "", ", ".join(f"`{page}`" for page in unbuilt) + ".",
-                  "These are planned, and give 404. No document promises them, so they neither pass nor fail.", ""]
     if trouble:
         lines += ["## What went wrong", "", "```", *trouble, "```", ""]
     rows = [[key, *(RUNS[n][key] for n in runs)] for key in ("nodes", "spread", "window_ms", "partial_after")]

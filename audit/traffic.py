@@ -76,7 +76,8 @@ def client_file(path, rng, seconds, rate):
 
 
 class Traffic:
-    replays = 1  # How often a reader asks for one.
+    replays, rest = 1, 0.5  # How often readers ask for a replay, and how long they rest between ranges at most.
+    spare = None  # Connections that they may use again.
 
     def __init__(self, cluster, record, seed):
         self.cluster, self.record, self.seed = cluster, record, seed
@@ -272,7 +273,7 @@ class Traffic:
 
     def read(self, url, kind, path, asked=None, timeout=3, strict=False):
         began, option = time.time(), ("&" if "?" in path else "?") + "complete_only=true"
-        status, body, _ = call(url, "GET", path + option * strict, timeout=timeout)
+        status, body, _ = call(url, "GET", path + option * strict, timeout=timeout, spare=self.spare)
         self.record["reads"].append({"url": url, "kind": kind, "asked": asked, "began": began, "ended": time.time(),
                                      "status": status, "body": self.bodies.setdefault(body, body), "strict": strict})
         return status, body
@@ -320,7 +321,7 @@ class Traffic:
         return self.read(url, kind, f"/v1/{path}?{query}", asked, 12, **options)
 
     def analyst(self, rng, url):
-        while not self.over.wait(rng.uniform(0.1, 0.5)):
+        while not self.over.wait(rng.uniform(0.1, self.rest)):
             if self.questions:
                 self.ask(url, *rng.choice(self.questions[-rng.choice([2, 10**9]):]), strict=rng.random() < 0.25)
                 window = max(self.record["first"], self.newest - rng.randrange(-1, 5))

@@ -88,7 +88,7 @@ def watch(urls, until, seed):
     record = {"window_ms": settings["layout"]["window_ms"], "partial_after": f"{settings['partial_after_ms']}ms", "first": first,
               "reads": [], "streams": [], "batches": [], "replay": [], "faults": [], "results": {}}
     load = Traffic(SimpleNamespace(urls=lambda: urls), record, seed)
-    load.replays = 0
+    load.replays, load.rest, load.spare = 0, 2, {}
     load.watch()
     while not until.exists():
         time.sleep(0.5)

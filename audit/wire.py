@@ -30,15 +30,18 @@ def connect(url, timeout):
     return connection
 
 
-def call(url, method, path, body=None, headers=None, timeout=5, scope=None):
-    """Gives (status, body, headers). The status is 0 if no whole answer came."""
+def call(url, method, path, body=None, headers=None, timeout=5, scope=None, spare=None):
+    """Gives (status, body, headers). The status is 0 if no whole answer came. `spare` holds connections for reuse."""
     scope = scope or ("read" if method == "GET" else "ingest" if path in ("/v1/events", "/v1/traces") else "admin")
     connection = None
     try:
-        connection = connect(url, timeout)
+        connection = (spare or {}).pop((url, timeout), None) or connect(url, timeout)
         connection.request(method, path, body, {**bearer(scope), **(headers or {})})
         answer = connection.getresponse()
-        return answer.status, answer.read(), {k.lower(): v for k, v in answer.getheaders()}
+        whole = answer.status, answer.read(), {k.lower(): v for k, v in answer.getheaders()}
+        if spare is not None:
+            connection = None if spare.setdefault((url, timeout), connection) is connection else connection
+        return whole
     except (OSError, http.client.HTTPException):
         return 0, b"", {}
     finally:
