@@ -53,6 +53,8 @@ def of(plan, run, folder):
 class Side:
     """By itself it has no servers, and measures what making up the events costs."""
 
+    threads_per_million = 1
+
     def __init__(self, plan, run, folder):
         self.plan, self.run, self.folder = plan, run, folder
         self.servers = plan["servers"]
@@ -78,7 +80,7 @@ class Side:
 
     def send(self, index, *args, first=""):
         run, parts = self.run, len(self.plan["loaders"])
-        threads = self.changes("load").get("threads", 1 + run.rate // parts // 1_000_000)
+        threads = self.changes("load").get("threads", self.threads_per_million * (1 + run.rate // parts // 1_000_000))
         measure = ("--measure", run.measure_from * 1000, run.measure_to * 1000)
         part = ("--part", f"{index + 1}/{parts}", "--threads", threads)
         return driver(LOAD_JVM, "send", *workload(run), *measure, *part, *args, first=first)
@@ -118,6 +120,9 @@ class FlinkOnKafka(Side):
         self.job, self.producers, self.disk = run.side.split("-")
         if (self.job, self.producers) not in BATCHING or self.disk not in ("fsync", "nofsync"):
             raise ValueError(run.side)
+        if self.producers == "own":
+            # Waking a producer's thread for each batch takes time, which must not hold the others up.
+            self.threads_per_million = 8
 
     def settings(self, name, more):
         path = PEER / "conf" / f"{name}.properties"
