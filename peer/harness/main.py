@@ -11,6 +11,7 @@ from pathlib import Path
 
 import machine
 import plan as plans
+import plot
 import report
 import sides
 import tables
@@ -58,8 +59,8 @@ def print_records(args):
             print(json.dumps(report.record(plan, run, args.outs)), flush=True)
 
 
-def print_tables(args):
-    print(tables.everything([json.loads(line) for path in args.records for line in path.read_text().splitlines()]))
+def printer_of(render):
+    return lambda args: print(render([json.loads(line) for path in args.records for line in path.open()]))
 
 
 def run_here(args):
@@ -106,7 +107,8 @@ def main():
     sub = command("check", print_records, "checks the machines' output, and prints a record for each run")
     sub.add_argument("plan", type=Path)
     sub.add_argument("outs", type=Path, nargs="+")
-    command("tables", print_tables, "prints records as tables").add_argument("records", type=Path, nargs="+")
+    for name, render in (("tables", tables.everything), ("plot", plot.svg)):
+        command(name, printer_of(render), f"prints the {name} of records").add_argument("records", type=Path, nargs="+")
     args = parser.parse_args()
     args.action(args)
 

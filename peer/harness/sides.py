@@ -7,18 +7,23 @@ PEER = Path(__file__).resolve().parents[1]
 CLUSTER_ID = "bWFncGllLXBlZXItY2x1cw"
 VOTERS = 3
 
+# Magpie's launcher asks for huge pages, so every process gets them.
+JAVA = ["java", "-XX:+UseTransparentHugePages", "-Xlog:disable"]
 # The collector's settings are those of Kafka's start script.
 KAFKA_JVM = "-Xms1g -Xmx1g -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:InitiatingHeapOccupancyPercent=35".split()
 FLINK_JVM = ["-XX:+UseG1GC"] + [
     f"--add-opens=java.base/{package}=ALL-UNNAMED" for package in ("java.lang", "java.util", "java.nio", "sun.nio.ch")
 ]
-MAGPIE_JVM = "-Xmx1g -XX:+UseG1GC -XX:MaxGCPauseMillis=50".split()
+# As ./magpie starts a node.
+MAGPIE_JVM = "-Xms256m -Xmx1g -XX:+UseG1GC -XX:MaxGCPauseMillis=50".split()
 LOAD_JVM = "-Xms4g -Xmx8g -XX:+UseParallelGC -Xss256k".split()
 
+# With more in flight, a leader's failure left some producers out of sequence for two minutes.
+ONE_AT_A_TIME = {"max.in.flight.requests.per.connection": 1}
 # A source's records must leave in one request, and a shared producer gathers many sources' in one.
 BATCHING = {
-    ("events", "own"): {"linger.ms": 5, "batch.size": 1 << 15},
-    ("batches", "own"): {"linger.ms": 0},
+    ("events", "own"): {"linger.ms": 5, "batch.size": 1 << 16, **ONE_AT_A_TIME},
+    ("batches", "own"): {"linger.ms": 0, "batch.size": 1 << 16, **ONE_AT_A_TIME},
     ("events", "shared"): {"linger.ms": 20, "batch.size": 1 << 19, "buffer.memory": 1 << 30},
     ("batches", "shared"): {"linger.ms": 20, "batch.size": 1 << 19, "buffer.memory": 1 << 30},
 }
@@ -30,7 +35,7 @@ def lib(module):
 
 def java(options, class_path, main, *args):
     logging = f"-Dlogback.configurationFile={PEER}/conf/logback.xml"
-    return ["java", logging, *options, "-cp", class_path, main, *map(str, args)]
+    return [*JAVA, logging, *options, "-cp", class_path, main, *map(str, args)]
 
 
 def driver(options, *args, first=""):
@@ -102,7 +107,7 @@ class Magpie(Side):
             f'host = "{self.servers[index]}"\nport = {self.port(index, 0)}\n'
             f'voters = [{voters}]\ncluster.retention = "40s"\n'
         )
-        yield "node", ["java", *MAGPIE_JVM, "-cp", self.jars(), "dev.magpie.cli.Magpie", "node", "--config", config]
+        yield "node", [*JAVA, *MAGPIE_JVM, "-cp", self.jars(), "dev.magpie.cli.Magpie", "node", "--config", config]
 
     def loader(self, index):
         urls = ",".join(f"http://{self.address(i, 0)}" for i in range(len(self.servers)))

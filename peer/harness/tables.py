@@ -2,10 +2,17 @@
 
 from statistics import median
 
+REFERENCE_RATE = 3_000_000
+
 
 def cpu_per_million(run, *names):
     """CPU seconds for a million events, of these processes or of all."""
     return sum(cores for name, cores in run["cores"].items() if not names or name in names) * 1e6 / run["rate"]
+
+
+def label(run):
+    """Without the changes that the variant may end in."""
+    return run["side"] + ("" if run["rate"] == REFERENCE_RATE else f" at {run['rate'] / 1e6:g} M/s")
 
 
 def measured(run):
