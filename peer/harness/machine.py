@@ -12,8 +12,8 @@ import plan as plans
 import sides
 
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
-# Loaders wait this long, so that the servers are listening.
-LOADER_DELAY_S = 10
+# Loaders start only this long before the load, so that the servers are listening.
+CONNECT_S = 10
 
 
 def follow(plan, role, index, data, out):
@@ -51,7 +51,7 @@ class Machine:
 
     def start_all(self):
         if self.role == "loader":
-            plans.sleep_until(self.run.begin + LOADER_DELAY_S)
+            plans.sleep_until(self.run.load_from - CONNECT_S)
         for name, command in getattr(self.side, self.role)(self.index):
             self.commands[name] = command
             self.start(name)

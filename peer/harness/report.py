@@ -42,7 +42,9 @@ def record(plan, run, outs):
 
 
 def _lines(path):
-    return [json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")] if path.exists() else []
+    """A power cut or a kill may have broken one off."""
+    lines = path.read_text().splitlines() if path.exists() else []
+    return [json.loads(line) for line in lines if line.endswith("}")]
 
 
 def _percentile(counts, q):

@@ -42,14 +42,14 @@ def _cost_row(run):
     fresh = [window["freshness_ms"] for window in measured(run)]
     parts = (("senders",), ("node", "broker"), ("flink", "jobmanager"), ())
     return [
-        run["variant"],
+        run["variant"].replace(",", ", "),
         run["seed"],
         "yes" if run["sustained"] else "**no**",
         *(f"{cpu_per_million(run, *names):.2f}" for names in parts),
         "{} / {}".format(*run["ack_ms"]),
         f"{median(fresh):.0f} / {max(fresh)}" if fresh else "none",
         run["stored_bytes_per_copy"],
-        run["peak_mb"]["server"],
+        run["peak_mb"].get("server"),
     ]
 
 
