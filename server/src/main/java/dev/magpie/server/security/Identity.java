@@ -40,7 +40,9 @@ record Identity(List<X509Certificate> chain, PrivateKey key) {
     }
     Instant end = identity.end();
     if (end.isBefore(Instant.now())) {
-      throw new IllegalArgumentException(certificateFile + " expired at " + end);
+      // Not bad input: a service manager should try again, as the clock may be what is wrong.
+      throw new IOException(
+          certificateFile + " expired at " + end + ", if this machine's clock is right");
     }
     warnDailyNearTheEnd(certificateFile, end);
     return identity;
