@@ -299,3 +299,15 @@ Found by reading.
   again. The number of windows in six minutes was also rounded down.
 - **Fix:** only a seal that reaches the present counts, and the number is rounded up.
 - **Test:** `GroupStateTest`, which failed first.
+
+## A standby could follow the wrong writer
+
+Two ways, both found by reading.
+
+- **A writer that it never heard of.** A `give-up` may shorten a log, and the next writer puts other entries there. A
+  follower began afresh when it heard a new writer's mark, but not when it took the log from one without having done so. It
+  then kept lost batches and lacked saved ones. Now a takeover continues a replay only if it closed the very
+  segment that the replay went by. A roll-over just before the takeover thus costs a fresh replay.
+- **A deposed one.** Once marks of different writers could no longer be compared, an owner that had not yet
+  noticed its loss could replace its successor's mark at each ping. Its word is now ignored.
+- **Tests:** `FollowerTest` and `StandbyTest`, which both fail without their fix.

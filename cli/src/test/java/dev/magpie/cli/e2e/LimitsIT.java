@@ -73,7 +73,7 @@ class LimitsIT {
       rig.awaitWhole();
       long emptyBytes = bytesIn(rig.node(1).dataDir().toFile());
       List<Event> events = megabyte();
-      // Base64 packs to three quarters, so this many leave 115 MB on each node.
+      // These take 125 MB, of which the last few may not have left a node's write cache yet.
       for (int i = 0; i < 150; i++) {
         rig.save(rig.node(1 + i % 3), new BatchId("api-" + i, "s", 0), events);
       }

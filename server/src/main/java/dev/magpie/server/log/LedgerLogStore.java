@@ -254,17 +254,17 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
                                       && admission.test(now, segment.members())
                                   ? now.continuedBy(segment, epoch)
                                   : now)
-                      .thenApplyAsync(now -> writerOf(log, now, segment, ledger), thread);
+                      .thenApplyAsync(now -> writerOf(log, old, now, segment, ledger), thread);
                 }));
   }
 
   private @Nullable LogWriter writerOf(
-      String log, Manifest manifest, Segment segment, LedgerWriter ledger) {
+      String log, Manifest old, Manifest manifest, Segment segment, LedgerWriter ledger) {
     if (manifest.openLedger() != segment.ledger()) {
       return null;
     }
     fleet.changed(log, manifest);
-    return new SegmentWriter(context, log, segment, ledger);
+    return new SegmentWriter(context, log, old.openLedger(), segment, ledger);
   }
 
   private CompletableFuture<List<byte[]>> read(Manifest manifest, long from, long to) {

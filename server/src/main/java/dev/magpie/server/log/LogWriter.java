@@ -17,6 +17,9 @@ public interface LogWriter {
   /** Thread-safe. */
   Mark mark();
 
+  /** Whether this writer took over in the mark's segment, so that no other has written since. */
+  boolean follows(Mark earlier);
+
   /** False while disks are so full that only the few entries which free space should be written. */
   boolean hasRoom();
 

@@ -53,6 +53,7 @@ final class SegmentWriter implements LogWriter {
 
   private final Context context;
   private final String log;
+  private final long takenLedger;
   private final long start;
   private final Duration maxAge;
   private final ScheduledFuture<?> ticker;
@@ -70,9 +71,11 @@ final class SegmentWriter implements LogWriter {
   private volatile int copies;
   private volatile Mark mark;
 
-  SegmentWriter(Context context, String log, Segment segment, LedgerWriter ledger) {
+  SegmentWriter(
+      Context context, String log, long takenLedger, Segment segment, LedgerWriter ledger) {
     this.context = context;
     this.log = log;
+    this.takenLedger = takenLedger;
     this.start = segment.first();
     this.reported = start;
     this.maxAge = context.settings().segmentAge().apply(log);
@@ -105,6 +108,11 @@ final class SegmentWriter implements LogWriter {
   @Override
   public Mark mark() {
     return mark;
+  }
+
+  @Override
+  public boolean follows(Mark earlier) {
+    return earlier.segment() == takenLedger;
   }
 
   @Override

@@ -322,12 +322,14 @@ final class Standby {
     watch.unfit = pulse.unfit();
     for (LogState state : pulse.logs()) {
       Ward ward = wards.get(state.log());
-      if (ward != null && !state.stuck() && state.epoch() >= ward.epoch) {
+      // An owner that was deposed may not know it yet.
+      if (ward == null || state.epoch() < ward.epoch) {
+        continue;
+      }
+      if (!state.stuck()) {
         ward.attendedMs = watchedMs;
       }
-      if (ward != null
-          && state.mark() != null
-          && (ward.mark == null || !state.mark().isBehind(ward.mark))) {
+      if (state.mark() != null && (ward.mark == null || !state.mark().isBehind(ward.mark))) {
         ward.mark = state.mark();
         if (ward.rank == 0) {
           context.logs().expectReads(state.log(), state.mark());

@@ -115,6 +115,11 @@ public final class Tenure {
     return nextIndex;
   }
 
+  /** See {@link LogWriter#follows}. */
+  public boolean follows(Mark earlier) {
+    return writer().follows(earlier);
+  }
+
   public boolean hasRoom() {
     return writer().hasRoom();
   }

@@ -26,7 +26,9 @@ final class Follower {
   // Each replay continues the one before. After a failure, the next starts afresh.
   private CompletableFuture<GroupState.@Nullable Replayer> last =
       CompletableFuture.completedFuture(null);
-  private long writer;
+  // What the last replay went by. If an operator gives up the log's end, the next writer puts other
+  // entries there, so no replay is continued past a writer that it has not heard of.
+  private @Nullable Mark followed;
   private volatile @Nullable Tenure tenure;
   private volatile @Nullable Wish wish;
 
@@ -40,11 +42,10 @@ final class Follower {
   /** Replays the entries below the mark, unless it is still busy with earlier ones. */
   synchronized CompletableFuture<?> catchUp(Mark mark) {
     if (last.isDone() && mark.end() > 0) {
-      if (mark.writer() != writer) {
-        // An operator may have given up the log's end, and the new writer put other entries there.
+      if (followed != null && followed.writer() != mark.writer()) {
         last = CompletableFuture.completedFuture(null);
-        writer = mark.writer();
       }
+      followed = mark;
       last = extend(mark.end(), true).thenApply(this::grantWish);
     }
     return last;
@@ -76,6 +77,9 @@ final class Follower {
   /** The state at the end of a log that has just been taken over. Must be the last call. */
   synchronized CompletableFuture<GroupState> finish(Tenure taken) {
     tenure = taken;
+    if (followed != null && !taken.follows(followed)) {
+      last = CompletableFuture.completedFuture(null);
+    }
     return extend(taken.nextIndex(), false).thenApply(GroupState.Replayer::state);
   }
 

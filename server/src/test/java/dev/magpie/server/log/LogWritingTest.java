@@ -41,6 +41,18 @@ class LogWritingTest extends StorageFixture {
   }
 
   @Test
+  void aWriterFollowsOnlyTheLastBeforeIt() throws Exception {
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    Mark first = client.takeOver(LOG, 1).mark();
+    Mark second = client.takeOver(LOG, 1).mark();
+
+    LogWriter third = client.takeOver(LOG, 2);
+    assertThat(third.follows(second)).isTrue();
+    assertThat(third.follows(first)).isFalse();
+  }
+
+  @Test
   void takesEntriesOfEverySize() throws Exception {
     cluster.start("a", "b", "c");
     Client client = cluster.client();

@@ -176,6 +176,7 @@ final class Logs {
     private final Queue<byte[]> onOneCopy = new ArrayDeque<>();
     private final Queue<CompletableFuture<Void>> untold = new ArrayDeque<>();
     private final long number = ++writers;
+    private final long predecessor;
     private long toldBelow;
     private boolean fenced;
     private boolean failed;
@@ -185,6 +186,7 @@ final class Logs {
       this.log = log;
       this.life = life;
       this.start = log.durable.size();
+      this.predecessor = log.writer == null ? 0 : log.writer.number;
       this.toldBelow = start;
     }
 
@@ -245,7 +247,12 @@ final class Logs {
 
     @Override
     public Mark mark() {
-      return new Mark(number, toldBelow, start);
+      return new Mark(number, toldBelow, number);
+    }
+
+    @Override
+    public boolean follows(Mark earlier) {
+      return earlier.segment() == predecessor;
     }
 
     @Override

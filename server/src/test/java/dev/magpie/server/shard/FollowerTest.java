@@ -1,0 +1,141 @@
+package dev.magpie.server.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import dev.magpie.server.log.LogStore;
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.log.Mark;
+import dev.magpie.server.placement.Tenure;
+import dev.magpie.server.runtime.DirectLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The simulated logs never lose a durable entry. Real ones can, if an operator gives up disks. */
+class FollowerTest {
+  private final ClusterSettings settings =
+      new ClusterSettings(Layout.of(10_000, 1, 1), "auto", "auto", 0, 8000, 3_600_000);
+  private final ListLog log = new ListLog();
+
+  @SuppressWarnings("NullAway")
+  private final Context context =
+      new Context("n", settings, 0, null, log, null, () -> 0, Runnable::run);
+
+  private final GroupState owner = new GroupState(context, 0, 0);
+  private final Follower follower = new Follower(context, 0, () -> -1);
+
+  @BeforeEach
+  void followTheFirstWriter() {
+    owner.sealBelow(0, 0).forEach(entry -> log.append(entry.toBytes()));
+    save("first");
+    follower.catchUp(log.mark()).join();
+  }
+
+  @Test
+  void aTakeoverFromTheWriterThatWasFollowedReadsNothingAgain() {
+    log.reads = 0;
+
+    assertThat(takeOver().datingOf(id("first"))).isNotNull();
+    assertThat(log.reads).isZero();
+  }
+
+  @Test
+  void aTakeoverSeesWhatAnUnheardWriterPutInPlaceOfALostEnd() {
+    log.entries.remove(log.entries.size() - 1);
+    log.writer++;
+    save("second");
+
+    Sessions sessions = takeOver();
+    assertThat(sessions.datingOf(id("first"))).isNull();
+    assertThat(sessions.datingOf(id("second"))).isNotNull();
+  }
+
+  private void save(String session) {
+    Batch batch = Batch.of(id(session), List.of(new Event(0, "m", "r", 1)));
+    log.append(owner.entryOf(List.of(batch), owner.openWindows()).toBytes());
+  }
+
+  private static BatchId id(String session) {
+    return new BatchId("api", session, 0);
+  }
+
+  private Sessions takeOver() {
+    Tenure tenure = new Tenure("group-0", 3, new DirectLoop());
+    tenure.takeOver(log, () -> {});
+    return follower.finish(tenure).join().sessions();
+  }
+
+  private static final class ListLog implements LogStore, LogWriter {
+    final List<byte[]> entries = new ArrayList<>();
+    long writer;
+    int reads;
+
+    @Override
+    public CompletableFuture<LogWriter> takeOver(String log, long epoch) {
+      writer++;
+      return completedFuture(this);
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> read(String log, long from, long to) {
+      reads++;
+      return completedFuture(entries.subList((int) from, (int) to));
+    }
+
+    @Override
+    public void expectReads(String log, Mark mark) {}
+
+    @Override
+    public CompletableFuture<Long> firstIndex(String log) {
+      return completedFuture(0L);
+    }
+
+    @Override
+    public CompletableFuture<Void> trim(String log, long before) {
+      return completedFuture(null);
+    }
+
+    @Override
+    public long start() {
+      return entries.size();
+    }
+
+    @Override
+    public CompletableFuture<Void> append(byte[] entry) {
+      entries.add(entry);
+      return completedFuture(null);
+    }
+
+    @Override
+    public Mark mark() {
+      return new Mark(writer, entries.size(), writer);
+    }
+
+    @Override
+    public boolean follows(Mark earlier) {
+      return earlier.segment() == writer - 1;
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return true;
+    }
+
+    @Override
+    public int copies() {
+      return 3;
+    }
+
+    @Override
+    public void close() {}
+  }
+}
