@@ -90,7 +90,7 @@ class OpenApiIT {
     eventually(() -> caller.call(200, "PUT", "/v1/regions", "{\"regions\":[\"eu\",\"us\"]}"));
     caller.call(400, "PUT", "/v1/regions", "{}");
     caller.call(200, "DELETE", "/v1/regions/us");
-    caller.until(404, "DELETE", "/v1/regions/us");
+    caller.call(404, "DELETE", "/v1/regions/us");
     return rig.now();
   }
 
