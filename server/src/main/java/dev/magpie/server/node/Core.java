@@ -132,6 +132,11 @@ public final class Core {
     }
 
     @Override
+    public boolean isWarm() {
+      return !WarmUp.isUnderWay();
+    }
+
+    @Override
     public boolean isCheapToMove() {
       return feed.hasNewsWithin(CHEAP_MOVE_MS);
     }

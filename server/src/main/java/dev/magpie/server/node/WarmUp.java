@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a {@link Rehearsal} while a node joins. Nothing waits for it. */
+/** Runs a {@link Rehearsal} while a node joins. Only rebalancing waits for it. */
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
@@ -22,7 +22,13 @@ final class WarmUp {
 
   private static final AtomicBoolean BEGUN = new AtomicBoolean();
 
+  private static volatile boolean underWay;
+
   private WarmUp() {}
+
+  static boolean isUnderWay() {
+    return underWay;
+  }
 
   static void beginIfUseful(NodeConfig config) {
     if (config.has(Role.SHARD)
@@ -31,14 +37,19 @@ final class WarmUp {
         && !BEGUN.getAndSet(true)) {
       Thread thread = new Thread(WarmUp::run, "warm-up");
       thread.setDaemon(true);
+      underWay = true;
       thread.start();
     }
   }
 
   private static void run() {
     long beganNanos = System.nanoTime();
-    WindowPart root = Rehearsal.run();
-    Json.toBytes(Results.of(Rehearsal.LAYOUT, root.summaries(), root.redated()));
+    try {
+      WindowPart root = Rehearsal.run();
+      Json.toBytes(Results.of(Rehearsal.LAYOUT, root.summaries(), root.redated()));
+    } finally {
+      underWay = false;
+    }
     LOG.info("Warmed up in {} ms", (System.nanoTime() - beganNanos) / 1_000_000);
   }
 }

@@ -64,6 +64,9 @@ public final class Keeper {
     /** True just after a result, when a new owner has the least to replay. */
     boolean isCheapToMove();
 
+    /** False while the node's code is too cold to fold a window in time. */
+    boolean isWarm();
+
     /** Makes a small read from a log. */
     CompletableFuture<?> probeStorage();
   }
@@ -236,7 +239,7 @@ public final class Keeper {
   private void consider(Offer offer) {
     if (offer.urgent()) {
       accept(offer);
-    } else if (holdings.isFit()) {
+    } else if (holdings.isFit() && duties.isWarm()) {
       long startedMs = loop.nowMs();
       loop.after(
           duties.probeStorage(),
