@@ -100,7 +100,7 @@ def twin(cluster, hindered):
         cluster.note("it is paused, and replaced")
         old.send_signal(SIGSTOP)
         cluster.start()
-        cluster.wait(0, 4)
+        cluster.wait(0, 4) if hindered else cluster.settle()  # The repair must not need the old process to end.
         paused = [node, other] if hindered else []
         cluster.note(f"it wakes, while {paused} are paused")
         cluster.send(paused, SIGSTOP)

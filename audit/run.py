@@ -30,7 +30,7 @@ from wire import TOKENS, call, free_ports, knock
 HERE = Path(__file__).resolve().parent
 RUNS = {
     "a": dict(nodes=3, spread=16, window_ms=1000, partial_after="1s", client=True, faults=
-              "kill-publisher pause-all-but-one flap wiped last-copy-old damaged rotten crash-all-old cut-publisher cut-one-link"),
+              "kill-publisher pause-all-but-one flap wiped last-copy-old damaged rotten crash-all-old cut-publisher cut-one-link twin"),
     "b": dict(nodes=5, spread=256, window_ms=2000, partial_after="1500ms", client=True, faults=
               "kill-two pause-two pause-publisher cascade clean-stop damaged last-copy-wiped crash-all-old cut-minority clock-slow"),
     "c": dict(nodes=3, spread=1, window_ms=2000, partial_after="never", client=False, faults=
