@@ -1,5 +1,7 @@
 # Fewer bytes and fewer wake-ups
 
+This was the first round. [columns.md](columns.md) and [beat-and-warm-up.md](beat-and-warm-up.md) follow it.
+
 ## The problem
 
 On five 4-core VMs, v0.1.0 needed 4.8 server cores for the reference load, and stored 28 bytes for
