@@ -67,13 +67,28 @@ answers were not checked. These runs were on another set:
 
 | Commit, seed | Rate | Measured | Server cores | M events/s a core | Ack p50 / p99, ms | Freshness, ms | Peak MB |
 |---|--:|---|--:|--:|--:|--:|--:|
-REF
+| 89dd45a, 28634 | 3 M | 30 min but the first 30 s | 3.37 | 0.9 | 29 / 47 | 648 to 930 | 1018 |
 | aea9587, 61877 | 12 M | the last 60 s of 110 | 5.17 | 2.3 | 31 / 56 | 667 to 873 | 1153 |
 | aea9587, 70453 | 16 M | the last 40 s of 70 | 7.22 | 2.2 | 40 / 286 | 628 to 948 | 1282 |
 
-Acks are the worst sender's. At 12 and 16 M/s every event was saved, and every window was complete and
+Acks are the worst sender's. The 30 minutes had a retention of 240 s, no takeover and no redated event.
+The windows were all complete, and add up to the 5,399,999,998 events sent. Only the last twelve were
+replayed, and were right. Freshness was 712 ms at the median and 919 at p99.
+
+| Five minutes | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|
+| Server cores | 3.20 | 3.26 | 3.27 | 3.28 | 3.59 | 3.60 |
+| The largest node at their end, MB | 745 | 880 | 807 | 942 | 919 | 931 |
+
+All five nodes rose in the last ten minutes. I do not know whether that was the host or Magpie.
+
+About 2.7 of those cores do not depend on the rate, judging by the first two rows: they pay for 60,000
+batches and 640 entries a second. So 1.5 cores would need fewer batches or a longer beat, not faster code
+for each event.
+
+At 12 and 16 M/s every event was saved, and every window was complete and
 right by an exact replay. At 12 M/s, whose warm-up was 40 s, none was redated. At 16 M/s 0.4% were, in the
 first seconds, when one generator was 3 s behind. No higher rate was tried.
 
-Serving those replays afterwards took a node to 1,517 MB, and the overloaded 2-core VMs reached 1,472. That
-is a full heap and what lies outside it, so 1.5 GB is the ceiling, with no room to spare.
+Serving the replays afterwards took a node to 1,288 MB, and after 16 M/s, before their steps were bounded,
+to 1,517. The overloaded 2-core VMs reached 1,472. So a full heap comes to 1.5 GB, with no room to spare.
