@@ -19,7 +19,7 @@ and count twice, unless every batch carried the version of the table that first 
 
 ## A log for each shard, or for a group
 
-Estimated, not measured, for 60,000 batches a second of 50 events:
+Measured later: [the spread](spread.md), and [the logs](logs-and-groups.md). At first it was estimated, for 60,000 batches a second of 50 events:
 
 | Unit of log and ownership | Spread | Pieces a second | Sessions kept | Logs to recover if one of five nodes dies |
 |---|---|---|---|---|
