@@ -55,13 +55,15 @@ quickly as before. That gave **44 s**, ten of them for starting 25 JVMs on four 
 
 The fold asks 16 nodes, which ask 16 each. But a relay answers after its wait with what it has, and the
 root asks for the rest one by one. On overloaded machines the root so came to hold dozens of parts for each of
-several windows, and relays held decoded parts for every repeated request. Nine nodes with 120 MB of
+several windows, and relays held decoded parts for every repeated request. At least nine nodes with 120 MB of
 heap ran out of it, the publishers among them, and results fell 114 s behind
 ([the run](../docs/scaling/dense.json)). No promise was broken.
 
 Now the root folds its 16 smallest parts whenever it has more than 16 and still waits. That bounds its
 memory, and takes the chain off the critical path: what is left for the last arrival is about 16 merges.
-Relays keep parts as bytes until they fold them, and wait 600 ms instead of 300.
+Relays keep parts as bytes until they fold them, and wait 600 ms instead of 300. The longer wait
+was meant to spare the root its questions to single owners. It has not been shown to help: the one run
+with it at a thousand nodes was slower than the one before, on machines that were slower too.
 
 ## Storage nodes that are not probed
 
