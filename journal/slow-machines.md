@@ -33,7 +33,8 @@ not all of the gain is theirs.
 | | Even shares | Handicaps |
 |---|--:|--:|
 | Busiest machine at 40 M/s, cores of 3.3 | 3.2 to 3.3 | 2.9 to 3.0 |
-| Results at 40 M/s | 2.8 and 4.3 s | 1.0 to 1.1 s |
+| Results at 40 M/s | 2.8 s | 1.0 to 1.1 s |
+| The result that closed as the rate jumped to 64 M/s | 4.3 s | 8.0 s |
 | Receipts at 40 M/s, p99 | 1.1 to 1.4 s | 130 to 170 ms |
 | At 64 M/s | overloaded | overloaded |
 

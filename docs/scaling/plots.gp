@@ -18,13 +18,13 @@ unset arrow; unset label
 set key top left
 
 set output "nodes-1000.svg"
-set yrange [0:12]
+set yrange [0:18]
 plot run("nodes-1000-zones.json") using @at:@first with linespoints title "one zone of ten cut off, 109 to 151 s", \
      run("nodes-1000.json") using @at:@first with linespoints title "no zones; a tenth cut off, 109 to 191 s"
 
 set output "others.svg"
 set yrange [0:2.2]
-plot run("elastic.json") using @at:@first with linespoints title "doubled at 50 s, halved at 110 s", \
+plot run("elastic.json") using @at:@first with linespoints title "doubled at 60 s, halved at 120 s", \
      run("far.json") using @at:@first with linespoints title "80 ms to the sources", \
      run("readers.json") using @at:@last with linespoints title "the last of 315 readers"
 
@@ -37,6 +37,13 @@ plot run("rate-5-?.json") using @each:@warm with points title "5 machines, four 
      run("rate-40.json") using @each:@warm with points title "40", \
      run("rate-80.json") using @each:@warm with points title "80"
 
+set output "sizing.svg"
+set ylabel "cores for each machine"
+set yrange [0:4]
+cores(name) = column("second") < 40 ? NaN : column(name) / column("servers")
+plot run("rate-5-[ac].json thirty.json rate-80.json") using @each:(cores("server_machine_cores")) with points title "whole machines", \
+     "" using @each:(cores("server_process_cores")) with points title "Magpie's processes"
+
 set output "nodes.svg"
 set xlabel "nodes; a point is a healthy window"
 set ylabel "count, or a second"
@@ -47,4 +54,4 @@ healthy(name) = column("second") >= 60 && column("second") < 100 ? column(name) 
 sizes = run("nodes-10.json nodes-100.json nodes-1000-zones.json")
 plot sizes using "nodes":(healthy("zk_requests")) with points title "requests to ZooKeeper, from all nodes", \
      sizes using "nodes":(healthy("packets")) with points title "packets of the busiest node, dedicated voters apart", \
-     sizes using "nodes":(healthy("connections")) with points title "its connections"
+     sizes using "nodes":(healthy("connections")) with points title "most connections of such a node"
