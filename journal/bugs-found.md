@@ -311,3 +311,11 @@ Two ways, both found by reading.
 - **A deposed one.** Once marks of different writers could no longer be compared, an owner that had not yet
   noticed its loss could replace its successor's mark at each ping. Its word is now ignored.
 - **Tests:** `FollowerTest` and `StandbyTest`, which both fail without their fix.
+
+## Two waits that the wider audit found
+
+- **A replacement at a new address got no copies while the old process was paused.** BookKeeper's client
+  keeps a connection for each bookie's name, and a paused process keeps it open. Three nodes stayed on
+  two copies. The name now changes with the address. The audit's `twin` fault failed first.
+- **A secured node whose clock was weeks slow would not start,** and exited with the status that tells
+  systemd not to try again. Certificates now count from 1970. The audit's `clock-weeks-slow` failed first.

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.bookkeeper.common.util.OrderedExecutor;
@@ -69,6 +70,7 @@ final class Bookies implements AutoCloseable {
   private record Target(BookieId id, byte[] key) {}
 
   private final Function<String, byte[]> keyOf;
+  private final UnaryOperator<String> bookieOf;
   private final Map<String, BookieId> ids = new ConcurrentHashMap<>();
   private final EventLoopGroup sockets;
   private final OrderedExecutor callbacks;
@@ -78,7 +80,12 @@ final class Bookies implements AutoCloseable {
   // given the answer to the restoring of the same entry.
   private final BookieClientImpl restorer;
 
-  Bookies(BookieAddressResolver resolver, Function<String, byte[]> keyOf) {
+  /** The client keeps one connection for each name that {@code bookieOf} gives a node. */
+  Bookies(
+      BookieAddressResolver resolver,
+      UnaryOperator<String> bookieOf,
+      Function<String, byte[]> keyOf) {
+    this.bookieOf = bookieOf;
     this.keyOf = keyOf;
     ClientConfiguration conf = configuration();
     // The client leaks a batch that comes after its own timeout, so we time reads ourselves.
@@ -256,7 +263,8 @@ final class Bookies implements AutoCloseable {
   }
 
   private Target targetOf(String node) {
-    return new Target(ids.computeIfAbsent(node, BookieId::parse), keyOf.apply(node));
+    return new Target(
+        ids.computeIfAbsent(bookieOf.apply(node), BookieId::parse), keyOf.apply(node));
   }
 
   private static Added addedOf(int code) {

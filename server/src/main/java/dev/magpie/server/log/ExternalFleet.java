@@ -71,7 +71,7 @@ final class ExternalFleet implements Fleet {
       byte[] key = DigestManager.generateMasterKey(PASSWORD);
       bookKeeper = new BookKeeper(conf);
       ids = bookKeeper.getLedgerManagerFactory().newLedgerIdGenerator();
-      bookies = new Bookies(bookKeeper.getBookieAddressResolver(), node -> key);
+      bookies = new Bookies(bookKeeper.getBookieAddressResolver(), node -> node, node -> key);
     } catch (BKException | NoSuchAlgorithmException e) {
       throw new IOException("cannot use the BookKeeper at " + metadataUri, e);
     } catch (InterruptedException e) {

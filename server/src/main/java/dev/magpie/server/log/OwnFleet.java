@@ -36,7 +36,7 @@ final class OwnFleet implements Fleet {
     this.clusterId = clusterId;
     this.directory = directory;
     this.ids = new LedgerIds(documents);
-    this.bookies = new Bookies(this::resolve, this::keyOf);
+    this.bookies = new Bookies(this::resolve, this::bookieOf, this::keyOf);
     this.writeOffs = new WriteOffs(documents);
   }
 
@@ -154,8 +154,17 @@ final class OwnFleet implements Fleet {
     return addresseeOf(node).key(ids.runOf(node));
   }
 
+  /** Changes with the address, or the connection to a silent old process would stay in use. */
+  private String bookieOf(String node) {
+    Member member = directory.view().members().get(node);
+    return node
+        + ":"
+        + (member == null ? "0" : Integer.toHexString(member.storageAddress().hashCode()));
+  }
+
   private BookieSocketAddress resolve(BookieId id) {
-    Member member = directory.view().members().get(id.getId());
+    String node = id.getId().substring(0, id.getId().indexOf(':'));
+    Member member = directory.view().members().get(node);
     if (member == null || !member.has(Role.STORAGE)) {
       throw new BookieAddressResolver.BookieIdNotResolvedException(id, null);
     }
