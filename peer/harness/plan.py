@@ -22,7 +22,7 @@ def make(args):
         seed = draw.randrange(1 << 30)
         for variant in args.variants:
             run = _run(args, variant, seed, begin)
-            run["name"] = f"{int(begin)}-{len(runs)}"
+            run["name"] = f"{int(begin)}-{seed}"
             runs.append(run)
             begin = run["end"] + STOP_S
     return {
