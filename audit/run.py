@@ -265,7 +265,7 @@ def main():
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--runs", default="".join(RUNS), help="which runs, as letters (%(default)s)")
     parser.add_argument("--faults", default="", help="these in place of each run's own: " + " ".join(FAULTS))
-    parser.add_argument("--report", type=Path, default=HERE / "report.md")
+    parser.add_argument("--report", type=Path, help="also writes the report there")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     parser.add_argument("--own-network", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
@@ -293,7 +293,8 @@ def main():
     with ProcessPoolExecutor(4, multiprocessing.get_context("spawn")) as judging, ThreadPoolExecutor(len(RUNS)) as pool:
         runs = dict(zip(options.runs, pool.map(launch, options.runs)))
     text, well = report(options.seed, commit, time.time() - began, runs)
-    options.report.write_text(text)
+    if options.report:
+        options.report.write_text(text)
     print(text)
     if well:
         shutil.rmtree(root)
