@@ -21,7 +21,7 @@ without asking the voters, who may be electing a leader at that very moment.
 
 Five 4-core VMs at the reference load, restarted with each setting in turn, three times. Each run
 paused three nodes at the close, one of them the metadata leader; the three settings met the same faults.
-The hosts were busy with other work, so these are slower than [the final runs](../docs/performance.md).
+The code was that of `b1461b1`, as applied to `9bb8658`. The hosts were busy with other work, so these are slower than [the final runs](../docs/performance.md).
 
 | | Freshness of the nine windows, s | Median | Threads that fold and replay, cores |
 |---|---|--:|--:|
@@ -66,3 +66,8 @@ With these, eight pauses took 1.7 to 2.7 s (the first two fixes), and then four 
 
 Detection takes 0.65 s, and an election among the voters 0.85 to 1.1 s. A failure half a second after a
 window's end therefore cannot be mended before about 1.4 s, or 1.9 s if it takes the voters' leader.
+
+The rest is cold code. Sampling each thread four times a second through a slow takeover showed the JIT compiler at
+0.6 to 1.2 cores for two seconds, the replay at 0.1 to 0.55, and the host stealing up to half a core. No
+collection on any node lasted over 60 ms. The worst of the final 32 faults met a standby that had just restarted.
+The rehearsal at start does not read a log or replay one, and should.
