@@ -28,6 +28,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -44,6 +45,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 @SuppressWarnings("NullAway.Init")
 class SecuredApiTest extends ServedApi {
   private static final Limits QUICK = new Limits(1000, 64, 64 << 20, 4000, LONG_MS, LONG_MS);
+
+  // The JDK closes a TLS socket that nothing refers to, whenever it next collects garbage.
+  private final List<Socket> keptOpen = new ArrayList<>();
 
   @TempDir private Path dir;
   private Secrets secrets;
@@ -237,9 +241,12 @@ class SecuredApiTest extends ServedApi {
   }
 
   private Socket overTls() throws IOException {
-    return trusting
-        .getSocketFactory()
-        .createSocket(connect(), "127.0.0.1", server.address().getPort(), true);
+    Socket socket =
+        trusting
+            .getSocketFactory()
+            .createSocket(connect(), "127.0.0.1", server.address().getPort(), true);
+    keptOpen.add(socket);
+    return socket;
   }
 
   private Socket sayOverTls(String text) throws IOException {
