@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.magpie</groupId>
-      <artifactId>magpie-lab</artifactId>
+      <artifactId>magpie-client</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>

@@ -1,7 +1,7 @@
 package dev.magpie.bridge;
 
 import dev.magpie.bridge.DeadLetters.Letter;
-import dev.magpie.lab.http.ClusterApi;
+import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;

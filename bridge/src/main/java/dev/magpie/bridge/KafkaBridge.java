@@ -3,7 +3,7 @@ package dev.magpie.bridge;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
-import dev.magpie.lab.http.ClusterApi;
+import dev.magpie.client.http.ClusterApi;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;

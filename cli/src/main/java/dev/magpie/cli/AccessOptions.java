@@ -1,6 +1,6 @@
 package dev.magpie.cli;
 
-import dev.magpie.lab.http.Keyring;
+import dev.magpie.client.http.Keyring;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 

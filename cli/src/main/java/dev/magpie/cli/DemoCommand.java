@@ -1,7 +1,7 @@
 package dev.magpie.cli;
 
-import dev.magpie.lab.http.ClusterApi;
-import dev.magpie.lab.http.ResultFeed;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.ResultFeed;
 import dev.magpie.lab.load.Load;
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.LoadReport;

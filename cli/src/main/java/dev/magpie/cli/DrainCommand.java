@@ -3,7 +3,7 @@ package dev.magpie.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.magpie.lab.http.ClusterApi;
+import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.DrainStatus;
 import dev.magpie.protocol.Json;
 import java.io.IOException;

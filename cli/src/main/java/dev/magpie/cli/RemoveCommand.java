@@ -1,6 +1,6 @@
 package dev.magpie.cli;
 
-import dev.magpie.lab.http.ClusterApi;
+import dev.magpie.client.http.ClusterApi;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.magpie.cli;
 
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.csv.EventCsv;
-import dev.magpie.lab.http.NodeApi;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.SavedBatch;

@@ -2,8 +2,8 @@ package dev.magpie.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.magpie.lab.http.ClusterApi;
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.MerchantHistory;

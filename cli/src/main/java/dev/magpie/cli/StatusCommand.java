@@ -2,7 +2,7 @@ package dev.magpie.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.ClusterStatus.Group;

@@ -1,8 +1,8 @@
 package dev.magpie.cli;
 
-import dev.magpie.lab.http.ClusterApi;
-import dev.magpie.lab.http.NodeApi;
-import dev.magpie.lab.http.ResultFeed;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
+import dev.magpie.client.http.ResultFeed;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.magpie.cli;
 
-import dev.magpie.lab.http.ClusterApi;
+import dev.magpie.client.http.ClusterApi;
 import dev.magpie.server.config.Ports;
 import java.io.IOException;
 import java.net.URI;

@@ -2,9 +2,9 @@ package dev.magpie.cli;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.magpie.lab.http.ClusterApi;
-import dev.magpie.lab.http.NodeApi;
-import dev.magpie.lab.http.ResultFeed;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
+import dev.magpie.client.http.ResultFeed;
 import dev.magpie.lab.verify.ReplayVerifier;
 import dev.magpie.lab.verify.Verdict;
 import dev.magpie.protocol.Rollup;

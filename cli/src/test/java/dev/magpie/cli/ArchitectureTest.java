@@ -48,6 +48,8 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("protocol")
         .whereLayer("server")
         .mayOnlyAccessLayers("summary", "protocol")
+        .whereLayer("bridge")
+        .mayOnlyAccessLayers("client", "protocol")
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
         .check(MAGPIE);

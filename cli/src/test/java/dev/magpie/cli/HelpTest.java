@@ -2,7 +2,7 @@ package dev.magpie.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.lab.http.Keyring;
+import dev.magpie.client.http.Keyring;
 import dev.magpie.protocol.Credentials;
 import dev.magpie.protocol.Version;
 import java.io.IOException;

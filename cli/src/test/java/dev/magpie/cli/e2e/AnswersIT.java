@@ -3,9 +3,9 @@ package dev.magpie.cli.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.client.http.ResultFeed;
 import dev.magpie.lab.csv.EventCsv;
 import dev.magpie.lab.csv.EventCsv.Row;
-import dev.magpie.lab.http.ResultFeed;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;

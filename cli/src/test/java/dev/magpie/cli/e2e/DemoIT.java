@@ -3,7 +3,7 @@ package dev.magpie.cli.e2e;
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.NodeApi;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.local.LocalCluster;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.security.Scope;

@@ -3,8 +3,8 @@ package dev.magpie.cli.e2e;
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.lab.http.ClusterApi;
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterStatus;

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.csv.EventCsv.Row;
-import dev.magpie.lab.http.ClusterApi;
-import dev.magpie.lab.http.NodeApi;
 import dev.magpie.lab.local.LocalCluster;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.lab.local.TemporaryCluster;

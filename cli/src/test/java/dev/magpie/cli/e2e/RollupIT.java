@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.magpie.lab.http.ClusterApi;
+import dev.magpie.client.http.ClusterApi;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.lab.verify.RollupChecker;
 import dev.magpie.protocol.BatchId;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.client.ClientStats;
 import dev.magpie.client.MagpieClient;
 import dev.magpie.client.Outcome;
-import dev.magpie.lab.http.Keyring;
+import dev.magpie.client.http.Keyring;
 import dev.magpie.lab.traffic.Mix;
 import dev.magpie.lab.traffic.Traffic;
 import dev.magpie.server.cluster.Role;

@@ -4,7 +4,7 @@ import static dev.magpie.cli.e2e.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterStatus;

@@ -1,7 +1,7 @@
 package dev.magpie.lab.bench;
 
-import dev.magpie.lab.http.ClusterApi;
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.load.WallClock;
 import dev.magpie.lab.local.LocalCluster;
 import dev.magpie.lab.local.LocalNode;

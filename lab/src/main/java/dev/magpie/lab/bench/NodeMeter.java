@@ -1,6 +1,6 @@
 package dev.magpie.lab.bench;
 
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Refusal;
 import java.io.IOException;

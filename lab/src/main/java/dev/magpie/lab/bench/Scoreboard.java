@@ -1,6 +1,6 @@
 package dev.magpie.lab.bench;
 
-import dev.magpie.lab.http.ResultFeed.Arrival;
+import dev.magpie.client.http.ResultFeed.Arrival;
 import dev.magpie.lab.load.Spread;
 import dev.magpie.lab.verify.Verdict;
 import dev.magpie.protocol.WindowResult;

@@ -4,7 +4,7 @@ import dev.magpie.client.BatchListener;
 import dev.magpie.client.ClientStats;
 import dev.magpie.client.ClientThreads;
 import dev.magpie.client.MagpieClient;
-import dev.magpie.lab.http.Keyring;
+import dev.magpie.client.http.Keyring;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;

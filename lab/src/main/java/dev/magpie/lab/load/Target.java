@@ -1,6 +1,6 @@
 package dev.magpie.lab.load;
 
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Refusal;

@@ -1,7 +1,7 @@
 package dev.magpie.lab.local;
 
-import dev.magpie.lab.http.Keyring;
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.Keyring;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Credentials;

@@ -2,7 +2,7 @@ package dev.magpie.lab.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;

@@ -1,7 +1,7 @@
 package dev.magpie.lab.verify;
 
-import dev.magpie.lab.http.ClusterApi;
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;

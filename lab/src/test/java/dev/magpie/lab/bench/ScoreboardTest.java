@@ -2,7 +2,7 @@ package dev.magpie.lab.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.lab.http.ResultFeed.Arrival;
+import dev.magpie.client.http.ResultFeed.Arrival;
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Part;
 import dev.magpie.lab.load.Spread;

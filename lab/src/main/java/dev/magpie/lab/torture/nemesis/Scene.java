@@ -1,8 +1,8 @@
 package dev.magpie.lab.torture.nemesis;
 
-import dev.magpie.lab.http.ClusterApi;
-import dev.magpie.lab.http.NodeApi;
-import dev.magpie.lab.http.ResultFeed;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
+import dev.magpie.client.http.ResultFeed;
 import dev.magpie.lab.local.LocalCluster;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.lab.torture.history.Fact;

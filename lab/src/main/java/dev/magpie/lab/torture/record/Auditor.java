@@ -2,7 +2,7 @@ package dev.magpie.lab.torture.record;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.load.Part;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;

@@ -1,6 +1,6 @@
 package dev.magpie.lab.torture.record;
 
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.torture.history.Cells;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;

@@ -1,7 +1,7 @@
 package dev.magpie.lab.torture.record;
 
-import dev.magpie.lab.http.ClusterApi;
-import dev.magpie.lab.http.NodeApi;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.load.Fleet;
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Pacer;

@@ -2,7 +2,7 @@ package dev.magpie.lab.torture.record;
 
 import dev.magpie.client.BatchListener;
 import dev.magpie.client.MagpieClient;
-import dev.magpie.lab.http.Keyring;
+import dev.magpie.client.http.Keyring;
 import dev.magpie.lab.torture.history.Promise;
 import dev.magpie.lab.traffic.Traffic;
 import dev.magpie.protocol.Layout;

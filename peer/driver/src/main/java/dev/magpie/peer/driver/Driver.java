@@ -2,7 +2,7 @@ package dev.magpie.peer.driver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.magpie.lab.http.ResultFeed;
+import dev.magpie.client.http.ResultFeed;
 import dev.magpie.peer.wire.Wire;
 import dev.magpie.protocol.Json;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package dev.magpie.lab.http;
+package dev.magpie.client.http;
 
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Refusal;

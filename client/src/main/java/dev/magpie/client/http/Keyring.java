@@ -1,4 +1,4 @@
-package dev.magpie.lab.http;
+package dev.magpie.client.http;
 
 import dev.magpie.client.MagpieClient;
 import dev.magpie.protocol.Credentials;

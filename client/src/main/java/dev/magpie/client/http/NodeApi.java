@@ -1,4 +1,4 @@
-package dev.magpie.lab.http;
+package dev.magpie.client.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,2 +1,0 @@
-/** Reads a cluster over HTTP, as any outside program would. */
-package dev.magpie.lab.http;
