@@ -319,3 +319,13 @@ Two ways, both found by reading.
   two copies. The name now changes with the address. The audit's `twin` fault failed first.
 - **A secured node whose clock was weeks slow would not start,** and exited with the status that tells
   systemd not to try again. Certificates now count from 1970. The audit's `clock-weeks-slow` failed first.
+
+## The commands took half an answer for a whole one
+
+Found by reading: one of the fault recorder's readers excused unreadable JSON, and no other caller did.
+
+- **Cause:** Java 17's `HttpURLConnection` ends a body quietly if the connection closes before its stated length.
+  If a node died in mid-answer, `status --json` and `rollup --json` printed a part and exited with 0. Other commands
+  failed instead of asking the next node, and a fault run's audit ended with "cannot tell".
+- **Fix:** `NodeApi` compares the length, and a short answer counts as none.
+- **Test:** `ClusterApiTest`, which failed first.

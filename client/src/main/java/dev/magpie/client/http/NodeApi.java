@@ -96,9 +96,7 @@ public record NodeApi(URI url, int silenceMs) {
   }
 
   public byte[] get(String path) throws IOException {
-    try (InputStream body = open(path)) {
-      return body.readAllBytes();
-    }
+    return wholeAnswer(connect(path, Map.of()), null);
   }
 
   public InputStream open(String path) throws IOException {
@@ -109,8 +107,18 @@ public record NodeApi(URI url, int silenceMs) {
   public byte[] send(String method, String path, byte @Nullable [] json) throws IOException {
     HttpURLConnection connection = connect(path, Map.of("Content-Type", "application/json"));
     connection.setRequestMethod(method);
-    try (InputStream body = exchange(connection, json)) {
-      return body.readAllBytes();
+    return wholeAnswer(connection, json);
+  }
+
+  private byte[] wholeAnswer(HttpURLConnection connection, byte @Nullable [] json)
+      throws IOException {
+    try (InputStream in = exchange(connection, json)) {
+      byte[] body = in.readAllBytes();
+      // The JDK takes a connection that closes early for the body's end.
+      if (body.length < connection.getContentLengthLong()) {
+        throw new IOException(url + " broke off its answer");
+      }
+      return body;
     }
   }
 

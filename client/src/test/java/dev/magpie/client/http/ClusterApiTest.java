@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
@@ -54,6 +55,24 @@ class ClusterApiTest {
   }
 
   @Test
+  void anAnswerThatACrashCutShortIsAskedOfTheNextNode() throws IOException {
+    byte[] whole = "{\"window\":7}".getBytes(UTF_8);
+    URI dying =
+        serve(
+            exchange -> {
+              exchange.sendResponseHeaders(200, whole.length);
+              exchange.getResponseBody().write(whole, 0, 5);
+              exchange.getResponseBody().flush();
+              throw new IOException("the server now closes the connection");
+            });
+    List<URI> urls = List.of(dying, serve(200, whole));
+    byte[] read = new ClusterApi(urls).readOnce(node -> node.get("/"));
+    assertThat(read).isEqualTo(whole);
+    byte[] answered = new ClusterApi(urls).readOnce(node -> node.send("PUT", "/", null));
+    assertThat(answered).isEqualTo(whole);
+  }
+
+  @Test
   void aFinalRefusalIsNotTriedElsewhere() throws IOException {
     URI expired = serve(410, "{\"detail\":\"expired\"}".getBytes(UTF_8));
     ClusterApi cluster = new ClusterApi(List.of(expired, serve(200, replayOfOneBatch())));
@@ -75,16 +94,19 @@ class ClusterApiTest {
   }
 
   private URI serve(int status, byte[] body) throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext(
-        "/",
+    return serve(
         exchange -> {
           exchange.getResponseHeaders().add("Content-Type", "application/json");
           exchange.sendResponseHeaders(status, 0);
           exchange.getResponseBody().write(body);
           exchange.close();
         });
+  }
+
+  private URI serve(HttpHandler handler) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", handler);
     server.start();
     servers.add(server);
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
