@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Json;
+import dev.magpie.server.FreePorts;
 import dev.magpie.server.runtime.EventLoops;
 import dev.magpie.server.security.ApiSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -21,7 +21,6 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -42,20 +41,12 @@ abstract class ServedApi {
   ApiServer server = start(loops, backend, ROOMY);
 
   private ApiServer start(EventLoops loops, Backend backend, Limits limits) {
-    while (true) {
-      int port = ThreadLocalRandom.current().nextInt(10_000, 32_000);
-      try {
-        return new ApiServer(
-            loops,
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
-            backend,
-            security,
-            limits);
-      } catch (IOException e) {
-        if (!(e.getCause() instanceof BindException) && !e.toString().contains("bind(")) {
-          throw new UncheckedIOException(e);
-        }
-      }
+    InetSocketAddress address =
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.freePort());
+    try {
+      return new ApiServer(loops, address, backend, security, limits);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
