@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** Large clusters: what a node has to say and hear, and how results reach all. */
 class CrowdScenariosTest {
-  private static final long MEASURED_MS = 8000;
+  /** Long enough for what is rarest, the canvass of the owners' loads. */
+  private static final long MEASURED_MS = 10_000;
 
   /**
    * The publisher's: 16 each in the fold, the canvass, two levels of relays, standbys and voters.
@@ -26,7 +27,7 @@ class CrowdScenariosTest {
   private record Busiest(long requests, long partners) {}
 
   @Test
-  void theBusiestNodeIsNoBusierInAClusterOfFourTimesTheSize() {
+  void theBusiestNodeIsHardlyBusierInAClusterOfFourTimesTheSize() {
     Busiest small = busiestOf(64);
     Busiest large = busiestOf(256);
     assertThat(large.requests).isLessThanOrEqualTo(small.requests * 5 / 4);
