@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.server.Folders;
 import dev.magpie.server.cluster.voter.Voter;
 import java.io.File;
 import java.io.IOException;
@@ -349,10 +350,10 @@ class OldDiskTest {
         .toList();
   }
 
-  private static List<Path> files(Path under, String prefix) throws IOException {
-    try (Stream<Path> all = Files.walk(under)) {
-      return all.filter(file -> file.getFileName().toString().startsWith(prefix)).toList();
-    }
+  private static List<Path> files(Path under, String prefix) {
+    return Folders.walk(under).stream()
+        .filter(file -> file.getFileName().toString().startsWith(prefix))
+        .toList();
   }
 
   private static void assertNoneServes(List<TestNode> nodes) throws InterruptedException {

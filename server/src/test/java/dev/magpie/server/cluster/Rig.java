@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
+import dev.magpie.server.Folders;
 import dev.magpie.server.FreePorts;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
@@ -94,11 +95,7 @@ final class Rig implements AutoCloseable {
   /** Makes {@code to} what {@code from} is, whatever it was. */
   static void copy(Path from, Path to) throws IOException {
     delete(to);
-    try (Stream<Path> files = Files.walk(from)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, to.resolve(from.relativize(file)));
-      }
-    }
+    Folders.copy(from, to);
   }
 
   static void delete(Path dir) throws IOException {

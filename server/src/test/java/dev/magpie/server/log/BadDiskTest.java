@@ -4,6 +4,7 @@ import static dev.magpie.server.log.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.server.Folders;
 import dev.magpie.server.log.StorageCluster.Client;
 import dev.magpie.server.log.StorageCluster.Node;
 import java.io.IOException;
@@ -37,7 +38,7 @@ class BadDiskTest extends StorageFixture {
           writer.addEntry(new byte[100]);
         }
         stock.stop("a");
-        StorageCluster.copy(stock.diskOf("a"), folder.resolve("old"));
+        Folders.copy(stock.diskOf("a"), folder.resolve("old"));
         stock.start("a");
         stock.stop("c");
         for (int i = 0; i < 10; i++) {
@@ -46,7 +47,7 @@ class BadDiskTest extends StorageFixture {
       }
       stock.stop("a", "b");
       Disk.delete(stock.diskOf("a"));
-      StorageCluster.copy(folder.resolve("old"), stock.diskOf("a"));
+      Folders.copy(folder.resolve("old"), stock.diskOf("a"));
       stock.start("a", "c");
 
       try (BookKeeper client = stock.client()) {
@@ -255,7 +256,7 @@ class BadDiskTest extends StorageFixture {
     cluster.start("a", "c");
   }
 
-  private static long bytesInEntryLogs(Node node) throws IOException {
+  private static long bytesInEntryLogs(Node node) {
     return node.files("0.log").stream().mapToLong(file -> file.toFile().length()).sum();
   }
 

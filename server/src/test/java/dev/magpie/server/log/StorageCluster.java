@@ -4,6 +4,7 @@ import static dev.magpie.server.FreePorts.freePort;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.magpie.server.Folders;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Guidance;
@@ -186,7 +187,7 @@ final class StorageCluster implements AutoCloseable {
     /** For a stopped node: keeps its disk as it is now. */
     void snapshot() throws IOException {
       Disk.delete(folder.resolve(id + "-old"));
-      copy(disk, folder.resolve(id + "-old"));
+      Folders.copy(disk, folder.resolve(id + "-old"));
     }
 
     boolean hasSnapshot() {
@@ -195,13 +196,13 @@ final class StorageCluster implements AutoCloseable {
 
     void rollBack() throws IOException {
       wipe();
-      copy(folder.resolve(id + "-old"), disk);
+      Folders.copy(folder.resolve(id + "-old"), disk);
     }
 
-    List<Path> files(String ending) throws IOException {
-      try (Stream<Path> paths = Files.walk(disk)) {
-        return paths.filter(path -> path.toString().matches(".*" + ending)).sorted().toList();
-      }
+    List<Path> files(String ending) {
+      return Folders.walk(disk).stream()
+          .filter(path -> path.toString().matches(".*" + ending))
+          .toList();
     }
   }
 
@@ -309,14 +310,6 @@ final class StorageCluster implements AutoCloseable {
     for (long began = System.nanoTime(); !condition.call(); Thread.sleep(10)) {
       if (Futures.millisSince(began) > 60_000) {
         throw new AssertionError("waited a minute for " + what.get());
-      }
-    }
-  }
-
-  static void copy(Path from, Path to) throws IOException {
-    try (Stream<Path> paths = Files.walk(from)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, to.resolve(from.relativize(path)));
       }
     }
   }
