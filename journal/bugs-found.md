@@ -329,3 +329,9 @@ Found by reading: one of the fault recorder's readers excused unreadable JSON, a
   failed instead of asking the next node, and a fault run's audit ended with "cannot tell".
 - **Fix:** `NodeApi` compares the length, and a short answer counts as none.
 - **Test:** `ClusterApiTest`, which failed first.
+
+## The Kafka bridge knew only readers as its spares
+
+Found by reading. It shared the commands' way to find further nodes, which picks those with the role `api`. Where
+roles are apart, the death of the one named node left it waiting on nodes that take no events. Nothing was lost.
+It now picks by the role `ingest`. In `ClusterApiTest` the old choice failed first.

@@ -142,7 +142,7 @@ final class BridgeCommand {
     /** A token that may only send cannot ask for the other nodes, and the cluster may be down. */
     private ClusterApi nodes() {
       try {
-        return cluster.discover();
+        return cluster.discoverIngest();
       } catch (IOException | Refusal e) {
         return cluster.named();
       }

@@ -25,8 +25,13 @@ final class UrlOption {
     return new ClusterApi(urls);
   }
 
-  /** Also some others, so that a long command survives the loss of a node. */
+  /** Also some others that serve readers, so that a long command survives the loss of a node. */
   ClusterApi discover() throws IOException {
-    return ClusterApi.discover(urls);
+    return ClusterApi.discover(urls, "api");
+  }
+
+  /** Likewise, with others that take events. */
+  ClusterApi discoverIngest() throws IOException {
+    return ClusterApi.discover(urls, "ingest");
   }
 }

@@ -41,7 +41,11 @@ public record ClusterStatus(
       long cpuMs,
       long storedBytes,
       int shortSegments,
-      Traffic traffic) {}
+      Traffic traffic) {
+    public boolean has(String role) {
+      return roles.contains(role);
+    }
+  }
 
   /**
    * A node's dealings with the others, apart from storage. Requests count from its start.

@@ -29,11 +29,11 @@ public final class ClusterApi {
     nodes = new ArrayList<>(urls.stream().map(url -> new NodeApi(url, SILENCE_MS)).toList());
   }
 
-  /** The given nodes, and a few more that the first to answer knows of. */
-  public static ClusterApi discover(List<URI> urls) throws IOException {
+  /** The given nodes, and a few more with this role that the first to answer knows of. */
+  public static ClusterApi discover(List<URI> urls, String role) throws IOException {
     Set<URI> all = new LinkedHashSet<>(urls);
     for (ClusterStatus.Node node : new ClusterApi(urls).readOnce(NodeApi::status).nodes()) {
-      if (all.size() < MAX_NODES && node.roles().stream().anyMatch("api"::equalsIgnoreCase)) {
+      if (all.size() < MAX_NODES && node.has(role)) {
         all.add(URI.create(node.url()));
       }
     }

@@ -73,6 +73,21 @@ class ClusterApiTest {
   }
 
   @Test
+  void aSenderFindsOtherNodesThatTakeEvents() throws IOException {
+    URI reader = serve(503, "{\"detail\":\"no role ingest\"}".getBytes(UTF_8));
+    URI taker = serve(200, "{}".getBytes(UTF_8));
+    String status =
+        """
+        {"nodes": [{"url": "%s", "roles": ["api"]}, {"url": "%s", "roles": ["ingest"]}]}\
+        """;
+    URI named = serve(200, status.formatted(reader, taker).getBytes(UTF_8));
+    ClusterApi cluster = ClusterApi.discover(List.of(named), "ingest");
+    servers.remove(2).stop(0);
+    byte[] receipt = cluster.readOnce(node -> node.send("POST", "/v1/events", new byte[0]));
+    assertThat(receipt).asString(UTF_8).isEqualTo("{}");
+  }
+
+  @Test
   void aFinalRefusalIsNotTriedElsewhere() throws IOException {
     URI expired = serve(410, "{\"detail\":\"expired\"}".getBytes(UTF_8));
     ClusterApi cluster = new ClusterApi(List.of(expired, serve(200, replayOfOneBatch())));

@@ -58,9 +58,7 @@ public record Target(List<URI> given, ClusterSettings settings, List<ClusterStat
   private List<URI> urlsFor(String role) {
     List<URI> members = nodes.stream().map(node -> URI.create(node.url())).toList();
     Stream<URI> able =
-        nodes.stream()
-            .filter(node -> node.roles().stream().anyMatch(role::equalsIgnoreCase))
-            .map(node -> URI.create(node.url()));
+        nodes.stream().filter(node -> node.has(role)).map(node -> URI.create(node.url()));
     return Stream.concat(able, given.stream().filter(url -> !members.contains(url))).toList();
   }
 }
