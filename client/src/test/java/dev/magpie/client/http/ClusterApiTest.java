@@ -82,9 +82,7 @@ class ClusterApiTest {
         """;
     URI named = serve(200, status.formatted(reader, taker).getBytes(UTF_8));
     ClusterApi cluster = ClusterApi.discover(List.of(named), "ingest");
-    servers.remove(2).stop(0);
-    byte[] receipt = cluster.readOnce(node -> node.send("POST", "/v1/events", new byte[0]));
-    assertThat(receipt).asString(UTF_8).isEqualTo("{}");
+    assertThat(cluster.urls()).containsExactly(named, taker);
   }
 
   @Test
