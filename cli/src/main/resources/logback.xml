@@ -5,9 +5,9 @@
   of everything it embeds. -Dlogback.configurationFile=FILE in MAGPIE_JAVA_OPTS replaces this file.
 -->
 <configuration>
-  <appender name="stderr" class="dev.magpie.cli.FloodSafeAppender">
+  <appender name="stderr" class="dev.magpie.cli.logging.FloodSafeAppender">
     <target>System.err</target>
-    <encoder class="dev.magpie.cli.LogEncoder">
+    <encoder class="dev.magpie.cli.logging.LogEncoder">
       <!-- BookKeeper keeps a line's details in the diagnostic context, which %X prints. -->
       <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX",UTC} %-5level %logger{0}: %replace(%msg %X){'\s+$', ''}%n%ex{20}</pattern>
     </encoder>

@@ -5,6 +5,7 @@ import dev.magpie.bridge.BridgeSettings.InDoubt;
 import dev.magpie.bridge.Counts;
 import dev.magpie.bridge.EventFormat;
 import dev.magpie.bridge.KafkaBridge;
+import dev.magpie.cli.options.UrlOption;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;

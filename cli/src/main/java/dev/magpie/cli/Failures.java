@@ -1,6 +1,9 @@
 package dev.magpie.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.magpie.cli.logging.LogEncoder;
+import dev.magpie.cli.terminal.Terminal;
+import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.protocol.Refusal;
 import java.io.IOException;
 import java.io.PrintWriter;

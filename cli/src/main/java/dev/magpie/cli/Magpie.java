@@ -2,6 +2,27 @@ package dev.magpie.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.cli.admin.DrainCommand;
+import dev.magpie.cli.admin.GiveUpCommand;
+import dev.magpie.cli.admin.RegionsCommand;
+import dev.magpie.cli.admin.RemoveCommand;
+import dev.magpie.cli.admin.ReplaceVoterCommand;
+import dev.magpie.cli.lab.BenchCommand;
+import dev.magpie.cli.lab.DemoCommand;
+import dev.magpie.cli.lab.FoldCommand;
+import dev.magpie.cli.lab.LoadCommand;
+import dev.magpie.cli.lab.ShapesCommand;
+import dev.magpie.cli.lab.TortureCommand;
+import dev.magpie.cli.read.ReplayCommand;
+import dev.magpie.cli.read.RollupCommand;
+import dev.magpie.cli.read.StatusCommand;
+import dev.magpie.cli.read.TopCommand;
+import dev.magpie.cli.read.VerifyCommand;
+import dev.magpie.cli.setup.ClusterCommand;
+import dev.magpie.cli.setup.SecretsCommand;
+import dev.magpie.cli.setup.SetupCommand;
+import dev.magpie.cli.setup.TokenCommand;
+import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.protocol.Version;
 import java.io.PrintWriter;
 import picocli.CommandLine;

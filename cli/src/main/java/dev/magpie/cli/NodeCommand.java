@@ -1,5 +1,6 @@
 package dev.magpie.cli;
 
+import dev.magpie.cli.logging.LogEncoder;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.node.Node;
 import java.nio.file.Files;

@@ -1,0 +1,2 @@
+/** The commands that change a running cluster. */
+package dev.magpie.cli.admin;

@@ -1,0 +1,136 @@
+package dev.magpie.cli.lab;
+
+import dev.magpie.cli.read.ResultView;
+import dev.magpie.cli.terminal.Activity;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.ResultFeed;
+import dev.magpie.lab.load.Load;
+import dev.magpie.lab.load.LoadPlan;
+import dev.magpie.lab.load.LoadReport;
+import dev.magpie.lab.load.Part;
+import dev.magpie.lab.load.Target;
+import dev.magpie.lab.local.LocalCluster;
+import dev.magpie.lab.local.TemporaryCluster;
+import dev.magpie.lab.traffic.Mix;
+import dev.magpie.lab.verify.ReplayVerifier;
+import dev.magpie.lab.verify.Verdict;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.WindowResult;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "demo",
+    description =
+        "Starts three local nodes and some load, and shows their answers, each checked against an"
+            + " exact replay. It leaves nothing behind.",
+    footer = {"  magpie demo", "  magpie demo --duration 1m --rate 20k"})
+@SuppressWarnings("NullAway.Init")
+public final class DemoCommand implements Callable<Integer> {
+  // Half the usual window, for a livelier screen, and a short retention, for a small disk.
+  private static final ClusterSettings SETTINGS =
+      new ClusterSettings(Layout.of(5_000, 256, 16), "auto", "auto", 500, 8_000, 120_000);
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int FEW_CORES = 4;
+  private static final int SOURCES = 60;
+  private static final int ROWS = 8;
+  private static final long GIVE_UP_MS = 60_000;
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--duration", paramLabel = "D", description = "How long to send (until Ctrl-C).")
+  private String duration = "forever";
+
+  @Option(
+      names = "--rate",
+      paramLabel = "R",
+      description = "Events a second (10k for each core, up to 100k).")
+  private @Nullable String rate;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    long durationMs = Durations.parseLimitMs(duration);
+    if (durationMs == 0) {
+      throw new IllegalArgumentException("--duration must be more than zero");
+    }
+    LoadPlan plan =
+        new LoadPlan(
+            rate == null ? Math.min(100_000, 10_000L * CORES) : LoadPlan.parseRate(rate),
+            Mix.REFERENCE.withSources(SOURCES),
+            new SplittableRandom().nextLong(),
+            Part.WHOLE);
+    spec.commandLine().getErr().println("Starting three nodes...");
+    try (TemporaryCluster temporary = TemporaryCluster.create(3, SETTINGS)) {
+      LocalCluster cluster = temporary.cluster();
+      if (CORES <= FEW_CORES) {
+        // The optimising compilers of three JVMs would take these cores for the first minute.
+        cluster.setJavaOptions(List.of("-XX:TieredStopAtLevel=1"));
+      }
+      try (Activity activity = new Activity("Starting")) {
+        cluster.start(reason -> activity.update("Starting: " + reason));
+      }
+      String heading =
+          String.format(
+              Locale.ROOT,
+              "Dashboard: %s/\nThree nodes in %s take %,d events a second. Ctrl-C ends it.\n\n",
+              cluster.urls().get(0),
+              cluster.dir(),
+              plan.rate());
+      PrintWriter out = spec.commandLine().getOut();
+      out.print(heading);
+      out.flush();
+      Target target = Target.discover(cluster.urls());
+      FutureTask<LoadReport> load =
+          new FutureTask<>(() -> Load.run(target, plan, 0, durationMs, progress -> {}));
+      new Thread(load, "load").start();
+      try {
+        return show(new ClusterApi(cluster.urls()), load, heading) && load.get().ok() ? 0 : 1;
+      } finally {
+        load.cancel(true);
+      }
+    }
+  }
+
+  /** Shows results until the load's last window. False at the first one that is not true. */
+  private boolean show(ClusterApi cluster, Future<LoadReport> load, String heading)
+      throws IOException, InterruptedException, ExecutionException {
+    PrintWriter out = spec.commandLine().getOut();
+    try (ResultFeed feed = ResultFeed.live(cluster.urls());
+        ReplayVerifier verifier = new ReplayVerifier(cluster)) {
+      while (true) {
+        Optional<ResultFeed.Arrival> next = feed.next(GIVE_UP_MS);
+        WindowResult result =
+            next.orElseThrow(() -> new IOException("no result came. " + feed.trouble())).result();
+        if (result.events() > 0) {
+          Verdict verdict = verifier.verify(result);
+          out.print(ResultView.newPage(heading) + ResultView.render(result, ROWS));
+          out.println(
+              verdict.holds()
+                  ? "\nChecked against an exact replay: every bound holds."
+                  : "\nFALSE: " + String.join("; ", verdict.violations()));
+          if (!verdict.holds()) {
+            return false;
+          }
+        }
+        if (load.isDone() && result.window() >= load.get().lastWindow()) {
+          return true;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.magpie.cli.lab;
+
+import dev.magpie.lab.load.LoadPlan;
+import dev.magpie.lab.load.Part;
+import dev.magpie.lab.load.Surges;
+import dev.magpie.lab.traffic.Mix;
+import dev.magpie.protocol.Durations;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that shape generated load. Their defaults are the reference load. */
+final class TrafficOptions {
+  private final long newSeed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(names = "--rate", paramLabel = "R", description = "Events a second (3M).")
+  private String rate = "3M";
+
+  @Option(
+      names = "--sources",
+      paramLabel = "N",
+      description = "Senders of uneven size, each with its own connection (6000).")
+  private int sources = Mix.REFERENCE.sources();
+
+  @Option(names = "--seed", paramLabel = "S", description = "Fixes the traffic (a new one).")
+  private @Nullable Long seed;
+
+  @Option(
+      names = "--merchants",
+      paramLabel = "N",
+      description = "Merchants that follow Zipf's law (1000000).")
+  private int merchants = Mix.REFERENCE.merchants();
+
+  @Option(names = "--zipf", paramLabel = "X", description = "Its exponent; 0 is flat (1.1).")
+  private double exponent = Mix.REFERENCE.exponent();
+
+  @Option(
+      names = "--hot-share",
+      paramLabel = "X",
+      description = "The share of events for one further merchant (0.2).")
+  private double hotShare = Mix.REFERENCE.hotShare();
+
+  @Option(
+      names = "--new-key-share",
+      paramLabel = "X",
+      description = "The share of events for merchants that are seen only once (0).")
+  private double newKeyShare = Mix.REFERENCE.newKeyShare();
+
+  @Option(
+      names = "--latencies",
+      paramLabel = "KIND",
+      description =
+          "reference (the default); narrow, 100 to 101 ms; or cliff, where 1%% take 10 s.")
+  private Mix.Latency latency = Mix.Latency.REFERENCE;
+
+  @Option(
+      names = "--surge-every",
+      paramLabel = "D",
+      description =
+          "For a quarter of each such time, triples the rate, and gives 60%% to a new merchant.")
+  private @Nullable String surgeEvery;
+
+  LoadPlan plan(Part part) {
+    Surges surges = surgeEvery == null ? Surges.NONE : new Surges(Durations.parseMs(surgeEvery));
+    Mix mix =
+        new Mix(
+            sources, Mix.REFERENCE.regions(), merchants, exponent, hotShare, newKeyShare, latency);
+    return new LoadPlan(LoadPlan.parseRate(rate), mix, seed == null ? newSeed : seed, part, surges);
+  }
+
+  void demandSeedFor(Part part) {
+    if (part.count() > 1 && seed == null) {
+      throw new IllegalArgumentException("--part needs --seed, the same on every machine");
+    }
+  }
+}

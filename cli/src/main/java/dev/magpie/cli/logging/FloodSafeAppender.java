@@ -1,0 +1,69 @@
+package dev.magpie.cli.logging;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.LoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Rations each logger's lines of each level, so that a lasting fault can neither fill a disk nor
+ * bury the line that matters. What was left out is counted before the next line that passes.
+ */
+public final class FloodSafeAppender extends ConsoleAppender<ILoggingEvent> {
+  static final int BURST = 100;
+  static final long MS_PER_LINE = 1000;
+
+  private record Origin(String logger, Level level) {}
+
+  private final Map<Origin, Ration> rations = new ConcurrentHashMap<>();
+
+  @Override
+  protected void append(ILoggingEvent event) {
+    // Whoever turns on debugging wants all of it.
+    if (event.getLevel().isGreaterOrEqual(Level.INFO)) {
+      Origin origin = new Origin(event.getLoggerName(), event.getLevel());
+      long leftOut = rations.computeIfAbsent(origin, key -> new Ration()).ask(event.getTimeStamp());
+      if (leftOut < 0) {
+        return;
+      }
+      if (leftOut > 0) {
+        super.append(notice(origin, leftOut));
+      }
+    }
+    super.append(event);
+  }
+
+  private ILoggingEvent notice(Origin origin, long leftOut) {
+    LoggerContext loggers = (LoggerContext) getContext();
+    return new LoggingEvent(
+        getClass().getName(),
+        loggers.getLogger(origin.logger),
+        origin.level,
+        "({} lines left out)",
+        null,
+        new Object[] {leftOut});
+  }
+
+  private static final class Ration {
+    private long creditMs = BURST * MS_PER_LINE;
+    private long lastMs;
+    private long leftOut;
+
+    /** Negative if the line must be left out, and else how many were before it. */
+    synchronized long ask(long nowMs) {
+      creditMs = Math.min(BURST * MS_PER_LINE, creditMs + Math.max(0, nowMs - lastMs));
+      lastMs = nowMs;
+      if (creditMs < MS_PER_LINE) {
+        leftOut++;
+        return -1;
+      }
+      creditMs -= MS_PER_LINE;
+      long before = leftOut;
+      leftOut = 0;
+      return before;
+    }
+  }
+}

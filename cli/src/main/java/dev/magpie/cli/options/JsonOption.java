@@ -1,0 +1,25 @@
+package dev.magpie.cli.options;
+
+import dev.magpie.protocol.Json;
+import java.io.PrintWriter;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Prints what a command has found or done, for a person or for a program. */
+@SuppressWarnings("NullAway.Init")
+public final class JsonOption {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
+
+  @Option(names = "--json", description = "Prints JSON, one value a line, in place of text.")
+  private boolean wanted;
+
+  /** The text is ended with a line break unless it has one, or is empty. */
+  public void print(Object data, String text) {
+    PrintWriter out = spec.commandLine().getOut();
+    String shown = wanted ? Json.MAPPER.valueToTree(data).toString() : text;
+    out.print(shown.isEmpty() || shown.endsWith("\n") ? shown : shown + "\n");
+    out.flush();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.magpie.cli.read;
+
+import dev.magpie.cli.options.UrlOption;
+import dev.magpie.cli.terminal.Activity;
+import dev.magpie.cli.terminal.Terminal;
+import dev.magpie.client.http.NodeApi;
+import dev.magpie.lab.csv.EventCsv;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.SavedBatch;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "replay",
+    description = {
+      "Prints the saved events of some windows as CSV, one group of shards after another.",
+      "The output is whole only if the exit status is 0."
+    },
+    footer = {"  magpie replay --from 179900000 --to 179900005 > events.csv"})
+@SuppressWarnings("NullAway.Init")
+public final class ReplayCommand implements Callable<Integer> {
+  @Mixin private UrlOption url;
+
+  @Option(names = "--from", required = true, paramLabel = "W", description = "The first window.")
+  private long from;
+
+  @Option(names = "--to", required = true, paramLabel = "W", description = "The last window.")
+  private long to;
+
+  @Override
+  public Integer call() throws IOException {
+    if (from > to) {
+      throw new IllegalArgumentException("--from must not be after --to");
+    }
+    // One node for all of it: rows that are already printed could not be taken back for a retry.
+    NodeApi node = url.named().readOnce(ReplayCommand::joined);
+    Layout layout = node.settings().layout();
+    // System.out would hide a full disk or a closed pipe.
+    EventCsv.Writer csv =
+        new EventCsv.Writer(new FileOutputStream(FileDescriptor.out), EventCsv.REPLAY_COLUMNS);
+    // Rows on the screen are progress enough.
+    try (Activity activity = Terminal.OUT.isWatched() ? null : new Activity("Replaying")) {
+      for (int group = 0; group < layout.groups(); group++) {
+        if (activity != null) {
+          activity.update("Replaying group " + (group + 1) + " of " + layout.groups());
+        }
+        node.replay(group, from, to, saved -> write(saved, layout, csv));
+      }
+    }
+    csv.flush();
+    return 0;
+  }
+
+  private static NodeApi joined(NodeApi node) throws IOException {
+    node.settings();
+    return new NodeApi(node.url());
+  }
+
+  private void write(SavedBatch saved, Layout layout, EventCsv.Writer csv) {
+    String source = saved.batch().id().source();
+    for (Event event : saved.batch().events()) {
+      long window = saved.open().place(layout.windowOf(event.timeMs()));
+      if (from <= window && window <= to) {
+        csv.write(source, event, layout.shardOf(source, event.merchant()), window);
+      }
+    }
+  }
+}

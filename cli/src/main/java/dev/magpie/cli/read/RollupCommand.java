@@ -1,0 +1,120 @@
+package dev.magpie.cli.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.magpie.cli.options.UrlOption;
+import dev.magpie.cli.terminal.Activity;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.MerchantHistory;
+import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.WindowResult;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URLEncoder;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "rollup",
+    description = "Shows one bounded answer for a range of the last 24 hours.",
+    footer = {
+      "  magpie rollup --last 6h",
+      "  magpie rollup --last 15m --merchant acct_5d8b",
+      "  magpie rollup --from 179900000 --to 179900359 --complete-only --json"
+    })
+@SuppressWarnings("NullAway.Init")
+public final class RollupCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private UrlOption url;
+
+  @Option(names = "--from", paramLabel = "W", description = "The first window.")
+  private @Nullable Long from;
+
+  @Option(names = "--to", paramLabel = "W", description = "The last window (the newest).")
+  private @Nullable Long to;
+
+  @Option(names = "--last", paramLabel = "D", description = "Without --from: how far back (1h).")
+  private @Nullable String last;
+
+  @Option(names = "--merchant", paramLabel = "NAME", description = "Shows its count over time.")
+  private @Nullable String merchant;
+
+  @Option(
+      names = "--step",
+      paramLabel = "N",
+      description = "With --merchant: the least windows in a row; rounded up to a power of 8.")
+  private long step = 1;
+
+  @Option(names = "--complete-only", description = "Fails instead of answering in part.")
+  private boolean completeOnly;
+
+  @Option(names = "--rows", paramLabel = "N", description = "Merchants and regions to show (16).")
+  private int rows = 16;
+
+  @Option(names = "--json", description = "Prints the node's whole answer.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (from != null && last != null) {
+      throw new IllegalArgumentException("give --from or --last, not both");
+    }
+    if (rows < 1) {
+      throw new IllegalArgumentException("--rows must be at least 1");
+    }
+    ClusterApi cluster = url.discover();
+    String query = range(cluster) + "&complete_only=" + completeOnly;
+    byte[] answer =
+        read(
+            cluster,
+            merchant == null
+                ? "/v1/rollup?" + query
+                : "/v1/merchants?name="
+                    + URLEncoder.encode(merchant, UTF_8)
+                    + "&step="
+                    + step
+                    + "&"
+                    + query);
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(new String(answer, UTF_8));
+    } else if (merchant == null) {
+      out.print(RollupView.render(Json.read(answer, Rollup.class), rows));
+    } else {
+      out.print(RollupView.render(Json.read(answer, MerchantHistory.class)));
+    }
+    out.flush();
+    return 0;
+  }
+
+  private String range(ClusterApi cluster) throws IOException, InterruptedException {
+    long end =
+        to != null
+            ? to
+            : cluster
+                .read(NodeApi::latest)
+                .map(WindowResult::window)
+                .orElseThrow(() -> new IOException("no window is published yet"));
+    if (from != null) {
+      return "from=" + from + "&to=" + end;
+    }
+    long lastMs = Durations.parseMs(last == null ? "1h" : last);
+    long windowMs = cluster.read(NodeApi::settings).layout().windowMs();
+    return "from=" + (end - Math.max(0, lastMs - 1) / windowMs) + "&to=" + end;
+  }
+
+  private static byte[] read(ClusterApi cluster, String path)
+      throws IOException, InterruptedException {
+    try (Activity activity = new Activity("Waiting for the answer")) {
+      return cluster.read(node -> node.get(path));
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.magpie.cli.read;
+
+import dev.magpie.cli.options.JsonOption;
+import dev.magpie.cli.options.UrlOption;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
+import dev.magpie.client.http.ResultFeed;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.WindowResult;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "top",
+    description = "Shows the live answer.",
+    footer = {"  magpie top --rows 30", "  magpie top --once --json | jq '.top_merchants[0]'"})
+@SuppressWarnings("NullAway.Init")
+public final class TopCommand implements Callable<Integer> {
+  private static final long OVERDUE_MS = 3_000;
+
+  @Spec private CommandSpec spec;
+  @Mixin private JsonOption json;
+  @Mixin private UrlOption url;
+
+  @Option(names = "--rows", paramLabel = "N", description = "Merchants and regions to show (16).")
+  private int rows = 16;
+
+  @Option(names = "--once", description = "Shows the newest result and ends.")
+  private boolean once;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (rows < 1) {
+      throw new IllegalArgumentException("--rows must be at least 1");
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    ClusterApi cluster = url.discover();
+    ClusterSettings settings = cluster.read(NodeApi::settings);
+    Optional<WindowResult> latest = cluster.read(NodeApi::latest);
+    if (once) {
+      WindowResult result =
+          latest.orElseThrow(
+              () -> new IOException("no window is published yet; try again in a moment"));
+      json.print(result, ResultView.render(result, rows));
+      return 0;
+    }
+    if (latest.isEmpty()) {
+      spec.commandLine().getErr().println("Waiting for the first window to end...");
+    }
+    long patienceMs = settings.layout().windowMs() + OVERDUE_MS;
+    try (ResultFeed feed =
+        latest
+            .map(result -> ResultFeed.from(cluster.urls(), result.window()))
+            .orElseGet(() -> ResultFeed.live(cluster.urls()))) {
+      // Asking for errors also flushes, and a closed pipe ends the command.
+      while (!out.checkError()) {
+        Optional<ResultFeed.Arrival> next = feed.next(patienceMs);
+        if (next.isPresent()) {
+          WindowResult result = next.get().result();
+          json.print(result, ResultView.newPage("") + ResultView.render(result, rows));
+        } else {
+          spec.commandLine().getErr().println("The next result is overdue. " + feed.trouble());
+        }
+      }
+    }
+    return 0;
+  }
+}

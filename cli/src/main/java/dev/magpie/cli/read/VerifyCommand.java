@@ -1,0 +1,171 @@
+package dev.magpie.cli.read;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.magpie.cli.options.JsonOption;
+import dev.magpie.cli.options.UrlOption;
+import dev.magpie.cli.terminal.Activity;
+import dev.magpie.cli.terminal.Terminal;
+import dev.magpie.cli.terminal.TextTable;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
+import dev.magpie.client.http.ResultFeed;
+import dev.magpie.lab.verify.ReplayVerifier;
+import dev.magpie.lab.verify.Verdict;
+import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.WindowResult;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "verify",
+    description = {
+      "Checks published results against an exact replay of the saved events.",
+      "Exits with 1 if a claim is false, and also if a window cannot be checked."
+    },
+    footer = {
+      "  magpie verify --follow",
+      "  magpie verify --from 179900000 --to 179900359 --rollup"
+    })
+@SuppressWarnings("NullAway.Init")
+public final class VerifyCommand implements Callable<Integer> {
+  private record Total(
+      boolean ok, long windows, long partialWindows, long events, long falseWindows) {}
+
+  private static final long GIVE_UP_MS = 120_000;
+
+  @Mixin private JsonOption json;
+  @Mixin private UrlOption url;
+
+  @Option(names = "--from", paramLabel = "W", description = "The first window (the newest).")
+  private @Nullable Long from;
+
+  @Option(
+      names = "--to",
+      paramLabel = "W",
+      description = "The last window (the newest; with --follow, none).")
+  private @Nullable Long to;
+
+  @Option(names = "--follow", description = "Checks each new result as it is published.")
+  private boolean follow;
+
+  @Option(
+      names = "--rollup",
+      description = "Checks the range's rollup, in place of each result. Needs 4 bytes an event.")
+  private boolean rollup;
+
+  private long checked;
+  private long partial;
+  private long wrong;
+  private long events;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (from != null && to != null && from > to) {
+      throw new IllegalArgumentException("--from must not be after --to");
+    }
+    if (rollup && follow) {
+      throw new IllegalArgumentException("--rollup checks one range, so it cannot --follow");
+    }
+    ClusterApi cluster = url.discover();
+    try (ReplayVerifier verifier = new ReplayVerifier(cluster)) {
+      long last = to != null ? to : follow ? Long.MAX_VALUE : newest(cluster);
+      long first = from != null ? from : Math.min(last, newest(cluster));
+      if (rollup) {
+        return verifyRollup(cluster, verifier, first, last);
+      } else if (follow) {
+        follow(cluster, verifier, first, last);
+      } else {
+        // The first is checked in any case, so that a range with no result is not a pass.
+        for (long window = first; window <= Math.max(first, last); window++) {
+          report(verifier.verify(window));
+        }
+      }
+    }
+    json.print(
+        new Total(wrong == 0, checked, partial, events, wrong),
+        String.format(
+            Locale.ROOT,
+            "%s: %d windows (%d partial), %,d events, %d windows with false claims",
+            Terminal.OUT.verdict(wrong == 0, "ok", "FAILED"),
+            checked,
+            partial,
+            events,
+            wrong));
+    return wrong == 0 ? 0 : 1;
+  }
+
+  private int verifyRollup(ClusterApi cluster, ReplayVerifier verifier, long first, long last)
+      throws IOException, InterruptedException {
+    Rollup answer = cluster.read(node -> node.rollup(first, last));
+    if (answer.from() != first || answer.to() != last || answer.windows() == 0) {
+      throw new IOException(
+          "there is no summary of windows " + first + " to " + last + " to check");
+    }
+    Verdict verdict;
+    try (Activity activity = new Activity("Replaying " + answer.windows() + " windows")) {
+      verdict = verifier.verify(answer);
+    }
+    json.print(
+        Map.of("ok", verdict.holds(), "verdict", verdict, "missing", answer.missing()),
+        describe("rollup of " + answer.windows() + " windows", verdict)
+            + indented(answer.missing().stream().map(run -> "without " + run.describe())));
+    return verdict.holds() ? 0 : 1;
+  }
+
+  /** Ends at the first false claim if it would otherwise run for ever. */
+  private void follow(ClusterApi cluster, ReplayVerifier verifier, long first, long last)
+      throws IOException, InterruptedException {
+    try (ResultFeed feed = ResultFeed.from(cluster.urls(), first)) {
+      for (long window = first; window <= last && (to != null || wrong == 0); window++) {
+        long dueMs = Math.max(0, verifier.layout().endOf(window) - System.currentTimeMillis());
+        Optional<ResultFeed.Arrival> next = feed.next(dueMs + GIVE_UP_MS);
+        if (next.isEmpty() || next.get().result().window() != window) {
+          throw new IOException("window " + window + " did not come. " + feed.trouble());
+        }
+        report(verifier.verify(next.get().result()));
+      }
+    }
+  }
+
+  private static long newest(ClusterApi cluster) throws IOException, InterruptedException {
+    return cluster
+        .read(NodeApi::latest)
+        .orElseThrow(() -> new IOException("no window is published yet"))
+        .window();
+  }
+
+  private void report(Verdict verdict) {
+    checked++;
+    events += verdict.events();
+    partial += verdict.complete() ? 0 : 1;
+    wrong += verdict.holds() ? 0 : 1;
+    json.print(verdict, describe("window " + verdict.window(), verdict));
+  }
+
+  private static String describe(String subject, Verdict verdict) {
+    return String.format(
+            Locale.ROOT,
+            "%s %s: %s, %,d events, %d certain, widest count bound %.3f%%, latency %.3f%%%n",
+            subject,
+            Terminal.OUT.verdict(verdict.holds(), "ok", "FAILED"),
+            verdict.complete() ? WindowResult.COMPLETE : WindowResult.PARTIAL,
+            verdict.events(),
+            verdict.certain(),
+            100 * verdict.widestCount(),
+            100 * verdict.widestLatency())
+        + indented(verdict.violations().stream());
+  }
+
+  private static String indented(Stream<String> lines) {
+    return lines.map(line -> "  " + TextTable.printable(line) + "\n").collect(joining());
+  }
+}

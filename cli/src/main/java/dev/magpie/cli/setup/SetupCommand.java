@@ -1,0 +1,135 @@
+package dev.magpie.cli.setup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.magpie.cli.options.JsonOption;
+import dev.magpie.cli.terminal.TextTable;
+import dev.magpie.server.config.Inventory;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.config.SecurityFiles;
+import dev.magpie.server.security.Secrets;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "setup",
+    description = {
+      "Makes a folder for each host in a list: configurations, certificates, systemd units, and a script that installs them.",
+      "Run again with a changed list, it keeps the secrets that it has made."
+    },
+    footer = {"  magpie setup machines.toml --out fleet"})
+@SuppressWarnings("NullAway.Init")
+public final class SetupCommand implements Callable<Integer> {
+  private record Placed(String host, String id, String url) {}
+
+  @Spec private CommandSpec spec;
+  @Mixin private JsonOption json;
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "The hosts and their roles; see docs/deploying.md.")
+  private Path list;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "DIR",
+      description = "Gets hosts/ and secrets/.")
+  private Path out;
+
+  @Override
+  public Integer call() throws IOException {
+    if (!Files.isRegularFile(list)) {
+      throw new IllegalArgumentException("cannot read " + list);
+    }
+    Inventory inventory = Inventory.parse(Files.readString(list));
+    Map<String, List<Inventory.Node>> hosts =
+        inventory.nodes().stream()
+            .collect(
+                Collectors.groupingBy(
+                    node -> node.config().machine(), LinkedHashMap::new, Collectors.toList()));
+    TextTable table = new TextTable("HOST", "NODE", "URL");
+    for (Map.Entry<String, List<Inventory.Node>> host : hosts.entrySet()) {
+      Path folder = out.resolve("hosts").resolve(host.getKey());
+      List<String> ids = new ArrayList<>();
+      for (Inventory.Node node : host.getValue()) {
+        writeNode(inventory, node, Files.createDirectories(folder.resolve(node.config().id())));
+        ids.add(node.config().id());
+        table.add(host.getKey(), node.config().id(), node.config().url());
+      }
+      Path dataDir = host.getValue().get(0).config().dataDir().resolveSibling("");
+      Path script = folder.resolve("install.sh");
+      Files.writeString(
+          script,
+          template("install.sh", inventory)
+              .replace("@NODES@", String.join(" ", ids))
+              .replace("@DATA_DIR@", dataDir.toString()));
+      Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+    json.print(
+        Map.of(
+            "nodes",
+            inventory.nodes().stream()
+                .map(Inventory.Node::config)
+                .map(node -> new Placed(node.machine(), node.id(), node.url()))
+                .toList()),
+        table.toString());
+    spec.commandLine()
+        .getErr()
+        .printf(
+            "Copy each folder in %s, and the release archive, to its host. There, as root: ./install.sh ARCHIVE%n",
+            out.resolve("hosts"));
+    return 0;
+  }
+
+  private void writeNode(Inventory inventory, Inventory.Node node, Path folder) throws IOException {
+    NodeConfig config = node.config();
+    Files.writeString(folder.resolve("node.toml"), config.toToml());
+    Files.write(folder.resolve("jvm.options"), node.javaOptions());
+    Files.writeString(
+        folder.resolve("magpie-" + config.id() + ".service"),
+        template("magpie.service", inventory)
+            .replace("@NODE@", config.id())
+            .replace("@DATA_DIR@", config.dataDir().toString()));
+    if (config.security() != null) {
+      Path dir = out.resolve("secrets");
+      Secrets secrets = Secrets.open(dir);
+      SecurityFiles files = SecurityFiles.in(dir, config.id());
+      if (!Files.exists(files.certificate())) {
+        secrets.certify(config.id(), List.of(config.self().host()));
+      }
+      for (Path file : List.of(files.ca(), files.certificate(), files.key(), files.tokens())) {
+        Files.copy(
+            file,
+            folder.resolve(file.getFileName()),
+            StandardCopyOption.REPLACE_EXISTING,
+            StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+  }
+
+  private static String template(String name, Inventory inventory) throws IOException {
+    try (InputStream in = requireNonNull(SetupCommand.class.getResourceAsStream(name))) {
+      return new String(in.readAllBytes(), UTF_8)
+          .replace("@INSTALL_DIR@", inventory.installDir().toString())
+          .replace("@CONFIG_DIR@", inventory.configDir().toString());
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Text for a person: colour, tables and signs of progress. */
+package dev.magpie.cli.terminal;

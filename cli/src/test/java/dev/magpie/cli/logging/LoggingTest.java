@@ -1,0 +1,102 @@
+package dev.magpie.cli.logging;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.LoggingEvent;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.magpie.protocol.Json;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
+
+/** Uses the configuration that the command ships with. */
+class LoggingTest {
+  @Test
+  void aFloodIsCutAndCountedWithoutHidingAnError() {
+    Logger logger = (Logger) LoggerFactory.getLogger("dev.magpie.Flood");
+    List<String> lines =
+        stderrOf(
+            "text",
+            () -> {
+              for (int i = 0; i < FloodSafeAppender.BURST + 900; i++) {
+                logAt(5_000_000, logger, Level.WARN, "again");
+              }
+              logAt(5_000_000, logger, Level.ERROR, "new");
+              logAt(5_000_000 + FloodSafeAppender.MS_PER_LINE, logger, Level.WARN, "later");
+            });
+    assertThat(lines.subList(FloodSafeAppender.BURST - 1, lines.size()))
+        .map(line -> line.substring(line.indexOf(' ') + 1))
+        .containsExactly(
+            "WARN  Flood: again",
+            "ERROR Flood: new",
+            "WARN  Flood: (900 lines left out)",
+            "WARN  Flood: later");
+  }
+
+  @Test
+  void bookKeeperIsHeardOnlyAboutItsDisk() {
+    List<String> lines =
+        stderrOf(
+            "text",
+            () -> {
+              slog("org.apache.bookkeeper.proto.Client").error("cannot connect");
+              slog("org.apache.bookkeeper.bookie.Journal").error().attr("file", "a").log("broken");
+            });
+    assertThat(lines).singleElement().asString().endsWith("Z ERROR Journal: broken file=a");
+  }
+
+  @Test
+  void aJsonLineKeepsItsValuesAndItsStackWithinOneLine() throws IOException {
+    String hostile = "a\"}\n{\033é";
+    List<String> lines =
+        stderrOf(
+            "json",
+            () ->
+                LoggerFactory.getLogger("dev.magpie.Client")
+                    .warn("{} took {} ms", hostile, 7L, new IOException("why")));
+    assertThat(lines).hasSize(1);
+    JsonNode line = Json.MAPPER.readTree(lines.get(0));
+    assertThat(Instant.parse(line.path("time").asText())).isBeforeOrEqualTo(Instant.now());
+    assertThat(line.path("level").asText()).isEqualTo("WARN");
+    assertThat(line.path("message").asText()).isEqualTo(hostile + " took 7 ms");
+    assertThat(line.path("template").asText()).isEqualTo("{} took {} ms");
+    assertThat(line.at("/values/1").intValue()).isEqualTo(7);
+    assertThat(line.path("stack").asText()).contains("IOException: why", "LoggingTest");
+  }
+
+  private static io.github.merlimat.slog.Logger slog(String name) {
+    return io.github.merlimat.slog.Logger.get(name);
+  }
+
+  private static void logAt(long timeMs, Logger logger, Level level, String text) {
+    LoggingEvent event = new LoggingEvent(Logger.FQCN, logger, level, text, null, null);
+    event.setTimeStamp(timeMs);
+    logger.callAppenders(event);
+  }
+
+  private static List<String> stderrOf(String format, Runnable action) {
+    System.setProperty("MAGPIE_LOG_FORMAT", format);
+    PrintStream real = System.err;
+    ByteArrayOutputStream captured = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(captured, true, UTF_8));
+    try {
+      action.run();
+    } finally {
+      System.setErr(real);
+      System.clearProperty("MAGPIE_LOG_FORMAT");
+    }
+    // Threads that other tests left behind may log too.
+    return captured
+        .toString(UTF_8)
+        .lines()
+        .filter(l -> l.matches(".*[ .](Flood|Client|Journal)[:\"].*"))
+        .toList();
+  }
+}
