@@ -85,9 +85,9 @@ class ArchitectureTest {
   }
 
   @Test
-  void zooKeeperStaysInsideTheCluster() {
-    onlyInside("org.apache.curator..", "dev.magpie.server.cluster..");
-    onlyInside("org.apache.zookeeper..", "dev.magpie.server.cluster..");
+  void zooKeeperStaysInsideTheMetadata() {
+    onlyInside("org.apache.curator..", "dev.magpie.server.metadata..");
+    onlyInside("org.apache.zookeeper..", "dev.magpie.server.metadata..");
   }
 
   @Test

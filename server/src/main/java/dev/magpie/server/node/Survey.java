@@ -7,7 +7,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
-import dev.magpie.server.cluster.voter.Seating;
+import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.placement.LogState;
 import dev.magpie.server.runtime.Peers;
 import java.util.ArrayList;

@@ -1,8 +1,0 @@
-package dev.magpie.server.cluster.store;
-
-/** This node must not be in this cluster. Trying again will not help; the message says why. */
-public final class JoinRefused extends Exception {
-  JoinRefused(String reason) {
-    super(reason);
-  }
-}

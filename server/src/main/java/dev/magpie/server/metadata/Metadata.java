@@ -1,0 +1,265 @@
+package dev.magpie.server.metadata;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Crowd;
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.runtime.Peers;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's membership of a cluster. Futures complete on ZooKeeper's thread: do not block it. */
+public final class Metadata implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Metadata.class);
+  private static final String CHARTER = "charter";
+  private static final long RETRY_MS = 100;
+  private static final long TEND_MS = 250;
+
+  private final NodeConfig config;
+  private final Store store;
+  private final Charter charter;
+  private final Presence presence;
+  private final StoredDirectory directory;
+  private final StoredRegions regions;
+  private final Documents documents;
+  private final ViewWatcher watcher;
+  private final Thread tender = Store.daemon("metadata-presence", this::tend);
+  private final CompletableFuture<JoinRefused> evicted = new CompletableFuture<>();
+
+  private boolean stamped;
+
+  private interface Step<T> {
+    T run() throws JoinRefused, ExecutionException, InterruptedException;
+  }
+
+  private Metadata(NodeConfig config, Peers peers, Store store, Charter charter) {
+    this.config = config;
+    this.store = store;
+    this.charter = charter;
+    presence = new Presence(store, peers, config.self());
+    directory = new StoredDirectory(store, config.id());
+    regions = new StoredRegions(store, config.regionLimit());
+    documents = new StoredDocuments(store);
+    watcher =
+        new ViewWatcher(
+            store,
+            directory,
+            Map.of(
+                StoredRegions.PATH,
+                regions::heard,
+                StoredDirectory.GUIDANCE,
+                directory::heardOfGuidance));
+  }
+
+  /**
+   * Waits, for as long as it takes, until this node is a member and its view is loaded.
+   *
+   * @param voters where they are now
+   * @param firstWindow asked only if this node founds the cluster; it may block
+   */
+  public static Metadata join(
+      NodeConfig config, Peers peers, Supplier<List<Endpoint>> voters, LongSupplier firstWindow)
+      throws JoinRefused, IOException, InterruptedException {
+    Optional<Identity> identity = Identity.of(config.dataDir());
+    if (identity.isPresent() && !identity.get().nodeId().equals(config.id())) {
+      throw new JoinRefused(config.dataDir() + " holds the data of " + identity.get().nodeId());
+    }
+    Store store = new Store(config, voters);
+    try {
+      Charter charter = persist(() -> charter(store, config, identity, firstWindow));
+      charter.admit(config.settings());
+      Metadata metadata = new Metadata(config, peers, store, charter);
+      metadata.stamped = identity.isPresent();
+      metadata.enter();
+      return metadata;
+    } catch (JoinRefused | InterruptedException | RuntimeException e) {
+      store.close();
+      throw e;
+    }
+  }
+
+  public String clusterId() {
+    return charter.clusterId();
+  }
+
+  public long firstWindow() {
+    return charter.firstWindow();
+  }
+
+  public Directory directory() {
+    return directory;
+  }
+
+  public Documents documents() {
+    return documents;
+  }
+
+  public RegionRegistry regions() {
+    return regions;
+  }
+
+  /** How many requests this node has sent to the store. */
+  public long requests() {
+    return store.requests();
+  }
+
+  /** Whether this node is in touch with a server that has a quorum. */
+  public boolean connected() {
+    return store.connected();
+  }
+
+  /**
+   * Completes if this node was replaced or removed while it was paused or cut off. It must then
+   * stop.
+   */
+  public CompletableFuture<JoinRefused> evicted() {
+    return evicted;
+  }
+
+  /** Ends the session, so that the others see at once that this node is gone. */
+  @Override
+  public void close() {
+    tender.interrupt();
+    presence.leave();
+    watcher.close();
+    store.close();
+  }
+
+  private static Charter charter(
+      Store store, NodeConfig config, Optional<Identity> identity, LongSupplier firstWindow)
+      throws JoinRefused, ExecutionException, InterruptedException {
+    Document stored = store.readLatest(CHARTER).get();
+    if (stored.version() == Documents.ABSENT && identity.isEmpty()) {
+      // The charter comes last: whoever finds it can count on the folders.
+      for (String folder :
+          List.of(
+              StoredDirectory.MEMBERS,
+              StoredDirectory.PRESENT,
+              StoredDirectory.OWNERS,
+              StoredDocuments.FOLDER)) {
+        store.makeFolder(folder).get();
+      }
+      Charter proposal = Charter.found(config.settings(), firstWindow.getAsLong());
+      store.write(CHARTER, Json.toBytes(proposal), Documents.ABSENT).get();
+      stored = store.read(CHARTER).get();
+    }
+    String ours =
+        config.dataDir() + " belongs to cluster " + identity.map(Identity::clusterId).orElse("");
+    if (stored.version() == Documents.ABSENT) {
+      throw new JoinRefused(ours + ", but the metadata store holds no cluster");
+    }
+    Charter charter = Json.read(stored.bytes(), Charter.class);
+    if (identity.isPresent() && !identity.get().clusterId().equals(charter.clusterId())) {
+      throw new JoinRefused(ours + ", but this is cluster " + charter.clusterId());
+    }
+    return charter;
+  }
+
+  private void enter() throws JoinRefused, InterruptedException {
+    if (stamped) {
+      persist(this::ownEntry);
+    }
+    persist(presence::hold);
+    persist(() -> directory.announce(config.member()).get());
+    stamp();
+    tender.start();
+    CompletableFuture<Void> loaded = watcher.start();
+    try {
+      while (!loaded.isDone() || !inView()) {
+        Thread.sleep(5);
+      }
+      store.paceBy(() -> Crowd.stretch(directory.view()), this::ownsALog);
+    } catch (InterruptedException stop) {
+      tender.interrupt();
+      watcher.close();
+      throw stop;
+    }
+  }
+
+  private boolean inView() {
+    ClusterView view = directory.view();
+    return view.present().contains(config.id()) && view.members().containsKey(config.id());
+  }
+
+  private boolean ownsALog() {
+    return directory.view().owners().values().stream()
+        .anyMatch(log -> log.owner().equals(config.id()));
+  }
+
+  private void tend() {
+    try {
+      for (long round = 1; ; round++) {
+        Thread.sleep(TEND_MS);
+        boolean due = !inView() || round % Crowd.stretch(directory.view()) == 0;
+        if (due && !persist(presence::hold)) {
+          LOG.info("Renewed the session with the metadata store");
+          persist(this::correctAddress);
+        }
+        stamp();
+      }
+    } catch (JoinRefused twin) {
+      evicted.complete(twin);
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** A twin that has come and gone has left its own address under our id. */
+  private boolean correctAddress() throws JoinRefused, ExecutionException, InterruptedException {
+    if (!ownEntry().url().equals(config.url())) {
+      directory.announce(config.member()).get();
+    }
+    return true;
+  }
+
+  /** For a node that has joined before. */
+  private Member ownEntry() throws JoinRefused, ExecutionException, InterruptedException {
+    Document stored = store.read(StoredDirectory.MEMBERS + "/" + config.id()).get();
+    if (stored.version() == Documents.ABSENT) {
+      throw new JoinRefused(
+          config.id()
+              + " was removed from the cluster; to join as a new node, empty "
+              + config.dataDir());
+    }
+    return Json.read(stored.bytes(), Member.class);
+  }
+
+  /** A full disk must not keep a node from joining, so this is tried until it works. */
+  private void stamp() {
+    try {
+      if (!stamped) {
+        new Identity(clusterId(), config.id()).writeTo(config.dataDir());
+        stamped = true;
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot mark {} as this cluster's yet", config.dataDir(), e);
+    }
+  }
+
+  private static <T> T persist(Step<T> step) throws JoinRefused, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return step.run();
+      } catch (ExecutionException failed) {
+        if (tries >= 8 && Integer.bitCount(tries) == 1) {
+          LOG.warn("Still waiting for the metadata store: {}", String.valueOf(failed.getCause()));
+        }
+        Thread.sleep(RETRY_MS);
+      }
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.magpie.server.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.runtime.Peers;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Holds the entry that says that this node is up.
+ *
+ * <p>A restarted node finds the entry of its last run, whose session has seconds to live. A twin
+ * finds the same. They are told apart by asking the entry's writer whether it still runs.
+ *
+ * <p>Only a starting run takes the entry from a silent writer. If a running one did too, twins that
+ * cannot reach each other would take it in turns for ever. It waits instead: the entry of a dead
+ * twin ends with its session, so one that stays has a living writer.
+ *
+ * <p>The entry of a paused replacement ends too. So each run also signs a record that stays, and a
+ * run that finds a later signature there has been replaced for good.
+ */
+final class Presence {
+  private static final String STARTS = "starts";
+
+  private static final long ASK_MS = 1000;
+  private static final long LOOK_MS = 250;
+  // An election among the voters gives a dead session one more term.
+  private static final long ALIVE_NANOS = MILLISECONDS.toNanos(3L * Store.SESSION_MS);
+
+  // A twin that is stopped so soon was a mistake, and replaces nobody.
+  private static final long MISTAKE_NANOS = MILLISECONDS.toNanos(60_000);
+
+  /** One run of a node, and the session with which it wrote this. */
+  record Run(String token, String peerAddress, long session) {}
+
+  record IsRunning(String token) implements Peers.Request<Running> {
+    @Override
+    public Class<Running> replyType() {
+      return Running.class;
+    }
+  }
+
+  record Running(boolean yes) {}
+
+  private final Store store;
+  private final Peers peers;
+  private final Endpoint self;
+  private final String token = UUID.randomUUID().toString();
+  private final long startNanos = System.nanoTime();
+  // The version of the record that this run signed.
+  private volatile int signed = Documents.ABSENT;
+
+  Presence(Store store, Peers peers, Endpoint self) {
+    this.store = store;
+    this.peers = peers;
+    this.self = self;
+    peers.serve(
+        IsRunning.class,
+        asked -> CompletableFuture.completedFuture(new Running(asked.token().equals(token))));
+  }
+
+  /** Makes the entry ours. False if it had to be written, and so may have been another's. */
+  boolean hold() throws JoinRefused, ExecutionException, InterruptedException {
+    String path = StoredDirectory.PRESENT + "/" + self.id();
+    Run rival = null;
+    long rivalSeenNanos = 0;
+    for (boolean untouched = true; ; untouched = false) {
+      long askedNanos = System.nanoTime();
+      Document entry = store.read(path).get();
+      Run ours = new Run(token, self.peerAddress(), store.sessionId());
+      if (entry.version() != Documents.ABSENT) {
+        Run holder = Json.read(entry.bytes(), Run.class);
+        if (holder.equals(ours)) {
+          if (!hasHeld()) {
+            sign();
+          }
+          return untouched;
+        }
+        if (!holder.token().equals(token)) {
+          if (!holder.equals(rival)) {
+            rival = holder;
+            rivalSeenNanos = System.nanoTime();
+          }
+          if (askedNanos - rivalSeenNanos > ALIVE_NANOS || stillRuns(holder)) {
+            throw new JoinRefused(
+                "another node with the id " + self.id() + " is running at " + holder.peerAddress());
+          }
+          if (hasHeld()) {
+            Thread.sleep(LOOK_MS);
+            continue;
+          }
+        }
+      }
+      if (hasHeld() && isReplaced()) {
+        throw new JoinRefused("another node has started with the id " + self.id() + " since");
+      }
+      store.occupy(path, Json.toBytes(ours), entry.version()).get();
+    }
+  }
+
+  /** Call before a clean stop. */
+  void leave() {
+    if (hasHeld() && System.nanoTime() - startNanos < MISTAKE_NANOS && store.connected()) {
+      store
+          .write(recordPath(), new byte[0], signed)
+          .exceptionally(failure -> false)
+          .completeOnTimeout(false, LOOK_MS, MILLISECONDS)
+          .join();
+    }
+  }
+
+  private boolean hasHeld() {
+    return signed != Documents.ABSENT;
+  }
+
+  private void sign() throws ExecutionException, InterruptedException {
+    store.makeFolder(STARTS).get();
+    int version;
+    do {
+      version = store.read(recordPath()).get().version();
+    } while (!store.write(recordPath(), token.getBytes(UTF_8), version).get());
+    signed = version + 1;
+  }
+
+  private boolean isReplaced() throws ExecutionException, InterruptedException {
+    Document record = store.readLatest(recordPath()).get();
+    return record.version() > signed && record.bytes().length > 0;
+  }
+
+  private String recordPath() {
+    return STARTS + "/" + self.id();
+  }
+
+  private boolean stillRuns(Run run) {
+    return peers
+        .ask(run.peerAddress(), new IsRunning(run.token()), ASK_MS)
+        .thenApply(Running::yes)
+        .exceptionally(silent -> false)
+        .join();
+  }
+}

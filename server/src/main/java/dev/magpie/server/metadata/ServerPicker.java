@@ -1,0 +1,198 @@
+package dev.magpie.server.metadata;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.security.NodeTls;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.apache.zookeeper.client.HostProvider;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a ZooKeeper client only to a server that has just said that it has a quorum. Left to itself
+ * the client tries one after another, sleeps between them, and waits seconds for a silent one.
+ */
+final class ServerPicker implements HostProvider {
+  private static final int PROBE_MS = 1000;
+
+  private static final int HEAD_START_MS = 20;
+  private static final int MAX_PAUSE_MS = 250;
+  private static final long GIVE_UP_MS = 2000;
+
+  // The client fails to connect to this at once, fails what it has queued, and asks again.
+  private static final InetSocketAddress NOWHERE =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  private static final Executor PROBERS =
+      Executors.newCachedThreadPool(task -> Store.daemon("metadata-probe", task));
+
+  private enum Health {
+    SERVING,
+    NO_QUORUM,
+    SILENT
+  }
+
+  private final IntSupplier stretch;
+  private final Supplier<List<InetSocketAddress>> source;
+  private volatile List<InetSocketAddress> servers;
+  private final @Nullable NodeTls tls;
+  private volatile CompletableFuture<InetSocketAddress> choice = new CompletableFuture<>();
+  private volatile boolean connected;
+  private volatile boolean closed;
+
+  /**
+   * The first is preferred. After an election all nodes ask at once, so a crowd asks less often.
+   */
+  ServerPicker(
+      IntSupplier stretch, Supplier<List<InetSocketAddress>> source, @Nullable NodeTls tls) {
+    this.stretch = stretch;
+    this.tls = tls;
+    this.source = source;
+    this.servers = source.get();
+  }
+
+  boolean connected() {
+    return connected;
+  }
+
+  /** Whether the server in use has stopped answering, while another would answer. Blocks. */
+  boolean shouldMove(int timeoutMs) {
+    InetSocketAddress current = choice.getNow(NOWHERE);
+    // A crowd that troubled all the servers whenever one is slow would soon make all slow.
+    if (stretch.getAsInt() > 1) {
+      return probe(current, timeoutMs) == Health.SILENT
+          && servers.stream()
+              .anyMatch(other -> !other.equals(current) && probe(other, timeoutMs) != Health.SILENT)
+          && isStill(current);
+    }
+    CompletableFuture<Boolean> anyAnswers = new CompletableFuture<>();
+    forEachServer(
+        server -> {
+          if (probe(server, timeoutMs) != Health.SILENT) {
+            anyAnswers.complete(true);
+          }
+        });
+    return probe(current, timeoutMs) == Health.SILENT
+        && anyAnswers.completeOnTimeout(false, HEAD_START_MS, MILLISECONDS).join()
+        && isStill(current);
+  }
+
+  private boolean isStill(InetSocketAddress server) {
+    return connected && server.equals(choice.getNow(NOWHERE));
+  }
+
+  void close() {
+    closed = true;
+    choice.complete(NOWHERE);
+  }
+
+  /** Runs on the client's own connecting thread. */
+  @Override
+  public InetSocketAddress next(long ignoredSpinDelayMs) {
+    connected = false;
+    CompletableFuture<InetSocketAddress> round = new CompletableFuture<>();
+    choice = round;
+    if (closed) {
+      return NOWHERE;
+    }
+    forEachServer(server -> offerOnceServing(server, round));
+    skipReconnectSleep(Thread.currentThread());
+    return round.completeOnTimeout(NOWHERE, GIVE_UP_MS, MILLISECONDS).join();
+  }
+
+  @Override
+  public void onConnected() {
+    connected = true;
+  }
+
+  /** The client only divides its session's timeout by this, to limit one attempt to connect. */
+  @Override
+  public int size() {
+    return 3;
+  }
+
+  @Override
+  public boolean updateServerList(Collection<InetSocketAddress> all, InetSocketAddress current) {
+    return false;
+  }
+
+  private void forEachServer(Consumer<InetSocketAddress> task) {
+    servers = source.get();
+    servers.forEach(server -> PROBERS.execute(() -> task.accept(server)));
+  }
+
+  private void offerOnceServing(
+      InetSocketAddress server, CompletableFuture<InetSocketAddress> round) {
+    try {
+      // In a crowd the servers are asked in turns, which also spreads the sessions over them.
+      int turnMs = HEAD_START_MS * stretch.getAsInt();
+      boolean inTurns = turnMs > HEAD_START_MS;
+      List<InetSocketAddress> all = servers;
+      int place = Math.max(0, all.indexOf(server));
+      Thread.sleep((long) turnMs * (inTurns ? place : Math.min(1, place)));
+      for (int pauseMs = HEAD_START_MS; !round.isDone(); pauseMs += pauseMs / 8) {
+        if (probe(server, PROBE_MS) == Health.SERVING) {
+          round.complete(resolve(server));
+          return;
+        }
+        Thread.sleep(inTurns ? (long) turnMs * all.size() : Math.min(pauseMs, MAX_PAUSE_MS));
+      }
+    } catch (InterruptedException stop) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Every ZooKeeper allows {@code srvr}, and answers it without its disk or its leader. */
+  private Health probe(InetSocketAddress server, int timeoutMs) {
+    try (Socket socket = new Socket()) {
+      socket.connect(server.isUnresolved() ? resolve(server) : server, timeoutMs);
+      socket.setSoTimeout(timeoutMs);
+      socket.setTcpNoDelay(true);
+      // Closing the socket below is enough, and cannot wait for a silent server.
+      Socket link =
+          tls == null
+              ? socket
+              : tls.forSockets()
+                  .getSocketFactory()
+                  .createSocket(socket, server.getHostString(), server.getPort(), true);
+      link.getOutputStream().write("srvr".getBytes(US_ASCII));
+      String answer = new String(link.getInputStream().readNBytes(4096), US_ASCII);
+      return answer.isEmpty() || answer.contains("not currently serving")
+          ? Health.NO_QUORUM
+          : Health.SERVING;
+    } catch (IOException unreachable) {
+      return Health.SILENT;
+    }
+  }
+
+  /** Anew each time: a replaced machine keeps its name, not its address. */
+  private static InetSocketAddress resolve(InetSocketAddress server) {
+    return new InetSocketAddress(server.getHostString(), server.getPort());
+  }
+
+  /**
+   * Before each connection but its first, the client sleeps for up to a second. No setting changes
+   * that, so we tell it that every one is its first.
+   */
+  private static void skipReconnectSleep(Thread sendThread) {
+    try {
+      Field first = sendThread.getClass().getDeclaredField("isFirstConnect");
+      first.setAccessible(true);
+      first.setBoolean(sendThread, true);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of ZooKeeper's client is not supported", e);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package dev.magpie.server.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Ownership;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** A log's epoch is its entry's version plus one, so a claim is a single compare-and-set. */
+final class StoredDirectory implements Directory {
+  static final String MEMBERS = "view/members";
+  static final String PRESENT = "view/present";
+  static final String OWNERS = "view/owners";
+  static final String GUIDANCE = "view/guidance";
+
+  private final Store store;
+  private final String id;
+  private final SortedMap<String, Member> members = new TreeMap<>();
+  private final Set<String> present = new HashSet<>();
+  private final SortedMap<String, Ownership> owners = new TreeMap<>();
+  private Guidance guidance = Guidance.NONE;
+  private int guidanceVersion = Documents.ABSENT;
+  private volatile ClusterView view = new ClusterView(members, present, owners, guidance);
+
+  StoredDirectory(Store store, String id) {
+    this.store = store;
+    this.id = id;
+  }
+
+  @Override
+  public ClusterView view() {
+    return view;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> claim(String log, long epoch) {
+    if (!store.connected()) {
+      return Store.outOfReach();
+    }
+    return store
+        .write(OWNERS + "/" + log, id.getBytes(UTF_8), Math.toIntExact(epoch - 1))
+        .thenApply(
+            won -> {
+              if (won) {
+                noteOwner(log, new Ownership(id, epoch + 1));
+              }
+              return won;
+            });
+  }
+
+  @Override
+  public boolean isInReach() {
+    return store.connected();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isCurrent(String log, long epoch) {
+    return store.readLatest(OWNERS + "/" + log).thenApply(entry -> entry.version() + 1L == epoch);
+  }
+
+  @Override
+  public CompletableFuture<Void> announce(Member self) {
+    String path = MEMBERS + "/" + id;
+    // Every node hears of a write, and most restarts change nothing.
+    return store
+        .readLatest(path)
+        .thenCompose(
+            stored ->
+                stored.version() != Documents.ABSENT
+                        && Json.read(stored.bytes(), Member.class).equals(self)
+                    ? completedFuture(true)
+                    : store.overwrite(path, Json.toBytes(self)))
+        .thenAccept(written -> {});
+  }
+
+  @Override
+  public CompletableFuture<Guidance> amend(UnaryOperator<Guidance> change) {
+    return store
+        .readLatest(GUIDANCE)
+        .thenCompose(
+            stored -> {
+              Guidance old =
+                  stored.version() == Documents.ABSENT
+                      ? Guidance.NONE
+                      : Json.read(stored.bytes(), Guidance.class);
+              noteGuidance(old, stored.version());
+              Guidance next = change.apply(old);
+              return next.equals(old)
+                  ? completedFuture(old)
+                  : store
+                      .write(GUIDANCE, Json.toBytes(next), stored.version())
+                      .thenCompose(
+                          written ->
+                              written
+                                  ? completedFuture(noteGuidance(next, stored.version() + 1))
+                                  : amend(change));
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> expel(String node) {
+    return store.delete(MEMBERS + "/" + node).thenAccept(wasThere -> {});
+  }
+
+  /** An absent document means that the member was removed. */
+  synchronized void heardOfMembers(Map<String, Document> entries) {
+    entries.forEach(
+        (name, entry) ->
+            members.compute(
+                name,
+                (key, old) ->
+                    entry.version() == Documents.ABSENT
+                        ? null
+                        : Json.read(entry.bytes(), Member.class)));
+    publish();
+  }
+
+  synchronized void heardOfPresent(List<String> all) {
+    present.clear();
+    present.addAll(all);
+    publish();
+  }
+
+  synchronized void heardOfOwners(Map<String, Document> entries) {
+    entries.forEach(
+        (log, entry) -> {
+          if (entry.version() != Documents.ABSENT) {
+            mergeOwner(log, new Ownership(new String(entry.bytes(), UTF_8), entry.version() + 1L));
+          }
+        });
+    publish();
+  }
+
+  void heardOfGuidance(Document entry) {
+    noteGuidance(Json.read(entry.bytes(), Guidance.class), entry.version());
+  }
+
+  private synchronized void noteOwner(String log, Ownership news) {
+    mergeOwner(log, news);
+    publish();
+  }
+
+  /** What is heard may lag behind our own claim, and must not undo it. */
+  private void mergeOwner(String log, Ownership news) {
+    owners.merge(log, news, (old, fresh) -> fresh.epoch() > old.epoch() ? fresh : old);
+  }
+
+  private synchronized Guidance noteGuidance(Guidance news, int version) {
+    if (version > guidanceVersion) {
+      guidance = news;
+      guidanceVersion = version;
+      publish();
+    }
+    return news;
+  }
+
+  private void publish() {
+    ClusterView next = new ClusterView(members, present, owners, guidance);
+    if (!next.equals(view)) {
+      view = next;
+    }
+  }
+}

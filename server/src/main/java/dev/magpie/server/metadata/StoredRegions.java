@@ -1,0 +1,223 @@
+package dev.magpie.server.metadata;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Names;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.config.NodeConfig;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The regions, as one value. Changes that wait together share one read and one write, so that
+ * thousands of sources that start at once, or keep sending a refused region, cost few votes.
+ */
+final class StoredRegions implements RegionRegistry {
+  static final String PATH = "view/regions";
+
+  private static final int MAX_WAITING = 10_000;
+  private static final int MAX_CONFLICTS = 50;
+  // ZooKeeper holds no value above 1 MB, and JSON may spell one byte of a name as six.
+  private static final int MAX_BYTES = 1_000_000;
+
+  /** The limit is null until an operator sets one, and till then the configured one holds. */
+  record Regions(List<String> names, @Nullable Integer limit, boolean fixed) {
+    Regions {
+      names = List.copyOf(new TreeSet<>(names));
+    }
+
+    Regions with(List<String> others) {
+      return new Regions(others, limit, fixed);
+    }
+  }
+
+  private record Change(UnaryOperator<Regions> edit, CompletableFuture<Listing> done) {}
+
+  private final Store store;
+  private final int configuredLimit;
+  private volatile Set<String> known = Set.of();
+  private int knownVersion = Documents.ABSENT;
+  private List<Change> waiting = new ArrayList<>();
+  private boolean busy;
+
+  StoredRegions(Store store, int configuredLimit) {
+    this.store = store;
+    this.configuredLimit = configuredLimit;
+  }
+
+  @Override
+  public boolean knowsAll(List<String> regions) {
+    return known.containsAll(regions);
+  }
+
+  @Override
+  public CompletableFuture<Void> register(List<String> regions) {
+    return knowsAll(regions)
+        ? CompletableFuture.completedFuture(null)
+        : change(old -> adding(old, regions)).thenAccept(listing -> {});
+  }
+
+  @Override
+  public CompletableFuture<Listing> list() {
+    return change(old -> old);
+  }
+
+  @Override
+  public CompletableFuture<Listing> retire(String region) {
+    return change(
+        old -> {
+          if (!old.names().contains(region)) {
+            throw new Refusal(Refusal.NOT_FOUND, "region", "no region '" + region + "'");
+          }
+          return old.with(old.names().stream().filter(name -> !name.equals(region)).toList());
+        });
+  }
+
+  @Override
+  public CompletableFuture<Listing> replace(Listing listing) {
+    return change(
+        old -> {
+          listing.regions().forEach(name -> Names.check("regions", name));
+          Regions next = new Regions(listing.regions(), listing.limit(), listing.fixed());
+          int least = Math.max(1, next.names().size());
+          if (listing.limit() < least || listing.limit() > NodeConfig.MAX_REGION_LIMIT) {
+            throw Refusal.invalid(
+                "limit", "must lie between " + least + " and " + NodeConfig.MAX_REGION_LIMIT);
+          }
+          return fitting(next);
+        });
+  }
+
+  synchronized void heard(Document stored) {
+    if (stored.version() > knownVersion) {
+      knownVersion = stored.version();
+      known = Set.copyOf(parse(stored).names());
+    }
+  }
+
+  private Regions adding(Regions old, List<String> regions) {
+    List<String> fresh = regions.stream().filter(name -> !old.names().contains(name)).toList();
+    if (fresh.isEmpty()) {
+      return old;
+    }
+    String culprit = "'" + fresh.get(0) + "' ";
+    if (old.fixed()) {
+      throw Refusal.invalid("region", culprit + "is not on the cluster's fixed list");
+    }
+    List<String> all = new ArrayList<>(old.names());
+    all.addAll(fresh);
+    Regions next = old.with(all);
+    if (next.names().size() > limitOf(old)) {
+      throw Refusal.invalid(
+          "region", culprit + "is new, and the cluster allows " + limitOf(old) + " regions");
+    }
+    return fitting(next);
+  }
+
+  private static Regions fitting(Regions regions) {
+    if (Json.toBytes(regions).length > MAX_BYTES) {
+      throw Refusal.invalid("region", "names would take more than a megabyte together");
+    }
+    return regions;
+  }
+
+  private CompletableFuture<Listing> change(UnaryOperator<Regions> edit) {
+    Change change = new Change(edit, new CompletableFuture<>());
+    synchronized (this) {
+      if (waiting.size() >= MAX_WAITING) {
+        return CompletableFuture.failedFuture(Refusal.overloaded("too many new regions at once"));
+      }
+      waiting.add(change);
+      if (busy) {
+        return change.done();
+      }
+      busy = true;
+    }
+    startRound();
+    return change.done();
+  }
+
+  private void startRound() {
+    List<Change> round;
+    synchronized (this) {
+      round = waiting;
+      waiting = new ArrayList<>();
+      busy = !round.isEmpty();
+    }
+    if (round.isEmpty()) {
+      return;
+    }
+    attempt(round, MAX_CONFLICTS)
+        .whenComplete(
+            (settled, failure) -> {
+              if (failure != null) {
+                Refusal unknown = Refusal.unavailable("the list of regions is out of reach");
+                round.forEach(change -> change.done().completeExceptionally(unknown));
+              }
+              startRound();
+            });
+  }
+
+  private CompletableFuture<Void> attempt(List<Change> round, int triesLeft) {
+    return triesLeft == 0
+        ? Store.outOfReach()
+        : store.readLatest(PATH).thenCompose(stored -> apply(round, stored, triesLeft));
+  }
+
+  private CompletableFuture<Void> apply(List<Change> round, Document stored, int triesLeft) {
+    heard(stored);
+    Regions before = parse(stored);
+    Regions after = before;
+    // Nobody is answered before the write holds: a refusal too may rest on an earlier change.
+    Map<Change, Refusal> refused = new HashMap<>();
+    for (Change change : round) {
+      try {
+        after = change.edit().apply(after);
+      } catch (Refusal refusal) {
+        refused.put(change, refusal);
+      }
+    }
+    Listing listing = new Listing(after.names(), limitOf(after), after.fixed());
+    if (after.equals(before)) {
+      return answer(round, refused, listing);
+    }
+    byte[] bytes = Json.toBytes(after);
+    return store
+        .write(PATH, bytes, stored.version())
+        .thenCompose(
+            written -> {
+              if (!written) {
+                return attempt(round, triesLeft - 1);
+              }
+              heard(new Document(bytes, stored.version() + 1));
+              return answer(round, refused, listing);
+            });
+  }
+
+  private static CompletableFuture<Void> answer(
+      List<Change> round, Map<Change, Refusal> refused, Listing listing) {
+    refused.forEach((change, refusal) -> change.done().completeExceptionally(refusal));
+    round.forEach(change -> change.done().complete(listing));
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private int limitOf(Regions regions) {
+    Integer limit = regions.limit();
+    return limit == null ? configuredLimit : limit;
+  }
+
+  private static Regions parse(Document stored) {
+    return stored.version() == Documents.ABSENT
+        ? new Regions(List.of(), null, false)
+        : Json.read(stored.bytes(), Regions.class);
+  }
+}

@@ -1,0 +1,207 @@
+package dev.magpie.server.metadata.voter;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.Seat;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.metadata.Identity;
+import dev.magpie.server.metadata.Metadata;
+import dev.magpie.server.runtime.Peers;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node's {@link Seating} up to date, and runs a {@link Voter} while the node has a seat.
+ * Every node has one, since any may be given a seat. docs/metadata.md has the argument.
+ */
+public final class Franchise implements AutoCloseable {
+  /** Asks a node to take the seat of another. */
+  public record TakeSeat(String of) implements Peers.Request<Voters> {
+    @Override
+    public Class<Voters> replyType() {
+      return Voters.class;
+    }
+  }
+
+  /** {@code caughtUp}: the node that answers has a seat, and serves. */
+  public record Voters(List<String> voters, boolean caughtUp) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Franchise.class);
+  private static final long TICK_MS = 100;
+  private static final int TICKS_BETWEEN_SEARCHES = 10;
+  private static final long ASK_MS = 1000;
+
+  private final NodeConfig config;
+  private final Peers peers;
+  private final Seating seating;
+  private final Thread keeper = new Thread(this::keep, "seats");
+  private volatile @Nullable Voter voter;
+  private volatile @Nullable Metadata metadata;
+  private volatile @Nullable String clusterId;
+  private CompletableFuture<?> telling = completedFuture(null);
+
+  /** Returns at once. */
+  public Franchise(NodeConfig config, Peers peers, Seating seating) throws IOException {
+    this.config = config;
+    this.peers = peers;
+    this.seating = seating;
+    clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
+    matchSeat();
+    peers.serve(TakeSeat.class, request -> takeSeatOf(request.of()));
+    keeper.setDaemon(true);
+    keeper.start();
+  }
+
+  public void joined(Metadata member) {
+    clusterId = member.clusterId();
+    metadata = member;
+  }
+
+  public Seating seating() {
+    return seating;
+  }
+
+  /** Whether the node has a seat, if this is the latest guidance. */
+  public boolean isVoter(String node, Guidance latest) {
+    seating.learn(latest.seats(), true);
+    return seating.isVoter(node);
+  }
+
+  /** Why this node's voter does not serve. Empty when it does, or there is none. */
+  public List<String> waitingFor() {
+    Voter now = voter;
+    return now == null ? List.of() : now.waitingFor();
+  }
+
+  @Override
+  public void close() {
+    keeper.interrupt();
+    try {
+      keeper.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    Voter now = voter;
+    if (now != null) {
+      now.close();
+    }
+  }
+
+  private void keep() {
+    try {
+      for (long tick = 1; ; tick++) {
+        Thread.sleep(TICK_MS);
+        Metadata member = metadata;
+        if (member != null && member.connected()) {
+          exchangeWith(member.directory());
+        } else if (tick % TICKS_BETWEEN_SEARCHES == 0) {
+          // The configuration is how an operator points a node that was long away to the cluster.
+          Stream.concat(seating.holders().stream(), config.voters().stream())
+              .distinct()
+              .forEach(this::ask);
+        }
+        try {
+          matchSeat();
+          seating.save();
+        } catch (IOException e) {
+          LOG.debug("Cannot act on the change of voters yet", e);
+        }
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void matchSeat() throws IOException {
+    Voter now = voter;
+    if (now != null && !now.isSeated()) {
+      LOG.info("This node gives up its vote");
+      now.close();
+      voter = null;
+    }
+    Seating.Place place = seating.place();
+    if (voter == null && place != null) {
+      voter = Voter.start(config, peers, seating, place);
+    }
+  }
+
+  /** Nodes that do not vote learn of a move from the guidance, where the voter itself puts it. */
+  private void exchangeWith(Directory directory) {
+    List<Seat> told = directory.view().guidance().seats();
+    seating.learn(told, true);
+    if (serves() && telling.isDone()) {
+      seating.claimAddress(told);
+      int own = Seating.indexOf(config.id(), seating.seats());
+      if (own >= 0
+          && seating.seats().get(own).moves() > (told.isEmpty() ? 0 : told.get(own).moves())) {
+        telling = directory.amend(old -> old.withSeats(seatsWith(old)));
+      }
+    }
+  }
+
+  private boolean serves() {
+    Voter now = voter;
+    return now != null && now.isSeated() && now.waitingFor().isEmpty();
+  }
+
+  private List<Seat> seatsWith(Guidance latest) {
+    seating.learn(latest.seats(), true);
+    return seating.seats();
+  }
+
+  /** Empty if the node is silent, has no seat, or is of another cluster. */
+  private CompletableFuture<Optional<Standing>> ask(Endpoint node) {
+    return peers
+        .ask(
+            node.peerAddress(),
+            new Standing.Ask(clusterId, seating.seats(), List.of(), false),
+            ASK_MS)
+        .thenApply(Optional::of)
+        .exceptionally(silence -> Optional.empty())
+        .thenApply(
+            answer ->
+                answer.filter(
+                    its ->
+                        !Witnesses.isStranger(clusterId, its.clusterId())
+                            && seating.learn(its.seats(), its.proven())));
+  }
+
+  /** May be repeated. A handover is one compare-and-set, and all else follows from that. */
+  private CompletableFuture<Voters> takeSeatOf(String leaver) {
+    Metadata member = metadata;
+    if (member == null) {
+      return CompletableFuture.failedFuture(
+          Refusal.unavailable(config.id() + " has not joined yet"));
+    }
+    Map<Seat, CompletableFuture<Optional<Standing>>> answers = new HashMap<>();
+    seating.seats().forEach(seat -> answers.put(seat, ask(Endpoint.of(seat))));
+    Predicate<Seat> proven =
+        seat ->
+            answers
+                .getOrDefault(seat, completedFuture(Optional.empty()))
+                .join()
+                .filter(Standing::proven)
+                .isPresent();
+    Directory directory = member.directory();
+    return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            heard ->
+                directory.amend(
+                    old ->
+                        Handover.of(leaver, config, seatsWith(old), proven, directory.view(), old)))
+        .thenApply(now -> new Voters(seatsWith(now).stream().map(Seat::node).toList(), serves()));
+  }
+}

@@ -1,0 +1,340 @@
+package dev.magpie.server.metadata.voter;
+
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.config.Ports;
+import dev.magpie.server.metadata.voter.Standing.Position;
+import dev.magpie.server.metadata.voter.Standing.Term;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.StateSummary;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * ZooKeeper's server, with the {@link Guard} in its way and quicker to give up on a silent leader.
+ * It only ever waits or goes back to electing, which ZooKeeper must survive anyway.
+ */
+final class GuardedPeer extends QuorumPeer {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedPeer.class);
+
+  // The leader pings twice a tick. Neither a ping nor its answer waits for a disk.
+  private static final int TICK_MS = 100;
+  private static final int LEADER_SILENCE_MS = 500;
+  private static final int FOLLOWERS_SILENCE_MS = 1500;
+  private static final int SLOW_DISK_MS = 10_000;
+  private static final int SETTLE_MS = 5000;
+  private static final long STAND_ASIDE_MS = 1000;
+  // The others must first notice that their leader has gone.
+  private static final long LEAVE_TO_OTHERS_MS = 2000;
+
+  private final Witnesses witnesses;
+  private final Links links;
+  private final Guard guard;
+  private final Consumer<IOException> diskFailed;
+  private volatile @Nullable Run run;
+  private volatile @Nullable Term term;
+  private volatile long promisedEpoch;
+  private @Nullable Run followed;
+  private boolean standAside;
+  private Map<Long, Endpoint> addressed;
+
+  GuardedPeer(NodeConfig config, Witnesses witnesses, Links links, Consumer<IOException> diskFailed)
+      throws IOException {
+    this.witnesses = witnesses;
+    this.links = links;
+    this.addressed = witnesses.others();
+    this.guard = new Guard(witnesses, SETTLE_MS);
+    this.diskFailed = diskFailed;
+    boolean everywhere = bound(config, 0).getAddress().isAnyLocalAddress();
+    Map<Long, QuorumServer> servers = new HashMap<>();
+    witnesses
+        .others()
+        .forEach(
+            (number, voter) -> servers.put(number, serverAt(number, voter.host(), voter.ports())));
+    servers.put(
+        witnesses.number(),
+        serverAt(
+            witnesses.number(),
+            everywhere ? config.self().host() : config.listen(),
+            config.ports()));
+    setMyid(witnesses.number());
+    setQuorumVerifier(new QuorumMaj(servers), false);
+    setQuorumListenOnAllIPs(everywhere);
+    setElectionType(3);
+    setTickTime(TICK_MS);
+    setInitLimit(SETTLE_MS / TICK_MS);
+    setSyncLimit(FOLLOWERS_SILENCE_MS / TICK_MS);
+    setConnectToLearnerMasterLimit(10);
+    setMinSessionTimeout(4000);
+    setMaxSessionTimeout(60_000);
+    setDaemon(true);
+  }
+
+  /** Reads the database and the epochs, or throws if they are damaged. */
+  void load(Database database) throws IOException {
+    setTxnFactory(database.files());
+    setZKDatabase(database);
+    initConfigInZKDatabase();
+    // The one public way to make the server load and check them without starting.
+    getLastLoggedZxid();
+    promisedEpoch = getAcceptedEpoch();
+  }
+
+  /** Call once enough others have been heard, and tell them before {@link #open}. */
+  void beginRun() throws IOException {
+    run = witnesses.roster().begin(getMyId());
+  }
+
+  /**
+   * Points ZooKeeper at seats that have moved. Its own reconfiguration would change what a quorum
+   * is, and a restart would leave this voter unproven just when another is.
+   */
+  void followSeats() {
+    Map<Long, Endpoint> now = witnesses.others();
+    now.forEach(
+        (number, voter) -> {
+          if (!voter.equals(addressed.get(number))) {
+            QuorumServer moved = serverAt(number, voter.host(), voter.ports());
+            QuorumServer known = Objects.requireNonNull(getView().get(number));
+            known.hostname = moved.hostname;
+            known.addr = moved.addr;
+            known.electionAddr = moved.electionAddr;
+          }
+        });
+    addressed = now;
+  }
+
+  boolean isReplaced() {
+    Run own = run;
+    return own != null && witnesses.roster().isReplaced(own);
+  }
+
+  /** If this voter leads, it sends that one nothing more until it has connected again. */
+  void hangUpOn(long voter) {
+    Leader leading = leader;
+    if (leading != null) {
+      for (LearnerHandler follower : leading.getLearners()) {
+        if (Long.valueOf(voter).equals(follower.getLearnerHandlerInfo().get("sid"))) {
+          follower.shutdown();
+        }
+      }
+    }
+  }
+
+  void open(NodeConfig config) throws IOException {
+    ServerCnxnFactory clients =
+        config.security() == null ? new NIOServerCnxnFactory() : VoterTls.turnOn(this);
+    setCnxnFactory(clients);
+    // No limit for one address: a machine may hold any number of nodes.
+    clients.configure(bound(config, config.ports().metadata()), 0, 1024, false);
+    start();
+  }
+
+  Guard guard() {
+    return guard;
+  }
+
+  boolean serving() {
+    return getZabState() == ZabState.BROADCAST && getPeerState() != ServerState.LOOKING;
+  }
+
+  /** Ends this voter's term, if it leads. */
+  void resign() {
+    ZooKeeperServer server = getActiveServer();
+    if (server instanceof LeaderZooKeeperServer && server.isRunning() && serving()) {
+      LOG.info("This voter stops leading the metadata, because its links are poor");
+      server.shutdown();
+    }
+  }
+
+  Standing standing(@Nullable String clusterId) {
+    return new Standing(
+        getMyId(),
+        witnesses.seating().seats(),
+        clusterId,
+        run,
+        witnesses.roster().runs(),
+        true,
+        guard.proven(),
+        promisedEpoch,
+        term);
+  }
+
+  /** ZooKeeper calls this when, and only when, it promises an epoch that it never has before. */
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    long leaderId = getCurrentVote().getId();
+    Run promisedTo = leaderId == getMyId() ? run : witnesses.roster().latest(leaderId);
+    Term promise = promisedTo == null ? null : new Term(promisedTo, epoch, position());
+    try {
+      super.setAcceptedEpoch(epoch);
+      syncRename();
+    } catch (IOException e) {
+      diskFailed.accept(e);
+      throw e;
+    }
+    // In this order, or we would seem for a moment to have promised the epoch to someone else.
+    term = promise;
+    promisedEpoch = epoch;
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    try {
+      super.setCurrentEpoch(epoch);
+      syncRename();
+    } catch (IOException e) {
+      diskFailed.accept(e);
+      throw e;
+    }
+  }
+
+  @Override
+  public void setZabState(ZabState state) {
+    try {
+      if (state == ZabState.SYNCHRONIZATION && getPeerState() == ServerState.FOLLOWING) {
+        followed =
+            guard.awaitCompany(
+                Objects.requireNonNull(run), getCurrentVote().getId(), promisedEpoch);
+      } else if (state == ZabState.BROADCAST) {
+        caughtUp();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException stop) {
+      throw new IllegalStateException("shutting down", stop);
+    }
+    super.setZabState(state);
+  }
+
+  private void caughtUp() throws IOException {
+    guard.prove();
+    if (getPeerState() == ServerState.FOLLOWING) {
+      Run leaderRun = Objects.requireNonNull(followed);
+      Term promised = term;
+      if (promised == null
+          || !promised.leader().equals(leaderRun)
+          || promised.epoch() != promisedEpoch) {
+        term = new Term(leaderRun, promisedEpoch, position());
+      }
+      follower.getSocket().setSoTimeout(LEADER_SILENCE_MS);
+    } else {
+      LOG.info("This voter leads the metadata, in epoch {}", promisedEpoch);
+    }
+  }
+
+  /** Without a pause, the same two could elect the same leader before the one ahead is heard. */
+  @Override
+  protected Election makeLEStrategy() {
+    long pauseMs = links.isOutclassed() ? LEAVE_TO_OTHERS_MS : standAside ? STAND_ASIDE_MS : 0;
+    if (pauseMs > 0) {
+      standAside = false;
+      try {
+        Thread.sleep(pauseMs);
+      } catch (InterruptedException stop) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    return super.makeLEStrategy();
+  }
+
+  @Override
+  public QuorumCnxManager createCnxnManager() {
+    return isSslQuorum() ? VoterTls.elections(this) : super.createCnxnManager();
+  }
+
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
+    return new GuardedLeader(new LeaderZooKeeperServer(files, this, getZkDb()));
+  }
+
+  /** ZooKeeper renames an epoch's file into place, and does not wait for the folder. */
+  private void syncRename() throws IOException {
+    Database.sync(getTxnFactory().getSnapDir());
+  }
+
+  private Position position() throws IOException {
+    return new Position(getCurrentEpoch(), getLastLoggedZxid());
+  }
+
+  private static QuorumServer serverAt(long number, String host, Ports ports) {
+    return new QuorumServer(
+        number,
+        new InetSocketAddress(host, ports.quorum()),
+        new InetSocketAddress(host, ports.election()));
+  }
+
+  private static InetSocketAddress bound(NodeConfig config, int port) throws IOException {
+    return new InetSocketAddress(InetAddress.getByName(config.listen()), port);
+  }
+
+  private final class GuardedLeader extends Leader {
+    private final LeaderZooKeeperServer server;
+
+    GuardedLeader(LeaderZooKeeperServer server) throws IOException {
+      super(GuardedPeer.this, server);
+      this.server = server;
+      if (isSslQuorum()) {
+        VoterTls.screenFollowers(this);
+      }
+    }
+
+    /**
+     * ZooKeeper looks only at the first quorum to arrive. A later voter that has accepted a higher
+     * epoch could never follow, and would be missed at the next fault, so we end the term for it.
+     */
+    @Override
+    public long getEpochToPropose(long voter, long accepted)
+        throws IOException, InterruptedException {
+      long epoch = super.getEpochToPropose(voter, witnesses.highestEpoch(accepted));
+      if (accepted > epoch && serving()) {
+        server.shutdown();
+      }
+      return epoch;
+    }
+
+    /** Discovery cannot end without the leader's own acknowledgement, so we hold that back. */
+    @Override
+    public void waitForEpochAck(long voter, StateSummary summary)
+        throws IOException, InterruptedException {
+      if (voter == getMyId()) {
+        Term own = term;
+        if (own == null || !own.leader().equals(run) || own.epoch() != promisedEpoch) {
+          throw new IOException("the new epoch is not on disk");
+        }
+        try {
+          guard.awaitBackers(own);
+        } catch (Guard.Opposed opposed) {
+          standAside = true;
+          throw opposed;
+        }
+      }
+      super.waitForEpochAck(voter, summary);
+    }
+
+    /** How late a follower's fsync may be. Tied to the pings, slow disks would end every term. */
+    @Override
+    public int syncTimeout() {
+      return SLOW_DISK_MS;
+    }
+  }
+}

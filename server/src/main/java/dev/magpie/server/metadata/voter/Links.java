@@ -1,0 +1,112 @@
+package dev.magpie.server.metadata.voter;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.runtime.Peers;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Tells whether the other voters would do better without this one as their leader.
+ *
+ * <p>ZooKeeper elects the voter with the longest history, which is the last leader, however bad its
+ * link. Every takeover then crawls through that link, just when that node's logs must move.
+ */
+final class Links implements AutoCloseable {
+  record Probe() implements Peers.Request<Echo> {
+    @Override
+    public Class<Echo> replyType() {
+      return Echo.class;
+    }
+  }
+
+  /** {@code fit}: the voter is proven, and hears promptly from the rest of a quorum. */
+  record Echo(boolean fit) {}
+
+  // Lateness is counted in ticks, so that a pause of this node counts once however long it is.
+  private static final long TICK_MS = 100;
+  private static final int LAST_TWENTY_TICKS = (1 << 20) - 1;
+  private static final int LATE_TICKS_OF_A_POOR_LINK = 7;
+  private static final int TICKS_THAT_AN_ECHO_COUNTS = 30;
+
+  private final class Link {
+    final long seat;
+    CompletableFuture<Echo> probe = CompletableFuture.completedFuture(new Echo(false));
+    int lateTicks;
+    int ticksSinceEcho;
+    boolean fit;
+
+    Link(long seat) {
+      this.seat = seat;
+    }
+
+    void tick() {
+      boolean done = probe.isDone();
+      boolean answered = done && !probe.isCompletedExceptionally();
+      lateTicks = (lateTicks << 1 | (answered ? 0 : 1)) & LAST_TWENTY_TICKS;
+      ticksSinceEcho = answered ? 0 : ticksSinceEcho + 1;
+      fit = answered ? probe.join().fit() : fit && ticksSinceEcho < TICKS_THAT_AN_ECHO_COUNTS;
+      if (done) {
+        probe =
+            peers.ask(
+                requireNonNull(witnesses.others().get(seat)).peerAddress(),
+                new Probe(),
+                Witnesses.ASK_MS);
+      }
+    }
+  }
+
+  private final Witnesses witnesses;
+  private final Peers peers;
+  private final List<Link> links;
+  private final int quorum;
+  private final Runnable whileOutclassed;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("voter-links", true));
+  private volatile boolean wellConnected;
+  private volatile boolean outclassed;
+
+  Links(Witnesses witnesses, Peers peers, BooleanSupplier proven, Runnable whileOutclassed) {
+    this.peers = peers;
+    this.whileOutclassed = whileOutclassed;
+    this.witnesses = witnesses;
+    links = witnesses.others().keySet().stream().map(Link::new).toList();
+    quorum = witnesses.quorum();
+    peers.serve(
+        Probe.class,
+        probe ->
+            CompletableFuture.completedFuture(new Echo(wellConnected && proven.getAsBoolean())));
+  }
+
+  void start() {
+    thread.scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
+  }
+
+  /** This voter's links are poor, and a quorum of others can do without it. */
+  boolean isOutclassed() {
+    return outclassed;
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+
+  private void tick() {
+    links.forEach(Link::tick);
+    long good =
+        links.stream()
+            .filter(link -> Integer.bitCount(link.lateTicks) < LATE_TICKS_OF_A_POOR_LINK)
+            .count();
+    wellConnected = good + 1 >= quorum;
+    outclassed = !wellConnected && links.stream().filter(link -> link.fit).count() >= quorum;
+    if (outclassed) {
+      whileOutclassed.run();
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.magpie.server.metadata.voter;
+
+import dev.magpie.protocol.Json;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** A short list on disk, replaced in one step. A damaged file counts as an empty list. */
+final class ListFile {
+  private ListFile() {}
+
+  static void write(Path file, List<?> items) throws IOException {
+    byte[] json = Json.toBytes(items);
+    Path folder = Files.createDirectories(file.toAbsolutePath().getParent());
+    Path draft = folder.resolve(file.getFileName() + ".new");
+    Files.write(
+        draft, ByteBuffer.allocate(4 + json.length).putInt(checksum(json)).put(json).array());
+    Database.sync(draft.toFile());
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    Database.sync(folder.toFile());
+  }
+
+  static <T> List<T> read(Path file, Class<T[]> type) throws IOException {
+    byte[] bytes;
+    try {
+      bytes = Files.readAllBytes(file);
+    } catch (NoSuchFileException absent) {
+      return List.of();
+    }
+    if (bytes.length <= 4) {
+      return List.of();
+    }
+    byte[] json = Arrays.copyOfRange(bytes, 4, bytes.length);
+    return ByteBuffer.wrap(bytes).getInt() == checksum(json)
+        ? List.of(Json.read(json, type))
+        : List.of();
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}

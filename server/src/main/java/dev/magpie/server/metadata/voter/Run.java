@@ -1,0 +1,20 @@
+package dev.magpie.server.metadata.voter;
+
+import java.util.Comparator;
+
+/**
+ * One life of a voter's server. ZooKeeper knows a voter by its number alone, so it cannot tell a
+ * replacement from an old process that was only paused.
+ *
+ * @param voter the number
+ * @param count one more than that of any earlier run that this one heard of
+ * @param lot random; orders two runs that began without hearing of each other
+ */
+record Run(long voter, long count, long lot) {
+  private static final Comparator<Run> AGE =
+      Comparator.comparingLong(Run::count).thenComparingLong(Run::lot);
+
+  boolean replaces(Run other) {
+    return voter == other.voter && AGE.compare(this, other) > 0;
+  }
+}

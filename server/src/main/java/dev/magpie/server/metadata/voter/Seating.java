@@ -1,0 +1,146 @@
+package dev.magpie.server.metadata.voter;
+
+import dev.magpie.server.cluster.Seat;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Who the voters are, as far as this node knows: at first by its configuration, and then by what it
+ * hears and has kept on disk. Thread-safe.
+ *
+ * <p>Stale knowledge costs only time. To the {@link Guard}, a seat's new holder is one more run of
+ * that voter, with an empty disk.
+ */
+public final class Seating {
+  /** This node's vote: ZooKeeper's number for it, and the handover that began its database. */
+  record Place(long number, long handover) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Seating.class);
+  private static final Comparator<Seat> AGE =
+      Comparator.comparingLong(Seat::handover)
+          .thenComparingLong(Seat::moves)
+          // Two processes under one id may each have moved. Unmoved, our configuration stands.
+          .thenComparing(seat -> seat.moves() == 0 ? "" : Endpoint.of(seat).peerAddress());
+
+  private final Endpoint self;
+  private final Path file;
+  private volatile List<Seat> seats;
+  private List<Seat> saved;
+
+  public Seating(NodeConfig config) throws IOException {
+    self = config.self();
+    file = config.dataDir().resolve("voters");
+    seats = config.voters().stream().map(voter -> voter.inSeat(0, 0)).toList();
+    List<Seat> kept = ListFile.read(file, Seat[].class);
+    if (!seats.isEmpty() && !kept.isEmpty()) {
+      seats = agree(seats, kept) ? newest(seats, kept) : kept;
+    }
+    saved = seats;
+    claimAddress(seats);
+  }
+
+  /** In the order of their seats; none with an external ZooKeeper. */
+  public List<Endpoint> holders() {
+    return seats.stream().map(Endpoint::of).toList();
+  }
+
+  public boolean isVoter(String node) {
+    return indexOf(node, seats) >= 0;
+  }
+
+  List<Seat> seats() {
+    return seats;
+  }
+
+  @Nullable Place place() {
+    List<Seat> now = seats;
+    int index = indexOf(self.id(), now);
+    return index < 0 ? null : new Place(index + 1L, now.get(index).handover());
+  }
+
+  /**
+   * Takes in what is newer, and says whether the two now mean the same seats.
+   *
+   * @param inForce they are those of a voter that has been part of a quorum
+   */
+  synchronized boolean learn(List<Seat> heard, boolean inForce) {
+    if (heard.isEmpty() || seats.isEmpty()) {
+      return true;
+    }
+    List<Seat> before = seats;
+    if (agree(seats, heard)) {
+      seats = newest(seats, heard);
+    } else if (lastHandover(seats) == 0 && (inForce || lastHandover(heard) > 0)) {
+      // A configuration that lists today's voters does not tell which seat is whose.
+      seats = List.copyOf(heard);
+    }
+    if (!seats.equals(before)) {
+      LOG.info(
+          "The voters are now {}",
+          holders().stream().map(v -> v.id() + " at " + v.peerAddress()).toList());
+    }
+    return agree(seats, heard);
+  }
+
+  /** If these seats have this node at another address, moves its seat here. */
+  synchronized void claimAddress(List<Seat> known) {
+    int index = indexOf(self.id(), seats);
+    if (index >= 0 && index == indexOf(self.id(), known)) {
+      Seat ours = seats.get(index);
+      Seat theirs = known.get(index);
+      boolean misknown =
+          AGE.compare(theirs, ours) >= 0
+              && !Endpoint.of(theirs).peerAddress().equals(self.peerAddress());
+      if (misknown || !Endpoint.of(ours).equals(self)) {
+        seats = with(seats, index, self.inSeat(ours.handover(), ours.moves() + 1));
+      }
+    }
+  }
+
+  /** For one thread only. */
+  void save() throws IOException {
+    List<Seat> now = seats;
+    if (!now.equals(saved)) {
+      ListFile.write(file, now);
+      saved = now;
+    }
+  }
+
+  static long lastHandover(List<Seat> seats) {
+    return seats.stream().mapToLong(Seat::handover).max().orElse(0);
+  }
+
+  static int indexOf(String node, List<Seat> seats) {
+    return seats.stream().map(Seat::node).toList().indexOf(node);
+  }
+
+  static List<Seat> with(List<Seat> seats, int index, Seat seat) {
+    List<Seat> changed = new ArrayList<>(seats);
+    changed.set(index, seat);
+    return List.copyOf(changed);
+  }
+
+  private static boolean agree(List<Seat> one, List<Seat> other) {
+    return one.size() == other.size()
+        && IntStream.range(0, one.size())
+            .allMatch(
+                i ->
+                    one.get(i).handover() != other.get(i).handover()
+                        || one.get(i).node().equals(other.get(i).node()));
+  }
+
+  private static List<Seat> newest(List<Seat> ours, List<Seat> heard) {
+    return IntStream.range(0, ours.size())
+        .mapToObj(i -> AGE.compare(heard.get(i), ours.get(i)) > 0 ? heard.get(i) : ours.get(i))
+        .toList();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.magpie.server.metadata.voter;
+
+import dev.magpie.server.cluster.Seat;
+import dev.magpie.server.runtime.Peers;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a voter tells the others about itself.
+ *
+ * @param number that of its seat
+ * @param seats the voters, as it knows them
+ * @param clusterId that of its data directory, if it has joined one
+ * @param run null until it has heard enough others to choose one
+ * @param roster the latest runs that it knows
+ * @param loaded its database is open; without one it backs nobody
+ * @param proven it has caught up since it opened its database, or an operator vouches for it
+ * @param acceptedEpoch it has promised, on disk, to follow no leader of a lower one
+ * @param term the last that it entered; kept in memory, so that a restart withdraws it
+ */
+record Standing(
+    long number,
+    List<Seat> seats,
+    @Nullable String clusterId,
+    @Nullable Run run,
+    List<Run> roster,
+    boolean loaded,
+    boolean proven,
+    long acceptedEpoch,
+    @Nullable Term term) {
+
+  /** How far a voter's history reaches, in the order by which ZooKeeper elects. */
+  record Position(long epoch, long zxid) {
+    boolean isAfter(Position other) {
+      return epoch != other.epoch ? epoch > other.epoch : zxid > other.zxid;
+    }
+  }
+
+  /** A voter's promise to one run of one leader, and where the voter stood when it gave it. */
+  record Term(Run leader, long epoch, Position from) {}
+
+  /**
+   * Tells a voter what we know and asks for its standing. {@code vouch}: it is to trust its disk.
+   */
+  record Ask(@Nullable String clusterId, List<Seat> seats, List<Run> roster, boolean vouch)
+      implements Peers.Request<Standing> {
+    @Override
+    public Class<Standing> replyType() {
+      return Standing.class;
+    }
+  }
+
+  /** Whether it is bound to this leader, and has promised nothing later. */
+  boolean isIn(Run leader, long epoch) {
+    return term != null
+        && term.leader().equals(leader)
+        && term.epoch() == epoch
+        && acceptedEpoch == epoch;
+  }
+
+  /** Whether it is bound to the leader of this term, and holds nothing that the leader lacks. */
+  boolean backs(Term leading) {
+    return isIn(leading.leader(), leading.epoch()) && !isAheadOf(leading);
+  }
+
+  /** Whether it will never back this term, however long we wait. */
+  boolean opposes(Term leading) {
+    return acceptedEpoch >= leading.epoch() && !backs(leading);
+  }
+
+  private boolean isAheadOf(Term leading) {
+    return term != null && term.from().isAfter(leading.from());
+  }
+}

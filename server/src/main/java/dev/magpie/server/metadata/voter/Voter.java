@@ -1,0 +1,384 @@
+package dev.magpie.server.metadata.voter;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.metadata.Identity;
+import dev.magpie.server.runtime.Peers;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.zookeeper.server.ExitCode;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs this node's ZooKeeper server, and starts it again whenever it fails. */
+public final class Voter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+  private static final long ROUND_MS = 500;
+  private static final long PURGE_ROUNDS = 120;
+  private static final long MAX_BACK_OFF_MS = 4000;
+  private static final long STOP_MS = 5000;
+  // Long enough for the membership to stop one of two processes with the same id.
+  private static final long REPLACED_MS = 10_000;
+
+  // ZooKeeper takes these only as properties of the whole process.
+  private static final Map<String, String> TUNING =
+      Map.ofEntries(
+          Map.entry("zookeeper.admin.enableServer", "false"),
+          Map.entry("zookeeper.jmx.log4j.disable", "true"),
+          Map.entry("zookeeper.cnxTimeout", "500"),
+          // Or a crowd could take the descriptors that the database needs.
+          Map.entry("zookeeper.maxCnxns", "8192"),
+          Map.entry("zookeeper.fastleader.minNotificationInterval", "50"),
+          Map.entry("zookeeper.fastleader.maxNotificationInterval", "500"),
+          Map.entry("zookeeper.leader.maxTimeToWaitForEpoch", "500"),
+          Map.entry("zookeeper.nio.numSelectorThreads", "1"),
+          Map.entry("zookeeper.nio.numWorkerThreads", "2"),
+          Map.entry("zookeeper.preAllocSize", "1024"),
+          Map.entry("zookeeper.snapCount", "10000"));
+
+  // Where ZooKeeper would end the process, it fails the voter whose thread that is.
+  private static final InheritableThreadLocal<BlockingQueue<IOException>> FAILURES =
+      new InheritableThreadLocal<>();
+
+  static {
+    TUNING.forEach(System.getProperties()::putIfAbsent);
+    ServiceUtils.setSystemExitProcedure(Voter::failInsteadOfExiting);
+  }
+
+  /** The fault lies in the files, not in the disk or the network. */
+  private static final class Damaged extends IOException {
+    Damaged(String what, @Nullable Throwable cause) {
+      super(what, cause);
+    }
+  }
+
+  private final NodeConfig config;
+  private final Seating.Place place;
+  private final Path dir;
+  private final @Nullable String clusterId;
+  private final ExecutorService disk =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("voter-roster", true));
+  private final Witnesses witnesses;
+  private final Links links;
+  private final Thread keeper = new Thread(this::keep, "voter");
+  private volatile @Nullable GuardedPeer peer;
+  private volatile boolean vouchedFor;
+  private volatile String obstacle = "is starting";
+  private volatile boolean closed;
+  private long backOffMs = ROUND_MS;
+  private boolean damagedBefore;
+  private Map<String, Standing> lastHeard = Map.of();
+
+  private Voter(NodeConfig config, Peers peers, Seating seating, Seating.Place place)
+      throws IOException {
+    this.config = config;
+    this.place = place;
+    // A database from an earlier seat is not an earlier state of this one's.
+    dir = config.dataDir().resolve(place.handover() == 0 ? "voter" : "voter-" + place.handover());
+    clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
+    Roster roster = new Roster(config.dataDir(), disk, this::hangUpOn);
+    witnesses = new Witnesses(seating, place.number(), peers, clusterId, roster);
+    links = new Links(witnesses, peers, this::isProven, this::resign);
+  }
+
+  /** Takes the seat that the configuration or the disk gives this node. Returns at once. */
+  public static Voter start(NodeConfig config, Peers peers) throws IOException {
+    Seating seating = new Seating(config);
+    return start(config, peers, seating, Objects.requireNonNull(seating.place()));
+  }
+
+  static Voter start(NodeConfig config, Peers peers, Seating seating, Seating.Place place)
+      throws IOException {
+    Voter voter = new Voter(config, peers, seating, place);
+    peers.serve(
+        Standing.Ask.class,
+        ask ->
+            voter
+                .witnesses
+                .learn(ask.clusterId(), ask.seats(), false, ask.roster())
+                .thenApply(done -> voter.answer(ask)));
+    voter.keeper.setDaemon(true);
+    voter.keeper.start();
+    voter.links.start();
+    return voter;
+  }
+
+  /**
+   * Makes every voter that answers trust its disk, so that a bare quorum can go on. If one of those
+   * disks is old, metadata may be lost. Works from any node, and needs no quorum.
+   *
+   * @return the ids of the voters that were reached
+   */
+  public static CompletableFuture<List<String>> overrule(List<Endpoint> voters, Peers peers) {
+    List<CompletableFuture<@Nullable String>> asked =
+        voters.stream()
+            .map(
+                voter ->
+                    peers
+                        .ask(
+                            voter.peerAddress(),
+                            new Standing.Ask(null, List.of(), List.of(), true),
+                            Witnesses.ASK_MS)
+                        .<@Nullable String>handle((its, silent) -> its == null ? null : voter.id()))
+            .toList();
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            all -> asked.stream().map(CompletableFuture::join).filter(Objects::nonNull).toList());
+  }
+
+  /** For an operator: why this voter does not serve. Empty when it does. */
+  public List<String> waitingFor() {
+    GuardedPeer now = peer;
+    return now != null && now.serving()
+        ? List.of()
+        : List.of("voter " + config.id() + " " + obstacle);
+  }
+
+  public boolean leads() {
+    GuardedPeer now = peer;
+    return now != null && now.serving() && now.getPeerState() == ServerState.LEADING;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    links.close();
+    keeper.interrupt();
+    try {
+      keeper.join(2 * STOP_MS);
+      disk.shutdown();
+      disk.awaitTermination(STOP_MS, MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Whether the seat is still this node's. */
+  boolean isSeated() {
+    return place.equals(witnesses.seating().place());
+  }
+
+  private boolean isProven() {
+    GuardedPeer now = peer;
+    return now != null && now.guard().proven();
+  }
+
+  private void hangUpOn(long voter) {
+    GuardedPeer now = peer;
+    if (now != null) {
+      now.hangUpOn(voter);
+    }
+  }
+
+  private void resign() {
+    GuardedPeer now = peer;
+    if (now != null) {
+      now.resign();
+    }
+  }
+
+  private Standing answer(Standing.Ask ask) {
+    GuardedPeer now = peer;
+    if (ask.vouch() && (now == null || !now.guard().proven())) {
+      LOG.warn("An operator vouches for this voter's disk");
+      vouchedFor = true;
+      if (now != null) {
+        now.guard().prove();
+      }
+    }
+    return now == null
+        ? new Standing(
+            place.number(),
+            witnesses.seating().seats(),
+            clusterId,
+            null,
+            witnesses.roster().runs(),
+            false,
+            false,
+            0,
+            null)
+        : now.standing(clusterId);
+  }
+
+  private void keep() {
+    try {
+      while (!closed) {
+        try {
+          try {
+            runOnce();
+          } catch (Damaged damaged) {
+            replaceFiles(damaged);
+          }
+        } catch (IOException | RuntimeException e) {
+          waitBecause("has failed, and keeps trying to start again: " + e);
+          Thread.sleep(backOffMs);
+          backOffMs = Math.min(2 * backOffMs, MAX_BACK_OFF_MS);
+        }
+      }
+    } catch (InterruptedException stop) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** One life of the server, from reading its files to its first failure. */
+  private void runOnce() throws IOException, InterruptedException {
+    BlockingQueue<IOException> failures = new LinkedBlockingQueue<>();
+    FAILURES.set(failures);
+    Database.checkRoom(dir);
+    GuardedPeer fresh = new GuardedPeer(config, witnesses, links, failures::add);
+    Database database = new Database(dir, failures::add);
+    load(fresh, database);
+    try {
+      database.syncNewestSnapshots();
+      peer = fresh;
+      if (vouchedFor) {
+        fresh.guard().prove();
+      }
+      // An election before then could not be accepted, and would only use up epochs.
+      awaitEnough(fresh);
+      if (!isSeated()) {
+        throw new IOException("its seat has passed to another node");
+      }
+      lastHeard.values().forEach(other -> witnesses.seating().claimAddress(other.seats()));
+      fresh.beginRun();
+      // They must know our run before they promise us anything.
+      awaitEnough(fresh);
+      fresh.followSeats();
+      fresh.open(config);
+      throw watch(fresh, database, failures);
+    } finally {
+      peer = null;
+      Thread.interrupted();
+      fresh.shutdown();
+      // Two servers must never share the files.
+      do {
+        fresh.join(STOP_MS);
+      } while (fresh.isAlive() && !closed);
+    }
+  }
+
+  private void load(GuardedPeer fresh, Database database) throws IOException {
+    try {
+      fresh.load(database);
+    } catch (IOException | RuntimeException e) {
+      database.close();
+      throw new Damaged(String.valueOf(e.getCause() == null ? e : e.getCause()), e);
+    }
+    if (database.hasHoles() && !vouchedFor) {
+      database.close();
+      throw new Damaged("its log has holes", null);
+    }
+  }
+
+  private IOException watch(
+      GuardedPeer running, Database database, BlockingQueue<IOException> failures)
+      throws IOException, InterruptedException {
+    for (long round = 1; ; round++) {
+      running.followSeats();
+      if (running.serving()) {
+        obstacle = "is electing a leader";
+        vouchedFor = false;
+        backOffMs = ROUND_MS;
+        damagedBefore = false;
+      } else {
+        hearsEnough(running);
+      }
+      if (running.isReplaced()) {
+        backOffMs = REPLACED_MS;
+        return new IOException("another process has started as this voter");
+      }
+      IOException failure = failures.poll(ROUND_MS, MILLISECONDS);
+      if (failure != null || !running.isAlive()) {
+        return failure == null ? new IOException("the server's thread has ended") : failure;
+      }
+      // The first time is early, or a voter that never runs for a minute would never purge.
+      if (round % PURGE_ROUNDS == 4 && running.serving()) {
+        database.purge();
+      }
+    }
+  }
+
+  private void awaitEnough(GuardedPeer starting) throws InterruptedException {
+    while (!hearsEnough(starting)) {
+      LOG.debug("Too few voters are up");
+    }
+  }
+
+  /** Whether enough voters are up for this one to take part. If not, notes which it waits for. */
+  private boolean hearsEnough(GuardedPeer running) throws InterruptedException {
+    boolean proven = running.guard().proven();
+    int needed = witnesses.quorum() - (proven ? 1 : 0);
+    Map<String, Standing> heard = witnesses.hear(ROUND_MS, now -> now.size() >= needed);
+    lastHeard = heard;
+    if (heard.size() >= needed) {
+      obstacle = "is electing a leader";
+      return true;
+    }
+    String others = (needed - heard.size()) + " more of the voters " + witnesses.missingFrom(heard);
+    waitBecause(
+        proven
+            ? "has no quorum, and waits for " + others
+            : "has just started and cannot know that its disk is current; it waits for "
+                + others
+                + ", or for an operator to overrule it");
+    return false;
+  }
+
+  /**
+   * Starts from nothing, but only while enough others have their data. The same fault on every
+   * voter must not make each throw away its own.
+   */
+  private void replaceFiles(Damaged damaged) throws IOException, InterruptedException {
+    if (!damagedBefore) {
+      // A passing fault, such as a lack of file handles, looks the same the first time.
+      damagedBefore = true;
+      Thread.sleep(ROUND_MS);
+      return;
+    }
+    int needed = vouchedFor ? 1 : witnesses.quorum();
+    Map<String, Standing> heard = witnesses.hear(ROUND_MS, now -> now.size() >= needed);
+    if (heard.size() >= needed) {
+      Path aside = Database.setAside(dir);
+      LOG.warn("Moved this voter's damaged files to {} ({})", aside, damaged.getMessage());
+    } else {
+      String hope =
+          witnesses.none()
+              ? "there is no other copy"
+              : "waits for a copy from the voters " + witnesses.missingFrom(heard);
+      waitBecause("cannot use " + dir + " (" + damaged.getMessage() + "), and " + hope);
+    }
+  }
+
+  private void waitBecause(String reason) {
+    if (!reason.equals(obstacle) && !closed) {
+      LOG.info("This voter {}", reason);
+    }
+    obstacle = reason;
+  }
+
+  private static void failInsteadOfExiting(int code) {
+    String what = "ZooKeeper gave up with code " + code;
+    BlockingQueue<IOException> failures = FAILURES.get();
+    if (failures != null) {
+      failures.add(
+          code == ExitCode.QUORUM_PACKET_ERROR.getValue()
+              ? new Damaged("its log cannot be cut back to the leader's", null)
+              : new IOException(what));
+    }
+    throw new IllegalStateException(what);
+  }
+}

@@ -1,0 +1,215 @@
+package dev.magpie.server.metadata.voter;
+
+import dev.magpie.server.security.InnerPorts;
+import dev.magpie.server.security.Lobby;
+import dev.magpie.server.security.NodeTls;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.net.SocketException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.UnifiedServerSocket.UnifiedSocket;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Mutual TLS on a voter's ports.
+ *
+ * <p>ZooKeeper has its own for the quorum and election ports, and is given our keys. But it shakes
+ * hands on the one thread that accepts votes, and gives each of the leader's callers a thread for
+ * as long as it trickles. So it is shown only sockets whose handshake has succeeded.
+ */
+public final class VoterTls implements Supplier<SSLContext> {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterTls.class);
+  private static final int MAX_STRANGERS = 128;
+  private static final int DIALLING_THREADS = 20;
+  private static final Lobby STRANGERS = new Lobby(MAX_STRANGERS);
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("voter-handshake", true));
+
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "zookeeper.ssl.quorum.context.supplier.class", VoterTls.class.getName(),
+          "zookeeper.ssl.quorum.enabledProtocols", NodeTls.PROTOCOL,
+          "zookeeper.ssl.quorum.clientAuth", "need",
+          "zookeeper.ssl.quorum.hostnameVerification", "false",
+          "zookeeper.ssl.quorum.clientHostnameVerification", "false",
+          // Closing a TLS socket waits for its writer, who may be waiting for a paused leader.
+          "zookeeper.learner.closeSocketAsync", "true",
+          // InnerPorts guards the port for ZooKeeper's clients, if Netty serves it.
+          "zookeeper.serverCnxnFactory", NettyServerCnxnFactory.class.getName());
+
+  /** ZooKeeper makes one by name, to ask for the keys. */
+  @Override
+  public SSLContext get() {
+    return Objects.requireNonNull(InnerPorts.tls()).forSockets();
+  }
+
+  /** Returns what is to serve the voter's clients. */
+  static ServerCnxnFactory turnOn(QuorumPeer peer) throws IOException {
+    SETTINGS.forEach(System::setProperty);
+    peer.setSslQuorum(true);
+    return ServerCnxnFactory.createFactory();
+  }
+
+  static QuorumCnxManager elections(QuorumPeer peer) {
+    return new QuorumCnxManager(
+        peer,
+        peer.getMyId(),
+        peer.getView(),
+        new NullQuorumAuthServer(),
+        new NullQuorumAuthLearner(),
+        peer.getTickTime() * peer.getSyncLimit(),
+        peer.getQuorumListenOnAllIPs(),
+        DIALLING_THREADS,
+        false) {
+      private volatile boolean halted;
+
+      @Override
+      public void halt() {
+        halted = true;
+        super.halt();
+      }
+
+      @Override
+      public void receiveConnection(Socket socket) {
+        screen(socket, this::receiveProved);
+      }
+
+      private void receiveProved(Socket socket) {
+        super.receiveConnection(socket);
+        if (halted) {
+          // The handshake outlasted the election, and nobody would read this voter's votes.
+          close(socket);
+        }
+      }
+    };
+  }
+
+  /** Nothing public reaches the leader's listeners. */
+  static void screenFollowers(Leader leader) throws IOException {
+    try {
+      Field field = Leader.class.getDeclaredField("serverSockets");
+      field.setAccessible(true);
+      @SuppressWarnings("unchecked")
+      List<ServerSocket> listeners = (List<ServerSocket>) field.get(leader);
+      for (int i = 0; i < listeners.size(); i++) {
+        listeners.set(i, new Screened(listeners.get(i)));
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of ZooKeeper's server is not supported", e);
+    }
+  }
+
+  private static void screen(Socket socket, Consumer<Socket> proved) {
+    Runnable leave = STRANGERS.enter(() -> THREADS.execute(() -> close(socket)));
+    THREADS.execute(
+        () -> {
+          try {
+            socket.setTcpNoDelay(true);
+            // So that closing never waits for a writer that waits for a paused voter.
+            socket.setSoLinger(true, 0);
+            ((UnifiedSocket) socket).getSslSocket().startHandshake();
+          } catch (IOException e) {
+            LOG.debug("Turned away {}: {}", socket.getRemoteSocketAddress(), e.toString());
+            close(socket);
+            return;
+          } finally {
+            leave.run();
+          }
+          proved.accept(socket);
+        });
+  }
+
+  private static void close(Socket socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      LOG.debug("Could not close {}", socket, e);
+    }
+  }
+
+  /** Accepts those of another listener's callers that prove to be nodes. */
+  private static final class Screened extends ServerSocket {
+    private final ServerSocket listener;
+    private final Queue<Socket> proved = new ArrayDeque<>();
+    private @Nullable IOException end;
+
+    Screened(ServerSocket listener) throws IOException {
+      this.listener = listener;
+      THREADS.execute(this::screenAll);
+    }
+
+    private void screenAll() {
+      try {
+        while (true) {
+          screen(listener.accept(), this::offer);
+        }
+      } catch (IOException e) {
+        end(e);
+      }
+    }
+
+    private synchronized void offer(Socket socket) {
+      if (end == null) {
+        proved.add(socket);
+        notifyAll();
+      } else {
+        VoterTls.close(socket);
+      }
+    }
+
+    private synchronized void end(IOException reason) {
+      end = reason;
+      proved.forEach(VoterTls::close);
+      notifyAll();
+    }
+
+    @Override
+    public synchronized Socket accept() throws IOException {
+      try {
+        while (end == null && proved.isEmpty()) {
+          wait();
+        }
+      } catch (InterruptedException stop) {
+        Thread.currentThread().interrupt();
+        throw new SocketException("the leader is stopping");
+      }
+      if (end != null) {
+        throw end;
+      }
+      return proved.remove();
+    }
+
+    @Override
+    public SocketAddress getLocalSocketAddress() {
+      return listener.getLocalSocketAddress();
+    }
+
+    @Override
+    public void close() throws IOException {
+      listener.close();
+      super.close();
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.magpie.server.metadata.voter;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.cluster.Seat;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.runtime.Peers;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The other voters, as one voter hears them. */
+final class Witnesses {
+  static final long ASK_MS = 2000;
+  private static final long FIRST_PAUSE_MS = 5;
+  private static final long MAX_PAUSE_MS = 100;
+
+  private final Peers peers;
+  private final Seating seating;
+  private final long number;
+  private final @Nullable String clusterId;
+  private final Roster roster;
+  private final AtomicLong highestEpoch = new AtomicLong();
+
+  Witnesses(Seating seating, long number, Peers peers, @Nullable String clusterId, Roster roster) {
+    this.seating = seating;
+    this.number = number;
+    this.peers = peers;
+    this.roster = roster;
+    this.clusterId = clusterId;
+  }
+
+  Seating seating() {
+    return seating;
+  }
+
+  /** That of our own seat. */
+  long number() {
+    return number;
+  }
+
+  /** By the numbers of their seats. */
+  Map<Long, Endpoint> others() {
+    Map<Long, Endpoint> voters = new TreeMap<>();
+    seating.holders().forEach(voter -> voters.put(voters.size() + 1L, voter));
+    voters.remove(number);
+    return voters;
+  }
+
+  Roster roster() {
+    return roster;
+  }
+
+  int quorum() {
+    return seating.seats().size() / 2 + 1;
+  }
+
+  boolean none() {
+    return seating.seats().size() == 1;
+  }
+
+  /** Notes that a voter has accepted this epoch, and returns the highest of any so far. */
+  long highestEpoch(long accepted) {
+    return highestEpoch.accumulateAndGet(accepted, Math::max);
+  }
+
+  /** The ids of those that are not among these. */
+  String missingFrom(Map<String, Standing> heard) {
+    return others().values().stream()
+        .map(Endpoint::id)
+        .filter(id -> !heard.containsKey(id))
+        .collect(Collectors.joining(", "));
+  }
+
+  /**
+   * Keeps asking until the answers are enough or the time is up, and returns the last of each
+   * voter, by id. All were given during this call, by voters of our cluster with an open database.
+   * Each had learnt our roster first, and we theirs. A silent voter delays nothing.
+   */
+  Map<String, Standing> hear(long limitMs, Predicate<Map<String, Standing>> enough)
+      throws InterruptedException {
+    long start = System.nanoTime();
+    // Taken once, or the old and the new holder of a seat could both be counted.
+    Map<Long, Endpoint> others = others();
+    Map<String, Standing> heard = new ConcurrentHashMap<>();
+    Map<Endpoint, CompletableFuture<Void>> asking = new HashMap<>();
+    Semaphore news = new Semaphore(0);
+    while (true) {
+      Map<String, Standing> answers = Map.copyOf(heard);
+      long elapsedMs = (System.nanoTime() - start) / 1_000_000;
+      if (enough.test(answers) || elapsedMs >= limitMs) {
+        return answers;
+      }
+      others.forEach(
+          (seat, voter) ->
+              asking.compute(
+                  voter,
+                  (key, last) ->
+                      last == null || last.isDone() ? ask(seat, voter, heard, news) : last));
+      news.tryAcquire(Math.min(FIRST_PAUSE_MS + elapsedMs / 8, MAX_PAUSE_MS), MILLISECONDS);
+    }
+  }
+
+  /** Takes in what another node knows, and says whether it is of our cluster and our seats. */
+  CompletableFuture<Boolean> learn(
+      @Nullable String itsClusterId, List<Seat> seats, boolean inForce, List<Run> runs) {
+    return !isStranger(clusterId, itsClusterId) && seating.learn(seats, inForce)
+        ? roster.learn(runs).thenApply(done -> true)
+        : CompletableFuture.completedFuture(false);
+  }
+
+  private CompletableFuture<Void> ask(
+      long seat, Endpoint voter, Map<String, Standing> heard, Semaphore news) {
+    return peers
+        .ask(
+            voter.peerAddress(),
+            new Standing.Ask(clusterId, seating.seats(), roster.runs(), false),
+            ASK_MS)
+        .thenCompose(
+            its ->
+                learn(its.clusterId(), its.seats(), its.proven(), its.roster())
+                    .thenApply(ours -> ours ? its : null))
+        .thenAccept(
+            standing -> {
+              if (standing != null && standing.loaded() && standing.number() == seat) {
+                highestEpoch(standing.acceptedEpoch());
+                if (!Objects.equals(heard.put(voter.id(), standing), standing)) {
+                  news.release();
+                }
+              }
+            });
+  }
+
+  static boolean isStranger(@Nullable String clusterId, @Nullable String otherId) {
+    return clusterId != null && otherId != null && !clusterId.equals(otherId);
+  }
+}

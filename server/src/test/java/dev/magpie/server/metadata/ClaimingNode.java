@@ -1,0 +1,39 @@
+package dev.magpie.server.metadata;
+
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * A process that claims a log of its own over and over. For each success it prints when the claim
+ * began and ended, and whether its voter leads. It ends with its standard input.
+ */
+public final class ClaimingNode {
+  private ClaimingNode() {}
+
+  public static void main(String[] args) throws Exception {
+    new Thread(ClaimingNode::endWithParent).start();
+    TestNode node = new TestNode(NodeConfig.read(Path.of(args[0])));
+    Directory directory = node.join().directory();
+    String log = node.config.id();
+    while (true) {
+      long beganMs = System.currentTimeMillis();
+      if (directory.claim(log, directory.view().epochOf(log)).exceptionally(no -> false).get()) {
+        boolean leads = node.config.has(Role.VOTER) && node.voter().leads();
+        System.out.println(beganMs + " " + System.currentTimeMillis() + " " + leads);
+      }
+      Thread.sleep(20);
+    }
+  }
+
+  private static void endWithParent() {
+    try {
+      System.in.readAllBytes();
+    } catch (IOException gone) {
+      System.err.println(gone);
+    }
+    Runtime.getRuntime().halt(0);
+  }
+}

@@ -1,0 +1,298 @@
+package dev.magpie.server.metadata;
+
+import static dev.magpie.server.metadata.Rig.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Ownership;
+import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.cluster.RegionRegistry.Listing;
+import dev.magpie.server.config.NodeConfig;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class MetadataTest {
+  private Rig rig;
+  private TestNode voter;
+  private Metadata first;
+
+  @BeforeEach
+  void found(@TempDir Path dir) throws Exception {
+    rig = new Rig(dir, 1);
+    voter = rig.startVoter(0);
+    first = voter.join();
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    rig.close();
+  }
+
+  @Test
+  void laterNodesGetTheFoundersCharterAndAreSeen() throws Exception {
+    TestNode node = rig.startOther("n");
+    Metadata second =
+        rig.closeLater(Metadata.join(node.config, node.peers, node.config::voters, () -> 99));
+
+    assertThat(second.clusterId()).isEqualTo(first.clusterId());
+    assertThat(second.firstWindow()).isEqualTo(TestNode.FIRST_WINDOW);
+    assertThat(second.directory().view().present()).containsExactlyInAnyOrder("v0", "n");
+
+    Member leaving = node.config.member().asLeaving();
+    second.directory().announce(leaving).get();
+    await("it leaves", () -> leaving.equals(first.directory().view().members().get("n")));
+    second.close();
+    await("it is gone", () -> !first.directory().view().present().contains("n"));
+    assertThat(first.directory().view().members()).containsKey("n");
+  }
+
+  @Test
+  void eachEpochHasOneWinner() throws Exception {
+    Directory a = first.directory();
+    Directory b = rig.startOther("n").join().directory();
+    for (long epoch = 0; epoch < 30; epoch++) {
+      assertThat(a.isCurrent("log", epoch).get()).isTrue();
+      CompletableFuture<Boolean> byA = a.claim("log", epoch);
+      CompletableFuture<Boolean> byB = b.claim("log", epoch);
+
+      assertThat(byA.get()).isNotEqualTo(byB.get());
+      Ownership won = new Ownership(byA.get() ? "v0" : "n", epoch + 1);
+      assertThat((byA.get() ? a : b).view().owners()).containsEntry("log", won);
+      assertThat(b.isCurrent("log", epoch).get()).isFalse();
+      await("both know", () -> a.view().owners().equals(b.view().owners()));
+    }
+    assertThat(a.claim("never", 3).get()).isFalse();
+  }
+
+  @Test
+  void documentsChangeOnlyFromTheVersionThatWasRead() throws Exception {
+    Documents documents = first.documents();
+
+    assertThat(documents.read("logs/a b").get().version()).isEqualTo(Documents.ABSENT);
+    assertThat(documents.write("logs/a b", bytes("x"), 0).get()).isFalse();
+    assertThat(documents.write("logs/a b", bytes("one"), Documents.ABSENT).get()).isTrue();
+    assertThat(documents.write("logs/a b", bytes("x"), Documents.ABSENT).get()).isFalse();
+    assertThat(documents.write("logs/a b", bytes("two"), 0).get()).isTrue();
+    assertThat(documents.write("logs/a b", bytes("x"), 0).get()).isFalse();
+    assertThat(documents.write("logsx/c", new byte[0], Documents.ABSENT).get()).isTrue();
+
+    assertThat(documents.readLatest("logs/a b").get().bytes()).isEqualTo(bytes("two"));
+    assertThat(documents.read("logsx/c").get().bytes()).isEmpty();
+    assertThat(documents.list("logs").get()).containsExactly("a b");
+    assertThat(documents.list("none").get()).isEmpty();
+  }
+
+  @Test
+  void racingNodesNeverPassTheRegionLimit() throws Exception {
+    List<RegionRegistry> nodes = List.of(first.regions(), rig.startOther("n").join().regions());
+    first.regions().replace(new Listing(List.of(), 21, false)).get();
+    List<CompletableFuture<List<String>>> tries = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      List<String> pair = List.of("a" + i, "b" + i);
+      tries.add(nodes.get(i % 2).register(pair).handle((ok, no) -> no == null ? pair : List.of()));
+    }
+    List<String> accepted = tries.stream().flatMap(each -> each.join().stream()).toList();
+
+    assertThat(accepted).hasSize(20);
+    assertThat(first.regions().list().get().regions())
+        .containsExactlyInAnyOrderElementsOf(accepted);
+    await("both know", () -> nodes.stream().allMatch(node -> node.knowsAll(accepted)));
+  }
+
+  @Test
+  void operatorsRetireAndFixRegions() throws Exception {
+    RegionRegistry regions = first.regions();
+    RegionRegistry elsewhere = rig.startOther("n").join().regions();
+    regions.register(List.of("eu", "us")).get();
+    assertThat(regions.knowsAll(List.of("us", "eu"))).isTrue();
+
+    assertThat(elsewhere.retire("us").get()).isEqualTo(new Listing(List.of("eu"), 1024, false));
+    await("it is forgotten", () -> !regions.knowsAll(List.of("us")));
+    assertRefused(regions.retire("us"), Refusal.NOT_FOUND);
+    assertRefused(regions.replace(new Listing(List.of("a", "b"), 1, false)), Refusal.INVALID);
+    regions.replace(new Listing(List.of("eu"), 5, true)).get();
+    assertRefused(elsewhere.register(List.of("eu", "ap")), Refusal.INVALID);
+  }
+
+  @Test
+  void aNodeWithOtherFixedSettingsIsToldWhich() throws Exception {
+    String toml = rig.config(Rig.endpoint("n")).toToml();
+    TestNode odd =
+        start(toml.replace("spread = 16", "spread = 4").replace("= \"10s\"", "= \"5s\""));
+
+    assertThatThrownBy(odd::join)
+        .isInstanceOf(JoinRefused.class)
+        .hasMessage(
+            "cluster.window is 5s here, but 10s in the cluster;"
+                + " cluster.spread is 4 here, but 16 in the cluster");
+    odd.close();
+    assertThat(first.directory().view().members()).containsOnlyKeys("v0");
+    start(toml.replace("500ms", "1s")).join();
+  }
+
+  @Test
+  void aDataDirectoryStaysWithItsClusterAndItsNode() throws Exception {
+    Rig other = rig.closeLater(new Rig(rig.dir.resolve("other"), 1));
+    other.startVoter(0).join();
+    other.startOther("n").join();
+    Rig.copy(other.dir.resolve("n"), rig.dir.resolve("n"));
+    Rig.copy(other.dir.resolve("n"), rig.dir.resolve("m"));
+
+    assertThatThrownBy(rig.startOther("n")::join).hasMessageContaining("but this is cluster");
+    assertThatThrownBy(rig.startOther("m")::join).hasMessageContaining("holds the data of n");
+
+    Path identity = rig.dir.resolve("n/identity");
+    Files.writeString(identity, "x" + Files.readString(identity).substring(1));
+    rig.startOther("n").join();
+  }
+
+  @Test
+  void lostMetadataIsNotQuietlyFoundedAgain() throws Exception {
+    voter.close();
+    Rig.delete(rig.dataDir(0).resolve("voter"));
+
+    assertThatThrownBy(rig.startVoter(0)::join).hasMessageContaining("holds no cluster");
+  }
+
+  @Test
+  void aTwinIsRefused() throws Exception {
+    Metadata original = rig.startOther("n").join();
+
+    assertThatThrownBy(rig.startOther("n")::join)
+        .hasMessageContaining("another node with the id n is running");
+    assertThat(original.evicted()).isNotDone();
+  }
+
+  @Test
+  void aRunThatCannotBeReachedIsReplacedAndLearnsOfIt() throws Exception {
+    Metadata old = unreachableRun("n");
+    Metadata fresh = rig.startOther("n").join();
+
+    await("the first run gives up", old.evicted()::isDone);
+    old.close();
+    assertThat(fresh.evicted()).isNotDone();
+    assertThat(rig.startOther("m").join().directory().view().present()).contains("n");
+  }
+
+  @Test
+  void ofTwoRunsThatCannotReachEachOtherTheOlderGivesUp() throws Exception {
+    Metadata old = unreachableRun("n");
+    Metadata fresh = unreachableRun("n");
+
+    await("the first run gives up", old.evicted()::isDone);
+    assertThat(fresh.evicted()).isNotDone();
+  }
+
+  @Test
+  void aRunOutlivesATwinThatCameAndWent() throws Exception {
+    Metadata old = unreachableRun("n");
+    Member first = requireNonNull(old.directory().view().members().get("n"));
+    Metadata twin = unreachableRun("n");
+    await("it is replaced", () -> !first.equals(old.directory().view().members().get("n")));
+    Thread.sleep(1000);
+    twin.close();
+
+    await(
+        "the first run has its place back",
+        () -> {
+          ClusterView view = old.directory().view();
+          return view.present().contains("n") && first.equals(view.members().get("n"));
+        });
+    assertThat(old.evicted()).isNotDone();
+  }
+
+  @Test
+  void aRunStopsForAReplacementThatHasMerelyFallenSilent() throws Exception {
+    Metadata old = unreachableRun("n");
+    // All that is left of a replacement once its session has ended.
+    try (ZooKeeper client =
+        new ZooKeeper("127.0.0.1:" + voter.config.ports().metadata(), 10_000, event -> {})) {
+      client.multi(
+          List.of(
+              Op.setData("/magpie/starts/n", "another run".getBytes(UTF_8), -1),
+              Op.delete("/magpie/view/present/n", -1)));
+    }
+
+    await("the first run gives up", old.evicted()::isDone);
+  }
+
+  /** It gives an address at which nobody listens. */
+  private Metadata unreachableRun(String id) throws Exception {
+    NodeConfig wrongAddress = rig.config(Rig.endpoint(id));
+    return rig.closeLater(
+        Metadata.join(wrongAddress, rig.startOther(id).peers, wrongAddress::voters, () -> 0));
+  }
+
+  @Test
+  void aNodeCatchesUpAfterAnOutageLongerThanItsSession() throws Exception {
+    Metadata node = rig.startOther("n").join();
+    voter.close();
+    await("it notices", () -> !node.connected());
+    assertThat(node.directory().claim("log", 0)).isCompletedExceptionally();
+    Thread.sleep(9000);
+
+    Metadata back = rig.startVoter(0).join();
+    assertThat(back.directory().claim("log", 0).get()).isTrue();
+    back.regions().register(List.of("eu")).get();
+    await("it sees the claim", () -> node.directory().view().epochOf("log") == 1);
+    await("it sees the region", () -> node.regions().knowsAll(List.of("eu")));
+    // The restarted server gives the old session a last term; presence must outlive its end.
+    Thread.sleep(7000);
+    assertThat(back.directory().view().present()).containsExactlyInAnyOrder("v0", "n");
+    assertThat(node.directory().claim("log", 1).get()).isTrue();
+  }
+
+  @Test
+  void anExternalZooKeeperKeepsClustersApartByTheirRoots() throws Exception {
+    Rig outside = rig.closeLater(new Rig(rig.dir.resolve("outside"), 1));
+    outside.closeLater(new StockServer(outside, 0));
+    String dead = "127.0.0.1:" + Rig.port() + ",";
+    String servers = dead + "127.0.0.1:" + outside.voters.get(0).ports().metadata();
+    Metadata a = startExternal("a", servers + "/shared/one").join();
+    Metadata b = startExternal("b", servers + "/shared/one").join();
+    Metadata c = startExternal("c", servers + "/shared/two").join();
+
+    assertThat(a.clusterId()).isEqualTo(b.clusterId()).isNotEqualTo(c.clusterId());
+    assertThat(a.directory().claim("log", 0).get()).isTrue();
+    assertThat(b.directory().claim("log", 0).get()).isFalse();
+    assertThat(c.directory().claim("log", 0).get()).isTrue();
+  }
+
+  private TestNode startExternal(String id, String zookeeper) throws Exception {
+    return start(
+        "id = '%s'\ndata_dir = '%s'\nmachine = 'm'\npeer_port = %d\nzookeeper = '%s'"
+            .formatted(id, id, Rig.port(), zookeeper));
+  }
+
+  private TestNode start(String toml) throws Exception {
+    return rig.start(NodeConfig.parse(toml, rig.dir));
+  }
+
+  private static void assertRefused(CompletableFuture<?> future, int status) {
+    assertThatThrownBy(future::get)
+        .cause()
+        .isInstanceOfSatisfying(Refusal.class, no -> assertThat(no.status()).isEqualTo(status));
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,158 @@
+package dev.magpie.server.metadata.voter;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.txn.CreateTxn;
+import org.apache.zookeeper.txn.TxnHeader;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Damage that a voter meets while it runs, or that a power cut leaves on every voter at once. */
+class DatabaseTest {
+  private static final long EPOCH = 1L << 32;
+  private static final int SECTOR = 512;
+
+  private final List<IOException> failures = new ArrayList<>();
+  @TempDir private Path dir;
+  private Database database;
+
+  /** Writes 1 to 10 are in one log and epoch, and 11 to 20 in the next. */
+  @BeforeEach
+  void writeTwoLogs() throws IOException {
+    reopen();
+    for (int number = 1; number <= 20; number++) {
+      Request request = log(number);
+      database.processTxn(request.getHdr(), request.getTxn(), null);
+      if (number == 10) {
+        database.rollLog();
+      }
+    }
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    database.close();
+  }
+
+  @Test
+  void aLeaderNeverSendsWhatItReadsFromItsLog() throws IOException {
+    zeroFrom(1, 5);
+    // What it would send: the hole goes unnoticed, and the follower would have it too.
+    assertThat(database.getProposalsFromTxnLog(zxidOf(1), Long.MAX_VALUE)).toIterable().hasSize(14);
+    assertThat(database.isTxnLogSyncEnabled()).isFalse();
+  }
+
+  @Test
+  void cuttingBackASoundLogIsNoFailure() throws IOException {
+    assertThat(database.truncateLog(zxidOf(15))).isTrue();
+    assertThat(database.fastForwardDataBase()).isEqualTo(zxidOf(15));
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void aHoleThatIsLoadedAfterCuttingBackStopsTheVoter() throws IOException {
+    zeroFrom(1, 5);
+    assertThatIOException().isThrownBy(() -> database.truncateLog(zxidOf(15)));
+    assertThat(failures).isNotEmpty();
+  }
+
+  @Test
+  void soDoesALogThatEndsTooSoonWhenItIsLoadedAgain() throws IOException {
+    zeroFrom(11, 15);
+    database.clear();
+    assertThatIOException().isThrownBy(database::loadDataBase);
+    assertThat(failures).isNotEmpty();
+  }
+
+  @Test
+  void andTheLossOfAWriteThatWasAcknowledgedButNotYetApplied() throws IOException {
+    log(21);
+    zeroFrom(11, 21);
+    assertThatIOException().isThrownBy(database::fastForwardDataBase);
+    assertThat(failures).isNotEmpty();
+  }
+
+  @Test
+  void aLastWriteThatLacksASectorWasNeverFinished() throws IOException {
+    loseASectorOf(20);
+    reopen();
+    assertThat(database.getDataTreeLastProcessedZxid()).isEqualTo(zxidOf(19));
+    assertThat(database.hasHoles()).isFalse();
+  }
+
+  @Test
+  void anEarlierOneIsDamage() throws IOException {
+    loseASectorOf(19);
+    assertThatIOException().isThrownBy(this::reopen);
+  }
+
+  @Test
+  void andSoIsAFlippedBitInTheLast() throws IOException {
+    byte[] bytes = Files.readAllBytes(logFrom(11));
+    bytes[placeOf(20, bytes) + 100] ^= 1;
+    Files.write(logFrom(11), bytes);
+    assertThatIOException().isThrownBy(this::reopen);
+  }
+
+  private void reopen() throws IOException {
+    if (database != null) {
+      database.close();
+    }
+    database = new Database(dir, failures::add);
+    database.loadDataBase();
+  }
+
+  private Request log(int number) throws IOException {
+    byte[] value = new byte[4 * SECTOR];
+    Arrays.fill(value, (byte) 'v');
+    int type = ZooDefs.OpCode.create;
+    TxnHeader header = new TxnHeader(1, number, zxidOf(number), 0, type);
+    CreateTxn create =
+        new CreateTxn(pathOf(number), value, ZooDefs.Ids.OPEN_ACL_UNSAFE, false, number);
+    Request request = new Request(1, number, type, header, create, header.getZxid());
+    database.append(request);
+    database.commit();
+    return request;
+  }
+
+  private void zeroFrom(int log, int write) throws IOException {
+    byte[] bytes = Files.readAllBytes(logFrom(log));
+    Arrays.fill(bytes, placeOf(write, bytes), bytes.length, (byte) 0);
+    Files.write(logFrom(log), bytes);
+  }
+
+  private void loseASectorOf(int write) throws IOException {
+    byte[] bytes = Files.readAllBytes(logFrom(11));
+    int sector = (placeOf(write, bytes) / SECTOR + 2) * SECTOR;
+    Arrays.fill(bytes, sector, sector + SECTOR, (byte) 0);
+    Files.write(logFrom(11), bytes);
+  }
+
+  private Path logFrom(int write) {
+    return dir.resolve("version-2/log." + Long.toHexString(zxidOf(write)));
+  }
+
+  private static long zxidOf(int write) {
+    return write <= 10 ? EPOCH + write : 2 * EPOCH + write - 10;
+  }
+
+  private static int placeOf(int write, byte[] log) {
+    return new String(log, ISO_8859_1).indexOf(pathOf(write));
+  }
+
+  private static String pathOf(int write) {
+    return "/write-" + write + "-";
+  }
+}

@@ -1,0 +1,188 @@
+package dev.magpie.server.metadata.voter;
+
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.metadata.voter.Standing.Position;
+import dev.magpie.server.metadata.voter.Standing.Term;
+import dev.magpie.server.runtime.Peers;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The races that real servers cannot be made to run on cue. We are voter 1, and lead epoch 7. */
+class GuardTest {
+  private static final Position HERE = new Position(6, 100);
+  private static final Term OURS = new Term(run(1), 7, HERE);
+
+  @TempDir Path dir;
+  private final Map<Integer, Supplier<Standing>> answers = new HashMap<>();
+
+  @Test
+  void aBareQuorumLeadsOnlyIfAllOfItIsProven() throws Exception {
+    Guard guard = guard(3);
+    answers.put(2, () -> in(run(2), OURS, true));
+    assertThatIOException().isThrownBy(() -> guard.awaitBackers(OURS));
+
+    guard.prove();
+    guard.awaitBackers(OURS);
+
+    answers.put(2, () -> in(run(2), OURS, false));
+    assertThatIOException().isThrownBy(() -> guard.awaitBackers(OURS));
+  }
+
+  @Test
+  void aVoterThatIsAheadIsNoBacker() throws Exception {
+    answers.put(2, () -> in(run(2), OURS, false));
+    answers.put(3, () -> in(run(3), new Term(run(1), 7, new Position(6, 101)), false));
+    assertThatThrownBy(() -> guard(3).awaitBackers(OURS)).isInstanceOf(Guard.Opposed.class);
+
+    answers.put(3, () -> in(run(3), new Term(run(1), 7, new Position(5, 999)), false));
+    guard(3).awaitBackers(OURS);
+  }
+
+  @Test
+  void anEpochThatAnOldDiskForgotIsNotUsedTwice() {
+    answers.put(2, () -> in(run(2), OURS, false));
+    answers.put(3, () -> in(run(3), new Term(run(3), 7, HERE), true));
+
+    assertThatThrownBy(() -> guard(3).awaitBackers(OURS)).isInstanceOf(Guard.Opposed.class);
+  }
+
+  @Test
+  void aPromiseFromBeforeARestartDoesNotCount() throws Exception {
+    Guard guard = guard(5);
+    guard.prove();
+    AtomicBoolean restarted = new AtomicBoolean();
+    answers.put(
+        2,
+        () ->
+            restarted.getAndSet(true)
+                ? new Standing(2, List.of(), null, run(2), List.of(run(2)), true, false, 6, null)
+                : in(run(2), OURS, true));
+    answers.put(3, () -> in(run(3), OURS, true));
+
+    assertThatIOException()
+        .isThrownBy(() -> guard.awaitBackers(OURS))
+        .withMessageContaining("withdrawn");
+  }
+
+  @Test
+  void anUnprovenVoterDoesNotPropUpALeaderThatItMayHaveDeposed() throws Exception {
+    Term theirs = new Term(run(2), 7, HERE);
+    answers.put(2, () -> in(run(2), theirs, true));
+    answers.put(3, () -> in(run(3), new Term(run(3), 8, HERE), true));
+    assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
+
+    answers.put(
+        3, () -> new Standing(3, List.of(), null, run(3), List.of(run(3)), true, true, 8, theirs));
+    assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
+
+    answers.put(3, () -> in(run(3), theirs, true));
+    guard(3).awaitCompany(run(1), 2, 7);
+  }
+
+  @Test
+  void aReplacedProcessIsNoBacker() throws Exception {
+    Guard guard = guard(3);
+    guard.prove();
+    answers.put(2, () -> in(run(2), OURS, true));
+    guard.awaitBackers(OURS);
+
+    roster().learn(List.of(new Run(2, 2, 0))).get();
+    Guard afterARestart = guard(3);
+    afterARestart.prove();
+    assertThatIOException().isThrownBy(() -> afterARestart.awaitBackers(OURS));
+  }
+
+  @Test
+  void aReplacedProcessNeitherLeadsNorFollows() throws Exception {
+    Guard guard = guard(3);
+    guard.prove();
+    List<Run> roster = List.of(new Run(1, 2, 0), run(2));
+    answers.put(2, () -> new Standing(2, List.of(), null, run(2), roster, true, true, 7, OURS));
+    assertThatIOException()
+        .isThrownBy(() -> guard.awaitBackers(OURS))
+        .withMessageContaining("another process");
+
+    answers.put(2, () -> in(run(2), new Term(run(2), 7, HERE), true));
+    assertThatIOException()
+        .isThrownBy(() -> guard.awaitCompany(run(1), 2, 7))
+        .withMessageContaining("another process");
+  }
+
+  @Test
+  void aPromiseToOurForerunnerIsNoPromiseToUs() throws Exception {
+    Guard guard = guard(3);
+    answers.put(2, () -> in(run(2), OURS, true));
+    answers.put(3, () -> in(run(3), OURS, true));
+
+    assertThatIOException()
+        .isThrownBy(() -> guard.awaitBackers(new Term(new Run(1, 2, 0), 7, HERE)));
+  }
+
+  @Test
+  void evenAProvenVoterFollowsOnlyALeaderThatHasHeardItsRun() throws Exception {
+    Term theirs = new Term(run(2), 7, HERE);
+    Guard guard = guard(3);
+    guard.prove();
+    answers.put(3, () -> in(run(3), theirs, true));
+    assertThatIOException().isThrownBy(() -> guard.awaitCompany(run(1), 2, 7));
+
+    answers.put(2, () -> in(run(2), theirs, true));
+    guard.awaitCompany(run(1), 2, 7);
+  }
+
+  @Test
+  void oneProcessAtTwoSeatsAddressesCountsOnce() {
+    answers.put(2, () -> in(run(2), OURS, false));
+    answers.put(3, () -> in(run(2), OURS, false));
+
+    assertThatIOException().isThrownBy(() -> guard(3).awaitBackers(OURS));
+  }
+
+  private static Run run(long voter) {
+    return new Run(voter, 1, 0);
+  }
+
+  private Roster roster() throws IOException {
+    return new Roster(dir, Runnable::run, voter -> {});
+  }
+
+  private static Standing in(Run run, Term term, boolean proven) {
+    return new Standing(
+        run.voter(), List.of(), null, run, List.of(run), true, proven, term.epoch(), term);
+  }
+
+  private Guard guard(int voters) throws IOException {
+    StringBuilder toml = new StringBuilder("id = 'v1'\nmachine = 'm'\ndata_dir = 'd'\n");
+    for (int voter = 1; voter <= voters; voter++) {
+      toml.append("[[voters]]\nid = 'v%d'\nhost = '127.0.0.%d'\n".formatted(voter, voter));
+    }
+    NodeConfig config = NodeConfig.parse(toml.toString(), Path.of("."));
+    return new Guard(new Witnesses(new Seating(config), 1, new Script(), null, roster()), 500);
+  }
+
+  private final class Script implements Peers {
+    @Override
+    public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
+      Supplier<Standing> answer = answers.get(address.charAt(address.indexOf(':') - 1) - '0');
+      return answer == null
+          ? new CompletableFuture<>()
+          : CompletableFuture.completedFuture(request.replyType().cast(answer.get()));
+    }
+
+    @Override
+    public <R, Q extends Request<R>> void serve(
+        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {}
+  }
+}

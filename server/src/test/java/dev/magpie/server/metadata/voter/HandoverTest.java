@@ -1,0 +1,44 @@
+package dev.magpie.server.metadata.voter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.Seat;
+import dev.magpie.server.config.NodeConfig;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class HandoverTest {
+  private static final ClusterView VIEW =
+      new ClusterView(new TreeMap<>(), Set.of(), new TreeMap<>(), Guidance.NONE);
+
+  /** Three of five are a quorum, but one of them has a disk that may be empty. */
+  @Test
+  void aSecondSeatWaitsUntilTheLastHeirHasCaughtUp() {
+    List<Seat> founders =
+        Stream.of("a", "b", "c", "d", "e").map(id -> node(id).self().inSeat(0, 0)).toList();
+    Guidance first = Handover.of("a", node("x"), founders, seat -> true, VIEW, Guidance.NONE);
+    Predicate<Seat> allButTheHeir = seat -> !seat.node().equals("x");
+
+    assertThatThrownBy(() -> Handover.of("b", node("y"), first.seats(), allButTheHeir, VIEW, first))
+        .hasMessageEndingWith("caught up: x");
+    assertThat(Handover.of("x", node("y"), first.seats(), allButTheHeir, VIEW, first).seats())
+        .map(Seat::node)
+        .containsExactly("y", "b", "c", "d", "e");
+    assertThat(Handover.of("b", node("y"), first.seats(), seat -> true, VIEW, first).seats())
+        .map(Seat::node)
+        .containsExactly("x", "y", "c", "d", "e");
+  }
+
+  private static NodeConfig node(String id) {
+    return NodeConfig.parse(
+        "id = '%s'\nmachine = '%s'\ndata_dir = 'd'".formatted(id, id), Path.of("."));
+  }
+}
