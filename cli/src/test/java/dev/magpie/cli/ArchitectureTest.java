@@ -80,8 +80,8 @@ class ArchitectureTest {
   }
 
   @Test
-  void bookKeeperStaysInsideTheLog() {
-    onlyInside("org.apache.bookkeeper..", "dev.magpie.server.log..");
+  void bookKeeperStaysInsideTheStorage() {
+    onlyInside("org.apache.bookkeeper..", "dev.magpie.server.storage..");
   }
 
   @Test

@@ -1,2 +1,7 @@
-/** Replicated, fenced, append-only logs. */
+/**
+ * What protocol logic may expect of a replicated, fenced, append-only log. {@code storage} keeps
+ * these promises with BookKeeper, and the simulation with a model.
+ *
+ * <p>Begin with {@link LogStore}.
+ */
 package dev.magpie.server.log;

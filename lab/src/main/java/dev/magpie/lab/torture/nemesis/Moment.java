@@ -12,7 +12,7 @@ enum Moment {
       "publish.ResultFeed",
       "learn",
       "publish.Publisher"),
-  TAKEOVER("in a takeover", "log.Recovery", "endAt", "");
+  TAKEOVER("in a takeover", "storage.fleet.Recovery", "endAt", "");
 
   private static final String SERVER = "dev.magpie.server.";
 

@@ -1,0 +1,295 @@
+package dev.magpie.server.storage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.log.LogException;
+import dev.magpie.server.log.LogStore;
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.log.Mark;
+import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.storage.fleet.ExternalFleet;
+import dev.magpie.server.storage.fleet.Fleet;
+import dev.magpie.server.storage.fleet.Health;
+import dev.magpie.server.storage.fleet.LedgerEntry;
+import dev.magpie.server.storage.fleet.OwnFleet;
+import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.storage.manifest.Manifests;
+import dev.magpie.server.storage.manifest.Segment;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs as lists of BookKeeper ledgers. docs/storage.md has the protocol and why it is safe. */
+public final class LedgerLogStore implements LogStore, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerLogStore.class);
+  private static final long SLOW_MS = 500;
+  private static final long RETRY_FOR_MS = 1500;
+  private static final long RETRY_AFTER_MS = 50;
+  private static final long GIVE_UP_MS = 20_000;
+  private static final long PROBLEM_SHOWN_MS = 15_000;
+
+  // After this, an older first index will do: a standby replays while the voters may be electing.
+  private static final long FIRST_INDEX_MS = 30;
+
+  private record Problem(String message, long at) {}
+
+  private final Fleet fleet;
+  private final Health health;
+  private final Manifests manifests;
+  private final SegmentReader reader;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log", true));
+  private final SegmentWriter.Context context;
+  private final Map<String, Problem> problems = new ConcurrentHashMap<>();
+
+  private LedgerLogStore(Fleet fleet, Documents documents, LogSettings settings) {
+    this.fleet = fleet;
+    this.health = new Health(fleet);
+    this.manifests = new Manifests(documents);
+    this.reader = new SegmentReader(fleet, health);
+    Ledgers ledgers = new Ledgers(fleet, health, settings, thread);
+    this.context =
+        new SegmentWriter.Context(
+            settings, manifests, ledgers, fleet, thread, ConcurrentHashMap.newKeySet());
+  }
+
+  /** Keeps the logs on the cluster's own storage nodes. */
+  public static LedgerLogStore embedded(
+      String nodeId,
+      String clusterId,
+      Directory directory,
+      Documents documents,
+      LogSettings settings) {
+    return new LedgerLogStore(
+        new OwnFleet(nodeId, clusterId, directory, documents), documents, settings);
+  }
+
+  /** Keeps them in the BookKeeper with this metadata URI, such as {@code zk://host/ledgers}. */
+  public static LedgerLogStore external(
+      String metadataUri, String clusterId, Documents documents, LogSettings settings)
+      throws IOException {
+    return new LedgerLogStore(new ExternalFleet(metadataUri, clusterId), documents, settings);
+  }
+
+  @Override
+  public CompletableFuture<LogWriter> takeOver(String log, long epoch) {
+    CompletableFuture<LogWriter> attempt = takeOver(log, epoch, System.nanoTime());
+    return LogException.unlessWithin(GIVE_UP_MS, attempt, "waiting for slow storage nodes")
+        .whenComplete((writer, failure) -> problems.remove(log))
+        .exceptionallyCompose(
+            failure -> {
+              String message = "log " + log + ": " + Futures.messageOf(failure);
+              attempt.thenAccept(LogWriter::close);
+              problems.put(log, new Problem(message, System.nanoTime()));
+              return LogException.failed(message);
+            });
+  }
+
+  @Override
+  public CompletableFuture<List<byte[]>> read(String log, long from, long to) {
+    if (from >= to) {
+      return completedFuture(List.of());
+    }
+    // The second try is for a segment that was trimmed or moved since its manifest was read.
+    return manifests
+        .covering(log, to)
+        .thenCompose(
+            known ->
+                read(known, from, to)
+                    .exceptionallyCompose(
+                        failure ->
+                            manifests
+                                .readLatest(log)
+                                .thenCompose(v -> read(v.manifest(), from, to))))
+        .exceptionallyCompose(
+            failure -> LogException.failed("log " + log + ": " + Futures.messageOf(failure)));
+  }
+
+  @Override
+  public void expectReads(String log, Mark mark) {
+    manifests.settleByWordOf(log, mark);
+  }
+
+  @Override
+  public CompletableFuture<Long> firstIndex(String log) {
+    Manifest known = manifests.known(log);
+    CompletableFuture<Long> read =
+        manifests.read(log).thenApply(now -> now.manifest().firstIndex());
+    return known.open() == null
+        ? read
+        : read.exceptionally(failure -> known.firstIndex())
+            .completeOnTimeout(known.firstIndex(), FIRST_INDEX_MS, MILLISECONDS);
+  }
+
+  @Override
+  public CompletableFuture<Void> trim(String log, long before) {
+    return manifests
+        .update(log, manifest -> manifest.trimmedBefore(before))
+        .thenAccept(manifest -> fleet.changed(log, manifest));
+  }
+
+  /**
+   * The operator's overrule: gives up what this storage node held, so that takeovers and repair
+   * stop waiting for it. Acknowledged entries that only it held are lost, and nothing will say
+   * which.
+   */
+  public CompletableFuture<Void> declareLost(String node) {
+    if (!(fleet instanceof OwnFleet own)) {
+      return LogException.failed("an external BookKeeper looks after its own bookies");
+    }
+    if (own.sites().stream().noneMatch(site -> site.node().equals(node))) {
+      return LogException.failed("the cluster has no storage node named " + node);
+    }
+    return own.writeOffs().set(node, Long.MAX_VALUE);
+  }
+
+  /**
+   * How many segments of any log still count on a draining node. A log that has none is barred from
+   * it in the same step, so once this is 0 it stays so for as long as the drain stands.
+   *
+   * @param expected logs to bar even if they have had no ledger yet
+   */
+  public CompletableFuture<Integer> release(String node, long drain, List<String> expected) {
+    if (!(fleet instanceof OwnFleet own)) {
+      return completedFuture(0);
+    }
+    return own.ids()
+        .read(true)
+        .thenCompose(
+            counter -> {
+              List<CompletableFuture<Manifest>> barred =
+                  Stream.concat(counter.logs().stream(), expected.stream())
+                      .distinct()
+                      .map(
+                          log ->
+                              manifests.update(
+                                  log, m -> m.segmentsOn(node) > 0 ? m : m.heeding(drain)))
+                      .toList();
+              return Futures.all(barred)
+                  .thenApply(all -> barred.stream().mapToInt(m -> m.join().segmentsOn(node)).sum());
+            });
+  }
+
+  /** Why this node's recent takeovers have failed, in plain words. */
+  public List<String> waitingFor() {
+    problems.values().removeIf(problem -> Futures.millisSince(problem.at()) > PROBLEM_SHOWN_MS);
+    return problems.values().stream().map(Problem::message).sorted().toList();
+  }
+
+  @Override
+  public void close() {
+    context.writers().forEach(SegmentWriter::close);
+    thread.shutdown();
+    health.close();
+    fleet.close();
+  }
+
+  public Fleet fleet() {
+    return fleet;
+  }
+
+  public Health health() {
+    return health;
+  }
+
+  public Manifests manifests() {
+    return manifests;
+  }
+
+  public SegmentReader reader() {
+    return reader;
+  }
+
+  private CompletableFuture<LogWriter> takeOver(String log, long epoch, long began) {
+    return manifests
+        .readLatest(log)
+        .thenCompose(
+            old -> {
+              if (old.manifest().epoch() > epoch) {
+                return LogException.failed(
+                    "epoch " + old.manifest().epoch() + " has taken it over");
+              }
+              return succeed(log, epoch, old.manifest())
+                  .handle((writer, failure) -> retry(log, epoch, began, writer, failure))
+                  .thenCompose(Function.identity());
+            });
+  }
+
+  private CompletableFuture<LogWriter> retry(
+      String log, long epoch, long began, @Nullable LogWriter writer, @Nullable Throwable failure) {
+    long tookMs = Futures.millisSince(began);
+    if (writer != null) {
+      if (tookMs > SLOW_MS) {
+        LOG.info("Fencing and reopening log {} took {} ms", log, tookMs);
+      }
+      return completedFuture(writer);
+    }
+    if (failure != null && tookMs > RETRY_FOR_MS) {
+      return failedFuture(failure);
+    }
+    return Futures.after(failure == null ? 0 : RETRY_AFTER_MS)
+        .thenCompose(unused -> takeOver(log, epoch, began));
+  }
+
+  /**
+   * One compare-and-set closes the old segment, opens the new one and raises the epoch. Gives null
+   * if somebody else has continued that segment first.
+   */
+  private CompletableFuture<@Nullable LogWriter> succeed(String log, long epoch, Manifest old) {
+    Segment open = old.open();
+    CompletableFuture<Long> end = open == null ? completedFuture(0L) : fleet.recover(open);
+    BiPredicate<Manifest, List<String>> admission = fleet.admission();
+    CompletableFuture<LedgerWriter> opened = context.ledgers().open(log);
+    return end.thenCompose(
+        first ->
+            opened.thenCompose(
+                ledger -> {
+                  Segment segment = new Segment(ledger.ledger(), first, ledger.members());
+                  return manifests
+                      .update(
+                          log,
+                          now ->
+                              now.openLedger() == old.openLedger()
+                                      && admission.test(now, segment.members())
+                                  ? now.continuedBy(segment, epoch)
+                                  : now)
+                      .thenApplyAsync(now -> writerOf(log, old, now, segment, ledger), thread);
+                }));
+  }
+
+  private @Nullable LogWriter writerOf(
+      String log, Manifest old, Manifest manifest, Segment segment, LedgerWriter ledger) {
+    if (manifest.openLedger() != segment.ledger()) {
+      return null;
+    }
+    fleet.changed(log, manifest);
+    return new SegmentWriter(context, log, old.openLedger(), segment, ledger);
+  }
+
+  private CompletableFuture<List<byte[]>> read(Manifest manifest, long from, long to) {
+    int place = manifest.placeOf(from);
+    if (place < 0) {
+      return LogException.failed("entry " + from + " is trimmed");
+    }
+    Segment segment = manifest.segments().get(place);
+    long end = Math.min(to, manifest.endOf(place));
+    return reader
+        .read(segment, segment.entryOf(from), segment.entryOf(end))
+        .thenApply(entries -> entries.stream().map(LedgerEntry::payload).toList());
+  }
+}

@@ -1,0 +1,247 @@
+package dev.magpie.server.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.storage.fleet.Bookies;
+import dev.magpie.server.storage.fleet.Bookies.Added;
+import dev.magpie.server.storage.fleet.Health;
+import dev.magpie.server.storage.fleet.LedgerEntry;
+import dev.magpie.server.storage.manifest.Segment;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+
+/**
+ * Sends one ledger's entries to its members, and counts how many are durable. Each member is fed at
+ * its own pace, so a slow one holds up nothing; one that falls too far behind is left to repair.
+ * Confined to the store's thread.
+ */
+final class LedgerWriter {
+  private static final int IN_FLIGHT_BYTES = 4 << 20;
+  private static final int IN_FLIGHT_ENTRIES = 1024;
+  // How much that is durable already is kept for a member that has not got it yet.
+  private static final int LAG_BYTES = 8 << 20;
+  private static final int LAG_ENTRIES = 10_000;
+
+  /** One member's copy. Invariant: it has synced all entries below {@code synced <= next}. */
+  private static final class Copy {
+    final String node;
+    final Health.Node health;
+    final Set<Long> syncedOutOfOrder = new HashSet<>();
+    long synced;
+    long next;
+    int entriesInFlight;
+    long bytesInFlight;
+    boolean failed;
+    boolean dropped;
+
+    Copy(String node, Health.Node health) {
+      this.node = node;
+      this.health = health;
+    }
+
+    boolean isLive() {
+      return !dropped && health.isUp();
+    }
+  }
+
+  private final long ledger;
+  private final Bookies bookies;
+  private final Health health;
+  private final Executor thread;
+  private final List<Copy> copies;
+  private final int quorum;
+  private final long createdAt = System.nanoTime();
+  private final TreeMap<Long, LedgerEntry> kept = new TreeMap<>();
+  private final CompletableFuture<Void> opened = new CompletableFuture<>();
+  private Runnable onChange = () -> {};
+  private long added;
+  private long bytes;
+  private long durable;
+  private boolean fenced;
+
+  /** Begins with the marker. */
+  LedgerWriter(
+      String log,
+      long ledger,
+      List<String> members,
+      Bookies bookies,
+      Health health,
+      Executor thread) {
+    this.ledger = ledger;
+    this.bookies = bookies;
+    this.health = health;
+    this.thread = thread;
+    this.copies = members.stream().map(node -> new Copy(node, health.of(node))).toList();
+    this.quorum = Segment.quorumOf(members.size());
+    add(log.getBytes(UTF_8));
+  }
+
+  long ledger() {
+    return ledger;
+  }
+
+  List<String> members() {
+    return copies.stream().map(copy -> copy.node).toList();
+  }
+
+  /** Completes when the marker is durable. */
+  CompletableFuture<Void> opened() {
+    return opened;
+  }
+
+  /** Runs when more is durable, or a fence is met. */
+  void onChange(Runnable listener) {
+    onChange = listener;
+  }
+
+  /** How many entries are durable, counting the marker. */
+  long durable() {
+    return durable;
+  }
+
+  boolean isFenced() {
+    return fenced;
+  }
+
+  boolean isDue(long maxBytes, Duration maxAge) {
+    return added > 1 && (bytes >= maxBytes || Futures.millisSince(createdAt) >= maxAge.toMillis());
+  }
+
+  /** A member that has restarted cannot vouch for this ledger in a recovery. */
+  boolean hasRestartedMember() {
+    return copies.stream().anyMatch(copy -> copy.health.refuses(ledger));
+  }
+
+  int liveMembers() {
+    return count(Copy::isLive);
+  }
+
+  int fitMembers() {
+    return count(copy -> !copy.dropped && copy.health.isFit());
+  }
+
+  /** The members that new entries are sent to. */
+  int reachedMembers() {
+    return count(this::isFed);
+  }
+
+  boolean hasRoom() {
+    return count(copy -> copy.isLive() && copy.health.isFull()) == 0 || hasRoomyQuorum();
+  }
+
+  /** The members that have not got all that was added. */
+  List<String> laggards() {
+    return copies.stream().filter(copy -> copy.synced < added).map(copy -> copy.node).toList();
+  }
+
+  void add(byte[] payload) {
+    bytes += payload.length;
+    kept.put(added, LedgerEntry.of(ledger, added, durable - 1, bytes, payload));
+    added++;
+    copies.forEach(this::feed);
+  }
+
+  /** Sends again what has failed. */
+  void tick() {
+    for (Copy copy : copies) {
+      health.use(copy.node);
+      copy.dropped |= copy.health.refuses(ledger);
+      if (copy.failed && copy.entriesInFlight == 0) {
+        copy.failed = false;
+        copy.next = copy.synced;
+        copy.syncedOutOfOrder.clear();
+      }
+      feed(copy);
+    }
+  }
+
+  private boolean hasRoomyQuorum() {
+    return count(copy -> copy.isLive() && !copy.health.isFull()) >= quorum;
+  }
+
+  /** A full member keeps its reserve while the others can do without it. */
+  private boolean isFed(Copy copy) {
+    return copy.isLive() && !(copy.health.isFull() && hasRoomyQuorum());
+  }
+
+  private void feed(Copy copy) {
+    while (copy.next < added
+        && copy.bytesInFlight < IN_FLIGHT_BYTES
+        && copy.entriesInFlight < IN_FLIGHT_ENTRIES
+        && !copy.failed
+        && !fenced
+        && isFed(copy)) {
+      LedgerEntry entry = requireNonNull(kept.get(copy.next++));
+      long id = entry.id();
+      int size = entry.size();
+      copy.entriesInFlight++;
+      copy.bytesInFlight += size;
+      bookies.append(copy.node, entry).thenAcceptAsync(a -> answered(copy, id, size, a), thread);
+    }
+  }
+
+  private void answered(Copy copy, long id, int size, Added answer) {
+    copy.entriesInFlight--;
+    copy.bytesInFlight -= size;
+    switch (answer) {
+      case SYNCED -> {
+        copy.syncedOutOfOrder.add(id);
+        while (copy.syncedOutOfOrder.remove(copy.synced)) {
+          copy.synced++;
+        }
+      }
+      case FENCED -> fenced = true;
+      case REFUSED -> copy.dropped = true;
+      case FAILED -> copy.failed = true;
+    }
+    long before = durable;
+    while (count(c -> c.synced > durable) >= quorum) {
+      durable++;
+    }
+    forget();
+    feed(copy);
+    if (durable > before || fenced) {
+      onChange.run();
+    }
+    if (durable > 0) {
+      opened.complete(null);
+    }
+  }
+
+  private void forget() {
+    long needed = durable;
+    for (Copy copy : copies) {
+      if (!copy.dropped && copy.synced < durable && isTooFarBehind(copy)) {
+        if (isFed(copy)) {
+          copy.health.markSlow();
+        }
+        copy.dropped = true;
+      }
+      needed = copy.dropped ? needed : Math.min(needed, copy.synced);
+    }
+    kept.headMap(needed).clear();
+  }
+
+  private boolean isTooFarBehind(Copy copy) {
+    long from = requireNonNull(kept.get(copy.synced)).ledgerBytes();
+    long to = requireNonNull(kept.get(durable - 1)).ledgerBytes();
+    return to - from > (isFed(copy) ? LAG_BYTES : LAG_BYTES / 4)
+        || durable - copy.synced > LAG_ENTRIES;
+  }
+
+  private int count(Predicate<Copy> test) {
+    int count = 0;
+    for (Copy copy : copies) {
+      count += test.test(copy) ? 1 : 0;
+    }
+    return count;
+  }
+}

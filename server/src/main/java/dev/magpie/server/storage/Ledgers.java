@@ -1,0 +1,80 @@
+package dev.magpie.server.storage;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.log.LogException;
+import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.storage.fleet.Fleet;
+import dev.magpie.server.storage.fleet.Health;
+import dev.magpie.server.storage.manifest.Segment;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.function.Function;
+
+/** Starts ledgers on the best members. */
+final class Ledgers {
+  private static final long OPEN_MS = 3000;
+  private static final long TICK_MS = 50;
+
+  private final Fleet fleet;
+  private final Health health;
+  private final int copies;
+  private final Function<String, Optional<String>> heir;
+  private final ScheduledExecutorService thread;
+
+  Ledgers(Fleet fleet, Health health, LogSettings settings, ScheduledExecutorService thread) {
+    this.fleet = fleet;
+    this.health = health;
+    this.copies = settings.copies();
+    this.heir = settings.heir();
+    this.thread = thread;
+  }
+
+  /** Gives a ledger whose marker is durable. If no manifest comes to list it, it is garbage. */
+  CompletableFuture<LedgerWriter> open(String log) {
+    List<String> members = health.choose(copies, heir.apply(log));
+    String obstacle = health.obstacle(members, copies);
+    if (obstacle != null) {
+      return LogException.failed(obstacle);
+    }
+    return fleet
+        .create(log, members)
+        .thenComposeAsync(
+            id -> await(new LedgerWriter(log, id, members, fleet.bookies(), health, thread)),
+            thread);
+  }
+
+  /** Whether a new ledger would be better off than this one. */
+  boolean canImprove(LedgerWriter ledger) {
+    if (ledger.fitMembers() == copies) {
+      return health.canSpread(ledger.members());
+    }
+    List<Health.Node> best = health.choose(copies).stream().map(health::of).toList();
+    return ledger.hasRestartedMember()
+        || ledger.liveMembers() < Segment.quorumOf(copies)
+        || best.stream().filter(Health.Node::isFit).count() > ledger.fitMembers();
+  }
+
+  private CompletableFuture<LedgerWriter> await(LedgerWriter ledger) {
+    long began = System.nanoTime();
+    CompletableFuture<Void> opened = ledger.opened();
+    Runnable tick =
+        () -> {
+          ledger.tick();
+          if (Futures.millisSince(began) > OPEN_MS
+              || ledger.liveMembers() < Segment.quorumOf(copies)) {
+            opened.completeExceptionally(
+                new LogException(
+                    "waiting for storage node %s to accept writes"
+                        .formatted(String.join(" or ", ledger.laggards()))));
+          }
+        };
+    ScheduledFuture<?> ticks = thread.scheduleWithFixedDelay(tick, TICK_MS, TICK_MS, MILLISECONDS);
+    return opened
+        .whenComplete((unused, failure) -> ticks.cancel(false))
+        .thenApply(unused -> ledger);
+  }
+}

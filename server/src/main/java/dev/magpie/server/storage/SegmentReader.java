@@ -1,0 +1,92 @@
+package dev.magpie.server.storage;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.log.LogException;
+import dev.magpie.server.storage.fleet.Fleet;
+import dev.magpie.server.storage.fleet.Health;
+import dev.magpie.server.storage.fleet.LedgerEntry;
+import dev.magpie.server.storage.manifest.Segment;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Reads durable entries from whichever copy answers first. Thread-safe. */
+public final class SegmentReader {
+  private static final long ASK_ANOTHER_MS = 100;
+
+  private final Fleet fleet;
+  private final Health health;
+
+  SegmentReader(Fleet fleet, Health health) {
+    this.fleet = fleet;
+    this.health = health;
+  }
+
+  /** One or more of the ledger's entries {@code [from, to)}, from the first on. */
+  CompletableFuture<List<LedgerEntry>> read(Segment segment, long from, long to) {
+    return fleet
+        .holders(segment)
+        .thenCompose(holders -> new Read(segment, health.byPromise(holders), from, to).start());
+  }
+
+  /** The same, for a node that lacks them. */
+  public CompletableFuture<List<LedgerEntry>> readFromOthers(
+      String self, Segment segment, long from, long to) {
+    List<String> others = segment.members().stream().filter(node -> !node.equals(self)).toList();
+    return others.isEmpty()
+        ? LogException.failed("its only copy is lost")
+        : new Read(segment, health.byPromise(others), from, to).start();
+  }
+
+  private final class Read {
+    private final Segment segment;
+    private final List<String> holders;
+    private final long from;
+    private final long to;
+    private final AtomicInteger asked = new AtomicInteger();
+    private final AtomicInteger emptyHanded = new AtomicInteger();
+    private final CompletableFuture<List<LedgerEntry>> result = new CompletableFuture<>();
+
+    Read(Segment segment, List<String> holders, long from, long to) {
+      this.segment = segment;
+      this.holders = holders;
+      this.from = from;
+      this.to = to;
+    }
+
+    CompletableFuture<List<LedgerEntry>> start() {
+      ask(0);
+      return result;
+    }
+
+    private void ask(int turn) {
+      if (turn >= holders.size() || result.isDone() || !asked.compareAndSet(turn, turn + 1)) {
+        return;
+      }
+      CompletableFuture<List<LedgerEntry>> answer =
+          fleet.bookies().read(holders.get(turn), segment.ledger(), from, to);
+      answer
+          .thenAccept(this::answered)
+          .copy()
+          .completeOnTimeout(null, ASK_ANOTHER_MS, MILLISECONDS)
+          .thenRun(() -> ask(turn + 1));
+    }
+
+    private void answered(List<LedgerEntry> entries) {
+      if (!entries.isEmpty()) {
+        result.complete(entries);
+      } else if (emptyHanded.incrementAndGet() == holders.size()) {
+        List<String> down = holders.stream().filter(node -> !health.of(node).isUp()).toList();
+        String entry = "entry " + Math.max(segment.first(), segment.indexOf(from));
+        result.completeExceptionally(
+            new LogException(
+                down.isEmpty()
+                    ? "every copy of %s is lost or unreadable (it was on %s)"
+                        .formatted(entry, String.join(", ", segment.members()))
+                    : "waiting for storage node %s, to read %s"
+                        .formatted(String.join(" or ", down), entry)));
+      }
+    }
+  }
+}

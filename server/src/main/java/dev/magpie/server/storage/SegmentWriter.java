@@ -1,0 +1,279 @@
+package dev.magpie.server.storage;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.log.LogException;
+import dev.magpie.server.log.LogStore;
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.log.Mark;
+import dev.magpie.server.storage.fleet.Fleet;
+import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.storage.manifest.Manifests;
+import dev.magpie.server.storage.manifest.Segment;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A log's writer, which moves from segment to segment.
+ *
+ * <p>To roll over, it opens a ledger, and records it in the manifest as beginning at the first
+ * entry that is not yet durable. Until it knows that this has happened, it cannot tell which of the
+ * two ledgers a successor would read. So it writes to both, and an entry counts when it is durable
+ * in both. Nothing waits for the metadata store.
+ *
+ * <p>All state is confined to the store's thread.
+ */
+final class SegmentWriter implements LogWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
+  private static final long TICK_MS = 50;
+  // Counted in ticks, so that a pause of this process is not blamed on the bookies.
+  private static final int STUCK_TICKS = 200;
+  private static final int TICKS_BETWEEN_ROLLS = 4;
+
+  /** What all writers of a store share. */
+  record Context(
+      LogSettings settings,
+      Manifests manifests,
+      Ledgers ledgers,
+      Fleet fleet,
+      ScheduledExecutorService thread,
+      Set<SegmentWriter> writers) {}
+
+  private record Append(byte[] entry, CompletableFuture<Void> durable) {}
+
+  private record Open(Segment segment, LedgerWriter ledger) {
+    long durableEnd() {
+      return segment.indexOf(ledger.durable());
+    }
+  }
+
+  private final Context context;
+  private final String log;
+  private final long takenLedger;
+  private final long start;
+  private final Duration maxAge;
+  private final ScheduledFuture<?> ticker;
+  // The entries from index `reported` on.
+  private final Deque<Append> pending = new ArrayDeque<>();
+  private long reported;
+  private Open current;
+  // Its successor, while the manifest may or may not list that.
+  private @Nullable Open next;
+  private boolean rolling;
+  private int ticksSinceRoll;
+  private int ticksWithoutProgress;
+  private volatile @Nullable LogException failure;
+  private volatile boolean hasRoom;
+  private volatile int copies;
+  private volatile Mark mark;
+
+  SegmentWriter(
+      Context context, String log, long takenLedger, Segment segment, LedgerWriter ledger) {
+    this.context = context;
+    this.log = log;
+    this.takenLedger = takenLedger;
+    this.start = segment.first();
+    this.reported = start;
+    this.maxAge = context.settings().segmentAge().apply(log);
+    this.current = new Open(segment, ledger);
+    this.mark = new Mark(segment.ledger(), start, segment.ledger());
+    this.hasRoom = ledger.hasRoom();
+    this.copies = ledger.reachedMembers();
+    this.ticker =
+        context.thread().scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, MILLISECONDS);
+    ledger.onChange(this::report);
+    context.writers().add(this);
+  }
+
+  @Override
+  public long start() {
+    return start;
+  }
+
+  @Override
+  public CompletableFuture<Void> append(byte[] entry) {
+    Append append = new Append(entry, new CompletableFuture<>());
+    try {
+      context.thread().execute(() -> add(append));
+    } catch (RejectedExecutionException e) {
+      return LogException.failed("the log store is closed");
+    }
+    return append.durable();
+  }
+
+  @Override
+  public Mark mark() {
+    return mark;
+  }
+
+  @Override
+  public boolean follows(Mark earlier) {
+    return earlier.segment() == takenLedger;
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return hasRoom;
+  }
+
+  @Override
+  public int copies() {
+    return copies;
+  }
+
+  @Override
+  public void close() {
+    try {
+      context.thread().execute(() -> fail("was closed"));
+    } catch (RejectedExecutionException e) {
+      LOG.debug("The store has closed the writer of {} already", log);
+    }
+  }
+
+  private void add(Append append) {
+    if (append.entry().length > LogStore.MAX_ENTRY_BYTES) {
+      fail("cannot take an entry of " + append.entry().length + " bytes");
+    }
+    if (failure != null) {
+      append.durable().completeExceptionally(failure);
+      return;
+    }
+    pending.add(append);
+    try {
+      current.ledger().add(append.entry());
+      if (next != null) {
+        next.ledger().add(append.entry());
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      fail("could not send an entry: " + e);
+    }
+  }
+
+  private void report() {
+    if (failure != null) {
+      return;
+    }
+    long end = Math.min(current.durableEnd(), next == null ? Long.MAX_VALUE : next.durableEnd());
+    context.manifests().settle(log, end);
+    for (; reported < end; reported++) {
+      pending.remove().durable().complete(null);
+      ticksWithoutProgress = 0;
+    }
+    mark = new Mark(mark.writer(), reported, current.segment().ledger());
+    if (current.ledger().isFenced() || (next != null && next.ledger().isFenced())) {
+      fail("was taken over");
+    }
+  }
+
+  private void tick() {
+    LedgerWriter ledger = current.ledger();
+    ledger.tick();
+    if (next != null) {
+      next.ledger().tick();
+    }
+    hasRoom = ledger.hasRoom();
+    copies = ledger.reachedMembers();
+    if (!pending.isEmpty() && ++ticksWithoutProgress > STUCK_TICKS) {
+      fail("is waiting for storage node " + String.join(" or ", ledger.laggards()));
+    } else if (!rolling
+        && ++ticksSinceRoll >= TICKS_BETWEEN_ROLLS
+        && (ledger.isDue(context.settings().segmentBytes(), maxAge)
+            || context.ledgers().canImprove(ledger))) {
+      rolling = true;
+      ticksSinceRoll = 0;
+      BiPredicate<Manifest, List<String>> admission = context.fleet().admission();
+      context
+          .ledgers()
+          .open(log)
+          .whenCompleteAsync(
+              (fresh, problem) -> opened(fresh, admission, problem), context.thread());
+    }
+  }
+
+  private void opened(
+      @Nullable LedgerWriter ledger,
+      BiPredicate<Manifest, List<String>> admission,
+      @Nullable Throwable problem) {
+    if (ledger == null || failure != null) {
+      LOG.debug("Log {} cannot roll over yet", log, problem);
+      rolling = false;
+      return;
+    }
+    Open successor = new Open(new Segment(ledger.ledger(), reported, ledger.members()), ledger);
+    next = successor;
+    ledger.onChange(this::report);
+    pending.forEach(append -> ledger.add(append.entry()));
+    record(
+        current.segment(),
+        successor,
+        manifest -> admission.test(manifest, ledger.members()),
+        false);
+  }
+
+  /**
+   * Only the writer of the open segment can continue it, so a deposed one never gets back in.
+   *
+   * @param inDoubt an earlier try may yet take effect
+   */
+  private void record(Segment old, Open successor, Predicate<Manifest> admits, boolean inDoubt) {
+    if (failure != null) {
+      return;
+    }
+    context
+        .manifests()
+        .update(
+            log,
+            manifest ->
+                manifest.openLedger() == old.ledger() && admits.test(manifest)
+                    ? manifest.continuedBy(successor.segment(), manifest.epoch())
+                    : manifest)
+        .whenCompleteAsync(
+            (manifest, problem) -> {
+              if (manifest == null) {
+                context
+                    .thread()
+                    .schedule(() -> record(old, successor, admits, true), TICK_MS, MILLISECONDS);
+              } else if (manifest.openLedger() == old.ledger() && !inDoubt) {
+                // A member has begun to drain since it was chosen. No manifest will list this
+                // ledger.
+                next = null;
+                rolling = false;
+                report();
+              } else if (manifest.openLedger() != successor.segment().ledger()) {
+                fail("was taken over");
+              } else {
+                current = successor;
+                next = null;
+                rolling = false;
+                report();
+                context.fleet().changed(log, manifest);
+              }
+            },
+            context.thread());
+  }
+
+  private void fail(String what) {
+    if (failure != null) {
+      return;
+    }
+    LogException problem = new LogException("the writer of log " + log + " " + what);
+    failure = problem;
+    ticker.cancel(false);
+    context.writers().remove(this);
+    while (!pending.isEmpty()) {
+      pending.remove().durable().completeExceptionally(problem);
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.magpie.server.storage.bookie;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/**
+ * A storage node's folder, and the room that is left in it. Thread-safe.
+ *
+ * <p>Below the <em>reserve</em> the node says that it has no room, and only seals and results still
+ * come. Below a quarter of that it refuses all writes. If something else fills the disk, deleting a
+ * ballast file leaves enough to restart the store and give space back.
+ */
+public final class Disk implements AutoCloseable {
+  private static final long MB = 1 << 20;
+  private static final String PREFIX = "cluster-";
+
+  private final Path folder;
+  private final long maxStoredBytes;
+  private final long totalBytes;
+  private final long reserveBytes;
+  private final FileChannel lock;
+  private final AtomicLong freeBytes = new AtomicLong();
+  private volatile long storedBytes;
+  private volatile boolean hasRoom = true;
+
+  /** The cluster's id is in the folder's name, where damage to a file's bytes cannot change it. */
+  Disk(Path directory, String clusterId, long maxStoredBytes) throws IOException {
+    this.folder = directory.resolve(PREFIX + clusterId);
+    this.maxStoredBytes = maxStoredBytes;
+    Files.createDirectories(directory);
+    try (DirectoryStream<Path> clusters = Files.newDirectoryStream(directory, PREFIX + "*")) {
+      for (Path other : clusters) {
+        if (!other.equals(folder)) {
+          throw new IOException(
+              "%s holds the data of another cluster than %s; move it away, or join that cluster"
+                  .formatted(other, clusterId));
+        }
+      }
+    }
+    Files.createDirectories(folder);
+    this.totalBytes = folder.toFile().getTotalSpace();
+    this.reserveBytes = reserveOf(totalBytes);
+    this.lock = lock(folder.resolve("lock"));
+    measure();
+  }
+
+  /** A tenth of the file system, but 64 MB to 2 GB, and a third of it at most. */
+  public static long reserveOf(long totalBytes) {
+    return Math.min(totalBytes / 3, Math.max(64 * MB, Math.min(totalBytes / 10, 2048 * MB)));
+  }
+
+  Path store() {
+    return folder.resolve("store");
+  }
+
+  /** Where a store that cannot be opened lies, until all that it held has been fetched again. */
+  Path setAside() {
+    return folder.resolve("damaged");
+  }
+
+  Path scratch() {
+    return folder.resolve("scratch");
+  }
+
+  /** Space comes back a file at a time, so files are small beside the disk. */
+  int fileMegabytes() {
+    return (int) Math.max(1, Math.min(32, Math.min(totalBytes, maxStoredBytes) / 64 / MB));
+  }
+
+  long storedBytes() {
+    return storedBytes;
+  }
+
+  long roomBytes() {
+    long room = Math.min(freeBytes.get() - reserveBytes, maxStoredBytes - storedBytes);
+    return hasRoom ? Math.max(0, room) : 0;
+  }
+
+  boolean hasRoom() {
+    return hasRoom;
+  }
+
+  boolean isNearlyFull() {
+    return folder.toFile().getUsableSpace() < reserveBytes / 2;
+  }
+
+  /** Whether an entry may be written. It takes its size twice: in the journal, then in a log. */
+  boolean admit(int entryBytes) {
+    return freeBytes.addAndGet(-2L * entryBytes) > reserveBytes / 4;
+  }
+
+  /** Throws if the process is out of file descriptors, which makes every file look missing. */
+  void proveFilesOpen() throws IOException {
+    if (folder.toFile().list() == null) {
+      throw new IOException("cannot open " + folder);
+    }
+  }
+
+  void measureFree() {
+    long free = folder.toFile().getUsableSpace();
+    freeBytes.set(free);
+    // Room returns a little later than it went, so that the answer does not flap.
+    hasRoom =
+        hasRoom
+            ? free > reserveBytes && storedBytes < maxStoredBytes
+            : free > reserveBytes * 9 / 8 && storedBytes < maxStoredBytes / 10 * 9;
+  }
+
+  void measure() {
+    storedBytes = sizeOf(store().toFile());
+    measureFree();
+  }
+
+  void tendBallast() throws IOException {
+    Path ballast = folder.resolve("ballast");
+    long bytes = Math.min(reserveBytes / 2, 32 * MB);
+    long free = folder.toFile().getUsableSpace();
+    if (free < reserveBytes / 8) {
+      Files.deleteIfExists(ballast);
+    } else if (free > reserveBytes * 5 / 4 + bytes && !Files.exists(ballast)) {
+      // Random, or a file system that compresses would not set the space aside.
+      byte[] block = new byte[(int) MB];
+      ThreadLocalRandom.current().nextBytes(block);
+      try (OutputStream out = Files.newOutputStream(ballast)) {
+        for (long written = 0; written < bytes; written += block.length) {
+          out.write(block);
+        }
+      }
+    }
+  }
+
+  public static void delete(Path tree) throws IOException {
+    if (Files.exists(tree)) {
+      try (Stream<Path> paths = Files.walk(tree)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private static FileChannel lock(Path file) throws IOException {
+    FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IOException("another process is using " + file.getParent());
+    }
+    return channel;
+  }
+
+  private static long sizeOf(File file) {
+    File[] children = file.listFiles();
+    return children == null ? file.length() : Stream.of(children).mapToLong(Disk::sizeOf).sum();
+  }
+}

@@ -1,0 +1,203 @@
+package dev.magpie.server.storage.bookie;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.storage.LedgerLogStore;
+import dev.magpie.server.storage.fleet.Addressee;
+import dev.magpie.server.storage.fleet.OwnFleet;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds this node's copies of logs: runs its bookie, restarts it when it fails, and repairs it. */
+public final class StorageNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
+  private static final long WATCH_MS = 100;
+  private static final long MAX_BACK_OFF_MS = 3000;
+  private static final int TRIES_BEFORE_SETTING_ASIDE = 3;
+
+  private final LedgerLogStore store;
+  private final OwnFleet fleet;
+  private final StorageSettings settings;
+  private final Disk disk;
+  private final Thread supervisor = new Thread(this::supervise, "storage");
+  private final CountDownLatch closing = new CountDownLatch(1);
+  private volatile @Nullable Repair repair;
+  private volatile String problem = "is starting";
+  private int failedOpens;
+  private boolean corrupt;
+
+  private StorageNode(LedgerLogStore store, OwnFleet fleet, StorageSettings settings)
+      throws IOException {
+    this.store = store;
+    this.fleet = fleet;
+    this.settings = settings;
+    this.disk = new Disk(settings.directory(), fleet.clusterId(), settings.maxStoredBytes());
+  }
+
+  /**
+   * Returns at once, and starts in the background. Close it before the store.
+   *
+   * @throws IOException if the directory belongs to another cluster, or is in use
+   */
+  public static StorageNode start(LedgerLogStore store, StorageSettings settings)
+      throws IOException {
+    if (!(store.fleet() instanceof OwnFleet fleet)) {
+      throw new IllegalArgumentException("an external BookKeeper needs no storage nodes");
+    }
+    StorageNode node = new StorageNode(store, fleet, settings);
+    node.supervisor.setDaemon(true);
+    node.supervisor.start();
+    return node;
+  }
+
+  public long storedBytes() {
+    return disk.storedBytes();
+  }
+
+  /** What more it can hold before it refuses events. */
+  public long roomBytes() {
+    return disk.roomBytes();
+  }
+
+  /**
+   * The segments of which it should hold a whole copy, and has not made sure that it does. Until it
+   * knows, this is 1.
+   */
+  public int shortSegments() {
+    Repair running = repair;
+    return running == null ? 1 : running.shortSegments();
+  }
+
+  /** What holds this node's storage up, in plain words. Empty when all is well. */
+  public List<String> waitingFor() {
+    Repair running = repair;
+    List<String> reasons = new ArrayList<>(running == null ? List.of(problem) : running.problems());
+    if (!disk.hasRoom()) {
+      reasons.add("has no room for new events");
+    }
+    return reasons.stream().map(reason -> "storage on " + fleet.self() + " " + reason).toList();
+  }
+
+  @Override
+  public void close() {
+    closing.countDown();
+    try {
+      supervisor.join();
+      disk.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (IOException e) {
+      LOG.warn("Could not unlock {}", settings.directory(), e);
+    }
+  }
+
+  private void supervise() {
+    long backOffMs = WATCH_MS;
+    try {
+      do {
+        long began = System.nanoTime();
+        try {
+          runOnce();
+        } catch (IOException | RuntimeException e) {
+          report("cannot run: " + Futures.messageOf(e));
+        }
+        backOffMs = Futures.millisSince(began) > 30_000 ? WATCH_MS : 2 * backOffMs;
+        backOffMs = Math.min(backOffMs, MAX_BACK_OFF_MS);
+      } while (!closing.await(backOffMs, MILLISECONDS));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runOnce() throws IOException, InterruptedException {
+    disk.measure();
+    if (disk.isNearlyFull()) {
+      tendBallast();
+    }
+    try (BookieRun run = open()) {
+      // An earlier run, dead or alive, is sent no ledger above this boundary.
+      run.bookie().begin(fleet.ids().beginRun(fleet.self(), run.bookie().newestLedger()).join());
+      run.listen();
+      problem = "is stopping";
+      try (Repair running = new Repair(store, fleet, run.bookie(), disk, settings.replaceAfter())) {
+        repair = running;
+        watch(run);
+      } finally {
+        repair = null;
+      }
+    }
+  }
+
+  private void watch(BookieRun run) throws IOException, InterruptedException {
+    for (int round = 1; !closing.await(WATCH_MS, MILLISECONDS); round++) {
+      if (run.hasStopped()) {
+        corrupt = run.hasCorruptIndex();
+        throw new IOException(run.whyStopped());
+      }
+      // Walking a large store is costly; a small one may fill in the meantime.
+      if (round % (1 + disk.storedBytes() / (1 << 30)) == 0) {
+        disk.measure();
+      } else {
+        disk.measureFree();
+      }
+      if (round % 10 == 0) {
+        tendBallast();
+      }
+    }
+  }
+
+  private void tendBallast() {
+    try {
+      disk.tendBallast();
+    } catch (IOException e) {
+      LOG.debug("Could not set space aside", e);
+    }
+  }
+
+  private BookieRun open() throws IOException, InterruptedException {
+    if (corrupt) {
+      setAside("its index is corrupt");
+    }
+    Addressee self = fleet.addresseeOf(fleet.self());
+    try {
+      BookieRun run = new BookieRun(disk.store(), settings, disk, self);
+      failedOpens = 0;
+      return run;
+    } catch (IOException | RuntimeException e) {
+      // A cause that all machines may share, such as a full disk, must not empty them all. So the
+      // store takes the blame only if there is space, and an empty one opens beside it.
+      failedOpens = disk.isNearlyFull() ? 0 : failedOpens + 1;
+      if (failedOpens >= TRIES_BEFORE_SETTING_ASIDE) {
+        failedOpens = 0;
+        Disk.delete(disk.scratch());
+        new BookieRun(disk.scratch(), settings, disk, self).close();
+        Disk.delete(disk.scratch());
+        setAside(Futures.messageOf(e));
+      }
+      throw e;
+    }
+  }
+
+  private void setAside(String why) throws IOException {
+    Path place = Files.createDirectories(disk.setAside()).resolve(UUID.randomUUID().toString());
+    Files.move(disk.store(), place);
+    corrupt = false;
+    LOG.error("Moved a damaged store ({}) to {}; starting empty", why, place);
+  }
+
+  private void report(String now) {
+    if (!now.equals(problem) && closing.getCount() > 0) {
+      LOG.warn("Storage {}; trying again", now);
+    }
+    problem = now;
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * This node's own copies of logs, on a disk that is not trusted to remember. Only a node with the
+ * role storage runs it.
+ *
+ * <p>Begin with {@link StorageNode}, which keeps a {@link GuardedBookie} and its {@link Repair}
+ * running.
+ */
+package dev.magpie.server.storage.bookie;

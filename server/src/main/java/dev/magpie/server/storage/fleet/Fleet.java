@@ -1,0 +1,73 @@
+package dev.magpie.server.storage.fleet;
+
+import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.storage.manifest.Segment;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The bookies that hold the logs: the cluster's own, or an external BookKeeper's. Thread-safe. */
+public interface Fleet extends AutoCloseable {
+  /**
+   * A bookie.
+   *
+   * @param local it runs in this process
+   * @param leaving it is about to stop
+   * @param draining it is to hold nothing
+   */
+  record Site(
+      String node,
+      String machine,
+      @Nullable String zone,
+      boolean local,
+      boolean leaving,
+      boolean draining) {}
+
+  /**
+   * What a bookie says of itself.
+   *
+   * @param trustedFrom it takes no appends to ledgers below this id
+   */
+  record Report(long trustedFrom, boolean hasRoom) {}
+
+  Bookies bookies();
+
+  /** All that are known, up or not. */
+  List<Site> sites();
+
+  /**
+   * Tells whether some nodes may become members of one of a manifest's segments. Ask for it before
+   * they are sent anything: by a later view, a node that was drained and removed may seem well.
+   */
+  default BiPredicate<Manifest, List<String>> admission() {
+    return (manifest, newcomers) -> true;
+  }
+
+  /** In a cluster too large for all to probe all, the nodes that have a session. */
+  default Optional<Set<String>> presentInCrowd() {
+    return Optional.empty();
+  }
+
+  CompletableFuture<Report> probe(String node);
+
+  /** A new ledger, with a higher id than any that was made before the call. */
+  CompletableFuture<Long> create(String log, List<String> members);
+
+  /**
+   * Stops the segment's writer, and gives an index at which the segment may be closed: all below it
+   * is durable, and the writer will never be told that of an entry from it on.
+   */
+  CompletableFuture<Long> recover(Segment open);
+
+  /** Where to look for a segment's entries. */
+  CompletableFuture<List<String>> holders(Segment segment);
+
+  /** Tells it of a change to a manifest, so that it can close and delete ledgers. */
+  void changed(String log, Manifest manifest);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,337 @@
+package dev.magpie.server.storage.fleet;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.cluster.Crowd;
+import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.storage.fleet.Fleet.Report;
+import dev.magpie.server.storage.fleet.Fleet.Site;
+import dev.magpie.server.storage.manifest.Segment;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How each bookie seems from here, and so where new ledgers should go. It guides work, and nothing
+ * relies on it for being right. Thread-safe.
+ *
+ * <p>In a crowd, a node is connected only to the bookies that it uses. It takes another to be well
+ * if its node has a session, unless the last probe said otherwise.
+ */
+public final class Health implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Health.class);
+  private static final long PROBE_MS = 100;
+  // Bookies that this node does not use are probed in turns, so that the cost does not grow.
+  private static final int IDLE_PROBES_AT_ONCE = 4;
+  private static final int ROUNDS_PER_IDLE_PROBE_IN_CROWD = 10;
+  private static final Report PRESUMED = new Report(0, true);
+  private static final long IN_USE_MS = 5000;
+  private static final long LATE_MS = 150;
+  private static final long DOWN_MS = 1000;
+  private static final long SLOW_FOR_MS = 10_000;
+
+  /** One bookie's state. */
+  public static final class Node {
+    private volatile @Nullable Report report;
+    private volatile boolean probing;
+    private volatile boolean leaving;
+    private volatile boolean draining;
+    private volatile boolean everHeard;
+
+    private volatile long heardAt = System.nanoTime();
+    private volatile boolean doubted;
+    private boolean connected;
+    private final long metAt = System.nanoTime();
+    private volatile long usedAt = metAt - MILLISECONDS.toNanos(IN_USE_MS);
+    private volatile long probedAt = metAt;
+    private volatile long slowUntil = System.nanoTime();
+
+    public boolean isUp() {
+      return report != null && !isSilentFor(DOWN_MS);
+    }
+
+    public boolean isFull() {
+      Report last = report;
+      return last != null && !last.hasRoom();
+    }
+
+    public boolean refuses(long ledger) {
+      Report last = report;
+      return last != null && ledger < last.trustedFrom();
+    }
+
+    public boolean isFit() {
+      return isUp() && !isFull() && !leaving && !draining && System.nanoTime() - slowUntil >= 0;
+    }
+
+    public boolean isDraining() {
+      return draining;
+    }
+
+    public boolean isAwayFor(Duration time) {
+      return report == null && Futures.millisSince(heardAt) > time.toMillis();
+    }
+
+    public void markSlow() {
+      slowUntil = System.nanoTime() + MILLISECONDS.toNanos(SLOW_FOR_MS);
+    }
+
+    private boolean isSilentFor(long millis) {
+      return probing && Futures.millisSince(probedAt) > millis;
+    }
+
+    /** Lower is better. */
+    private int rank() {
+      if (!isUp()) {
+        return 4;
+      }
+      return isFull() ? 3 : !isFit() ? 2 : isSilentFor(LATE_MS) ? 1 : 0;
+    }
+  }
+
+  private final Fleet fleet;
+  private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+  // Its own thread, because a probe is what connects, and so may have to look up a name.
+  private final ScheduledExecutorService prober =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-probes", true));
+  private volatile List<Site> sites = List.of();
+  private volatile boolean zoned;
+  private volatile String local = "";
+  private int turn;
+  private long rounds;
+
+  public Health(Fleet fleet) {
+    this.fleet = fleet;
+    prober.scheduleWithFixedDelay(this::probe, 0, PROBE_MS, MILLISECONDS);
+  }
+
+  public List<Site> sites() {
+    return sites;
+  }
+
+  public Node of(String node) {
+    return nodes.computeIfAbsent(node, unused -> new Node());
+  }
+
+  /** Has the bookie probed at the full rate for the next few seconds. */
+  public void use(String node) {
+    of(node).usedAt = System.nanoTime();
+  }
+
+  /** The order in which to ask them for a read. */
+  public List<String> byPromise(List<String> members) {
+    members.forEach(this::use);
+    return sorted(
+        members, n -> !of(n).isUp() ? 3 : of(n).isSilentFor(LATE_MS) ? 2 : n.equals(local) ? 0 : 1);
+  }
+
+  /**
+   * The best members for a new ledger, each on its own machine, or fewer if there are too few
+   * machines. An absent one is better than none: it fetches its copy when it returns.
+   */
+  public List<String> choose(int copies) {
+    return choose(copies, Optional.empty());
+  }
+
+  /**
+   * Zones count for more than a late answer, and for less than a real fault. Among equals, this
+   * node's own comes first, and then the preferred one.
+   */
+  public List<String> choose(int copies, Optional<String> preferred) {
+    ToIntFunction<Site> taste =
+        site -> site.local() ? 0 : preferred.equals(Optional.of(site.node())) ? 1 : 2;
+    List<Site> left = sorted(sites, site -> 3 * of(site.node()).rank() + taste.applyAsInt(site));
+    left.removeIf(Site::draining);
+    List<Site> chosen = new ArrayList<>();
+    while (chosen.size() < copies && !left.isEmpty()) {
+      Site next =
+          left.stream()
+              .filter(site -> of(site.node()).isFit())
+              .min(Comparator.comparing(site -> sharingZone(site, chosen)))
+              .orElse(left.get(0));
+      chosen.add(next);
+      left.removeIf(site -> site.machine().equals(next.machine()));
+    }
+    return chosen.stream().map(Site::node).toList();
+  }
+
+  /**
+   * The node that should join these members of a ledger. Each ledger has its own order of heirs, so
+   * the work is shared; and nodes that differ about a third mostly still agree on the first.
+   */
+  public Optional<Site> heirOf(long ledger, List<String> remaining) {
+    List<Site> kept = sites.stream().filter(site -> remaining.contains(site.node())).toList();
+    List<Site> staying = kept.stream().filter(site -> !site.draining()).toList();
+    return sites.stream()
+        .filter(site -> of(site.node()).isFit())
+        .filter(site -> kept.stream().noneMatch(other -> other.machine().equals(site.machine())))
+        .min(
+            Comparator.comparingLong((Site site) -> sharingZone(site, staying))
+                .thenComparingLong(
+                    site -> new SplittableRandom(31 * ledger + site.node().hashCode()).nextLong()));
+  }
+
+  /** Whether a fit node could take these copies to one more zone. */
+  public boolean canSpread(List<String> members) {
+    if (!zoned) {
+      return false;
+    }
+    long zones = zonesOf(members);
+    return zones < members.size() && zonesOf(choose(members.size())) > zones;
+  }
+
+  private long zonesOf(List<String> members) {
+    return sites.stream()
+        .filter(site -> members.contains(site.node()) && of(site.node()).isFit())
+        .map(Site::zone)
+        .distinct()
+        .count();
+  }
+
+  private static long sharingZone(Site site, List<Site> others) {
+    return others.stream().filter(other -> Objects.equals(other.zone(), site.zone())).count();
+  }
+
+  /** Why a ledger with these members could not be written now, or null if it could. */
+  public @Nullable String obstacle(List<String> members, int copies) {
+    if (members.size() < copies) {
+      return "waiting for storage nodes on %d different machines; so far they are on %d"
+          .formatted(copies, members.size());
+    }
+    List<String> down = members.stream().filter(node -> !of(node).isUp()).toList();
+    return copies - down.size() < Segment.quorumOf(copies)
+        ? "waiting for storage node " + String.join(" or ", down)
+        : null;
+  }
+
+  @Override
+  public void close() {
+    prober.shutdownNow();
+  }
+
+  /** Ties fall at random. Ranks are taken first, since they change while they are compared. */
+  private static <T> List<T> sorted(List<T> items, ToIntFunction<T> rank) {
+    Map<T, Integer> ranks = new HashMap<>();
+    items.forEach(item -> ranks.put(item, rank.applyAsInt(item)));
+    List<T> list = new ArrayList<>(items);
+    Collections.shuffle(list, ThreadLocalRandom.current());
+    list.sort(Comparator.comparing(ranks::get));
+    return list;
+  }
+
+  private void probe() {
+    try {
+      List<Site> all = fleet.sites();
+      sites = all;
+      zoned = all.stream().anyMatch(site -> site.zone() != null);
+      List<String> idle = new ArrayList<>();
+      for (Site site : all) {
+        Node node = of(site.node());
+        node.leaving = site.leaving();
+        node.draining = site.draining();
+        if (site.local()) {
+          local = site.node();
+        }
+        if (Futures.millisSince(node.usedAt) < IN_USE_MS) {
+          probe(site.node(), node);
+        } else {
+          idle.add(site.node());
+        }
+      }
+      fleet
+          .presentInCrowd()
+          .ifPresentOrElse(present -> presume(idle, present), () -> probeInTurns(idle));
+    } catch (RuntimeException e) {
+      LOG.warn("Could not probe the storage nodes", e);
+    }
+  }
+
+  private void probeInTurns(List<String> idle) {
+    turn = Math.floorMod(turn + IDLE_PROBES_AT_ONCE, Math.max(1, idle.size()));
+    for (int i = 0; i < idle.size(); i++) {
+      Node node = of(idle.get(i));
+      if (Futures.millisSince(node.metAt) < IN_USE_MS
+          || Math.floorMod(i - turn, idle.size()) < IDLE_PROBES_AT_ONCE) {
+        probe(idle.get(i), node);
+      }
+    }
+  }
+
+  /**
+   * Storage nodes still try each in turn, since they must replace one that is present but broken.
+   */
+  private void presume(List<String> idle, Set<String> present) {
+    List<String> worthAProbe = new ArrayList<>();
+    for (String name : idle) {
+      Node node = of(name);
+      if (node.probing) {
+        continue;
+      }
+      if (node.connected && !name.equals(local)) {
+        node.connected = false;
+        fleet.bookies().hangUp(name);
+      }
+      if (!present.contains(name)) {
+        node.report = null;
+        node.doubted = false;
+        continue;
+      }
+      if (!node.doubted) {
+        node.report = PRESUMED;
+        node.heardAt = System.nanoTime();
+      }
+      if (node.doubted || !local.isEmpty()) {
+        worthAProbe.add(name);
+      }
+    }
+    if (++rounds % ROUNDS_PER_IDLE_PROBE_IN_CROWD == 0 && !worthAProbe.isEmpty()) {
+      String next =
+          Collections.min(
+              worthAProbe,
+              Comparator.comparingLong((String name) -> of(name).probedAt - of(name).metAt)
+                  .thenComparingInt(name -> Crowd.scatter(name + local)));
+      probe(next, of(next));
+    }
+  }
+
+  private void probe(String name, Node node) {
+    if (node.probing) {
+      return;
+    }
+    node.connected = true;
+    node.probedAt = System.nanoTime();
+    CompletableFuture<Report> answer = fleet.probe(name);
+    node.probing = true;
+    answer.whenComplete(
+        (report, failure) -> {
+          if (node.everHeard && (report == null) != (node.report == null) && !prober.isShutdown()) {
+            LOG.info("Storage node {} {}", name, report == null ? "does not answer" : "is back");
+          }
+          if (report != null) {
+            node.heardAt = System.nanoTime();
+            node.everHeard = true;
+          }
+          node.report = report;
+          node.doubted = report == null || !report.hasRoom();
+          node.probing = false;
+        });
+  }
+}

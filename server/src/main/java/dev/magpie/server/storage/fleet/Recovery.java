@@ -1,0 +1,195 @@
+package dev.magpie.server.storage.fleet;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.log.LogException;
+import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.storage.fleet.Bookies.Added;
+import dev.magpie.server.storage.fleet.Bookies.Answer;
+import dev.magpie.server.storage.fleet.Bookies.Knows;
+import dev.magpie.server.storage.manifest.Segment;
+import dev.magpie.server.storage.manifest.WriteOffs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+
+/**
+ * Fences an open segment and finds its end, believing only those who can know. docs/storage.md has
+ * the argument. It goes on as soon as the answers so far decide, so a silent member costs nothing
+ * while the other two can vouch.
+ */
+final class Recovery {
+  private static final int ENTRIES_AT_ONCE = 4;
+  private static final long PATIENCE_MS = 2000;
+
+  private final Bookies bookies;
+  private final Segment segment;
+  private final WriteOffs.Listing writeOffs;
+  private final int quorum;
+  // Every entry up to this one is durable, on the word of a later entry.
+  private final AtomicLong confirmed = new AtomicLong(-1);
+
+  Recovery(Bookies bookies, Segment segment, WriteOffs.Listing writeOffs) {
+    this.bookies = bookies;
+    this.segment = segment;
+    this.writeOffs = writeOffs;
+    this.quorum = Segment.quorumOf(segment.members().size());
+  }
+
+  /** The log index at which the segment may be closed. */
+  CompletableFuture<Long> run() {
+    // Any last entry will do for a start. A better one that comes later lets the walk skip ahead.
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    List<CompletableFuture<Void>> tails = new ArrayList<>();
+    for (String node : segment.members()) {
+      tails.add(
+          ask(node, Bookies.LAST_ENTRY)
+              .thenAccept(
+                  answer -> {
+                    if (answer.knows() == Knows.HAS_IT) {
+                      started.complete(null);
+                    }
+                  }));
+    }
+    Futures.all(tails).thenRun(() -> started.complete(null));
+    return started
+        .completeOnTimeout(null, 100, MILLISECONDS)
+        .thenCompose(unused -> walkFrom(0))
+        .thenCompose(this::endAt);
+  }
+
+  private CompletableFuture<Long> endAt(long entries) {
+    if (entries > 0) {
+      return completedFuture(segment.indexOf(entries));
+    }
+    if (segment.members().stream().allMatch(this::isWrittenOff)) {
+      return completedFuture(segment.first());
+    }
+    return LogException.failed(
+        "every copy of the entries from %d on is lost (they were on %s)"
+            .formatted(segment.first(), String.join(", ", segment.members())));
+  }
+
+  /** Gives the number of entries in the ledger, all made durable. */
+  private CompletableFuture<Long> walkFrom(long entryId) {
+    long from = Math.max(entryId, confirmed.get() + 1);
+    List<CompletableFuture<Optional<LedgerEntry>>> verdicts =
+        LongStream.range(from, from + ENTRIES_AT_ONCE).mapToObj(this::find).toList();
+    return keep(verdicts, from, new ArrayList<>());
+  }
+
+  private CompletableFuture<Long> keep(
+      List<CompletableFuture<Optional<LedgerEntry>>> verdicts,
+      long from,
+      List<CompletableFuture<Void>> copies) {
+    long entryId = from + copies.size();
+    if (copies.size() == verdicts.size()) {
+      return Futures.all(copies).thenCompose(unused -> walkFrom(entryId));
+    }
+    return verdicts
+        .get(copies.size())
+        .thenCompose(
+            found -> {
+              if (found.isEmpty() && entryId > confirmed.get()) {
+                return Futures.all(copies).thenApply(unused -> entryId);
+              }
+              copies.add(found.map(this::copy).orElseGet(() -> completedFuture(null)));
+              return keep(verdicts, from, copies);
+            });
+  }
+
+  /** The entry, or nothing if its writer was never told that it is durable and never will be. */
+  private CompletableFuture<Optional<LedgerEntry>> find(long entryId) {
+    CompletableFuture<Optional<LedgerEntry>> verdict = new CompletableFuture<>();
+    Set<String> silent = ConcurrentHashMap.newKeySet();
+    silent.addAll(segment.members());
+    AtomicInteger stillPossible = new AtomicInteger(segment.members().size());
+    List<CompletableFuture<Void>> asked = new ArrayList<>();
+    for (String node : segment.members()) {
+      asked.add(
+          ask(node, entryId)
+              .thenAccept(
+                  answer -> {
+                    if (answer.entry() != null) {
+                      verdict.complete(Optional.of(answer.entry()));
+                    } else if (answer.knows() == Knows.NEVER_HAD_IT
+                        && stillPossible.decrementAndGet() < quorum) {
+                      verdict.complete(Optional.empty());
+                    } else if (answer.knows() != Knows.NO_ANSWER) {
+                      silent.remove(node);
+                    }
+                  }));
+    }
+    Futures.all(asked)
+        .completeOnTimeout(null, PATIENCE_MS, MILLISECONDS)
+        .thenRun(
+            () -> {
+              List<String> awaited = silent.stream().filter(n -> !isWrittenOff(n)).toList();
+              if (awaited.isEmpty()) {
+                verdict.complete(Optional.empty());
+              } else {
+                verdict.completeExceptionally(
+                    new LogException(
+                        "waiting for storage node %s, which may hold acknowledged entries"
+                            .formatted(String.join(" or ", awaited))));
+              }
+            });
+    return verdict;
+  }
+
+  private CompletableFuture<Void> copy(LedgerEntry entry) {
+    CompletableFuture<Void> durable = new CompletableFuture<>();
+    Set<String> lacking = ConcurrentHashMap.newKeySet();
+    lacking.addAll(segment.members());
+    List<CompletableFuture<Void>> sent = new ArrayList<>();
+    for (String node : segment.members()) {
+      sent.add(
+          bookies
+              .restore(node, entry)
+              .thenAccept(
+                  added -> {
+                    if (added == Added.SYNCED
+                        && lacking.remove(node)
+                        && segment.members().size() - lacking.size() >= quorum) {
+                      durable.complete(null);
+                    }
+                  }));
+    }
+    Futures.all(sent)
+        .thenRun(
+            () -> {
+              if (lacking.stream().allMatch(this::isWrittenOff)) {
+                durable.complete(null);
+              } else {
+                durable.completeExceptionally(
+                    new LogException(
+                        "waiting for storage node %s to take a copy of the last entries"
+                            .formatted(String.join(" or ", lacking))));
+              }
+            });
+    return durable;
+  }
+
+  private CompletableFuture<Answer> ask(String node, long entryId) {
+    return bookies
+        .fenceAndRead(node, segment.ledger(), entryId)
+        .thenApply(
+            answer -> {
+              if (answer.entry() != null) {
+                confirmed.accumulateAndGet(answer.entry().lastConfirmed(), Math::max);
+              }
+              return answer;
+            });
+  }
+
+  private boolean isWrittenOff(String node) {
+    return writeOffs.covers(node, segment.ledger());
+  }
+}

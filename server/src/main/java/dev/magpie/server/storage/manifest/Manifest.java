@@ -1,0 +1,126 @@
+package dev.magpie.server.storage.manifest;
+
+import dev.magpie.protocol.Json;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the metadata store knows of one log. The last segment is open, and the others closed.
+ *
+ * <p>Invariant: ledger ids rise along the list, and the last one's never falls.
+ *
+ * @param epoch of the writer that took the log last
+ * @param drainsHeeded no node whose drain has this number or a lower one may become a member
+ */
+public record Manifest(long epoch, List<Segment> segments, long drainsHeeded) {
+  static final Manifest EMPTY = new Manifest(0, List.of(), 0);
+
+  public Manifest {
+    segments = List.copyOf(segments);
+  }
+
+  static Manifest parse(byte[] bytes) {
+    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
+      return Json.read(in.readAllBytes(), Manifest.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Compressed, since a long retention makes thousands of segments. */
+  byte[] toBytes() {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(bytes)) {
+      out.write(Json.toBytes(this));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  public @Nullable Segment open() {
+    return segments.isEmpty() ? null : segments.get(segments.size() - 1);
+  }
+
+  /** The open segment's ledger, or -1. */
+  public long openLedger() {
+    Segment open = open();
+    return open == null ? -1 : open.ledger();
+  }
+
+  public long firstIndex() {
+    return segments.isEmpty() ? 0 : segments.get(0).first();
+  }
+
+  /** The place in the list of the segment with this index, or -1 if it is trimmed. */
+  public int placeOf(long index) {
+    int place = segments.size() - 1;
+    while (place >= 0 && segments.get(place).first() > index) {
+      place--;
+    }
+    return place;
+  }
+
+  /** The index at which the segment in this place ends; the open one has no end yet. */
+  public long endOf(int place) {
+    return place + 1 < segments.size() ? segments.get(place + 1).first() : Long.MAX_VALUE;
+  }
+
+  /**
+   * Picks this log's ledgers that it does not need and never will. By the invariant, a stale
+   * manifest is as safe to ask as the latest.
+   */
+  public LongPredicate garbage() {
+    Set<Long> listed = segments.stream().map(Segment::ledger).collect(Collectors.toSet());
+    return ledger -> ledger < openLedger() && !listed.contains(ledger);
+  }
+
+  /** Closes the open segment where the next begins, and drops it if that leaves it empty. */
+  public Manifest continuedBy(Segment next, long writersEpoch) {
+    List<Segment> list = new ArrayList<>(segments);
+    Segment open = open();
+    if (open != null && (next.ledger() <= open.ledger() || next.first() < open.first())) {
+      throw new IllegalArgumentException(next + " cannot follow " + open);
+    }
+    if (open != null && open.first() == next.first()) {
+      list.remove(list.size() - 1);
+    }
+    list.add(next);
+    return new Manifest(writersEpoch, list, drainsHeeded);
+  }
+
+  public Manifest trimmedBefore(long index) {
+    return new Manifest(
+        epoch, segments.subList(Math.max(0, placeOf(index)), segments.size()), drainsHeeded);
+  }
+
+  /** Changes a closed segment's members, unless somebody else has changed them. */
+  public Manifest withMembers(Segment segment, List<String> members) {
+    List<Segment> list = new ArrayList<>(segments);
+    int place = list.indexOf(segment);
+    if (place >= 0 && place < list.size() - 1) {
+      list.set(place, new Segment(segment.ledger(), segment.first(), members));
+    }
+    return new Manifest(epoch, list, drainsHeeded);
+  }
+
+  public int segmentsOn(String node) {
+    return (int) segments.stream().filter(segment -> segment.members().contains(node)).count();
+  }
+
+  public Manifest heeding(long drain) {
+    return new Manifest(epoch, segments, Math.max(drainsHeeded, drain));
+  }
+}

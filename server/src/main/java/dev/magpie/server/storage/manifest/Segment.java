@@ -1,0 +1,32 @@
+package dev.magpie.server.storage.manifest;
+
+import java.util.List;
+
+/**
+ * A stretch of a log, held in one ledger. It ends where the next segment begins; whatever the
+ * ledger holds beyond that is not part of the log.
+ *
+ * <p>The ledger's entry 0 is a marker, which is durable before the segment is recorded. So a
+ * segment that was never written to can be told from one whose copies are all gone.
+ *
+ * @param first the log index of the ledger's entry 1
+ * @param members the nodes that should hold it
+ */
+public record Segment(long ledger, long first, List<String> members) {
+  public Segment {
+    members = List.copyOf(members);
+  }
+
+  /** How many of a ledger's members must have an entry before it is acknowledged. */
+  public static int quorumOf(int members) {
+    return Math.min(2, members);
+  }
+
+  public long entryOf(long index) {
+    return index - first + 1;
+  }
+
+  public long indexOf(long entry) {
+    return first + entry - 1;
+  }
+}

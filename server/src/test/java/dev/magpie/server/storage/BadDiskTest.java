@@ -1,0 +1,280 @@
+package dev.magpie.server.storage;
+
+import static dev.magpie.server.storage.StorageCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.server.Folders;
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.storage.StorageCluster.Client;
+import dev.magpie.server.storage.StorageCluster.Node;
+import dev.magpie.server.storage.bookie.Disk;
+import dev.magpie.server.storage.manifest.WriteOffs;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.LedgerHandle;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BadDiskTest extends StorageFixture {
+  private final Written written = new Written(LOG, 20_000);
+
+  /** The story of the next test, on BookKeeper as it comes. */
+  @Test
+  void stockBookKeeperLosesAcknowledgedEntriesToAnOldDisk() throws Exception {
+    BookKeeper.DigestType digest = BookKeeper.DigestType.CRC32C;
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      stock.start("a", "b", "c");
+      long ledger;
+      try (BookKeeper client = stock.client()) {
+        LedgerHandle writer = client.createLedger(3, 3, 2, digest, new byte[0]);
+        ledger = writer.getId();
+        for (int i = 0; i < 10; i++) {
+          writer.addEntry(new byte[100]);
+        }
+        stock.stop("a");
+        Folders.copy(stock.diskOf("a"), folder.resolve("old"));
+        stock.start("a");
+        stock.stop("c");
+        for (int i = 0; i < 10; i++) {
+          writer.addEntry(new byte[100]);
+        }
+      }
+      stock.stop("a", "b");
+      Disk.delete(stock.diskOf("a"));
+      Folders.copy(folder.resolve("old"), stock.diskOf("a"));
+      stock.start("a", "c");
+
+      try (BookKeeper client = stock.client()) {
+        long kept = client.openLedger(ledger, digest, new byte[0]).getLastAddConfirmed() + 1;
+        assertThat(kept).as("what is left of 20 acknowledged entries").isEqualTo(10);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "wiped", "damaged"})
+  void losesNothingToSuchADisk(String fault) throws Exception {
+    leaveTheLastEntriesOnOneAbsentNode(fault);
+
+    Client next = cluster.client();
+    assertThatThrownBy(next.store.takeOver(LOG, 2)::join)
+        .hasMessageContaining("waiting for storage node b,");
+    assertThat(next.store.waitingFor()).singleElement().asString().contains("storage node b");
+    assertThat(cluster.node("a").storage().shortSegments()).isPositive();
+
+    cluster.start("b");
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(20);
+    assertThat(next.store.waitingFor()).isEmpty();
+    for (String node : List.of("a", "c")) {
+      cluster.node(node).awaitRepair();
+      checkHeldBy(node, written);
+    }
+  }
+
+  @Test
+  void anOperatorCanGiveUpOnTheNodeThatIsAwaited() throws Exception {
+    leaveTheLastEntriesOnOneAbsentNode("old");
+    Client next = cluster.client();
+    assertThatThrownBy(next.store.declareLost("x")::join).hasMessageContaining("no storage node");
+    next.store.declareLost("b").join();
+    // The open segment is gone from all three, and that takes giving up on all three.
+    assertThatThrownBy(next.store.takeOver(LOG, 2)::join).hasMessageContaining("every copy");
+    next.store.declareLost("a").join();
+    next.store.declareLost("c").join();
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(10);
+
+    cluster.start("b");
+    WriteOffs writeOffs = new WriteOffs(next.documents);
+    await(() -> Stream.of("a", "b", "c").noneMatch(writeOffs.read().join()::isGone));
+    Written later = new Written("later", 100);
+    later.append(next.takeOver("later", 1), 5);
+    next.close();
+    cluster.stop("a", "b", "c");
+    cluster.start("a", "c");
+    assertThatThrownBy(cluster.client().store.takeOver("later", 2)::join)
+        .hasMessageContaining("waiting for storage node b");
+  }
+
+  @Test
+  void givingUpOnANodeLosesNothingThatTheOthersHave() throws Exception {
+    cluster.start("a", "b", "c");
+    Client first = cluster.client();
+    written.append(writeToThree(first, 1), 50);
+    first.close();
+    cluster.stop("a", "b", "c");
+    cluster.start("a", "c");
+
+    Client next = cluster.client();
+    assertThatThrownBy(next.store.takeOver(LOG, 2)::join).hasMessageContaining("storage node b");
+    next.store.declareLost("b").join();
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(50);
+    written.check(next.store, 0);
+  }
+
+  @Test
+  void aNodeThatWasGivenUpWhileAliveTakesNoMoreOfTheOpenLedger() throws Exception {
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    LogWriter writer = writeToThree(client, 1);
+    written.append(writer, 10);
+    client.store.declareLost("a").join();
+
+    WriteOffs writeOffs = new WriteOffs(client.documents);
+    await(() -> !writeOffs.read().join().covers("a", client.manifest(LOG).openLedger()));
+    written.append(writer, 10);
+    written.check(client.store, 0);
+  }
+
+  @Test
+  void aWipedMemberOfALiveLedgerIsNotBelieved() throws Exception {
+    cluster.start("a", "b", "c");
+    Client first = cluster.client();
+    LogWriter writer = writeToThree(first, 1);
+    written.append(writer, 10);
+    first.documents.out = true;
+    first.to("c").pause();
+    written.append(writer, 10);
+    cluster.stop("a");
+    cluster.node("a").wipe();
+    cluster.start("a");
+
+    Client next = cluster.client();
+    next.to("b").pause();
+    assertThatThrownBy(next.store.takeOver(LOG, 2)::join).hasMessageContaining("storage node b");
+    next.to("b").resume();
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(20);
+    written.check(next.store, 0);
+  }
+
+  @Test
+  void saysSoWhenEveryCopyIsGone() throws Exception {
+    cluster.start("a", "b", "c");
+    Client first = cluster.client();
+    written.append(writeToThree(first, 1), 10);
+    written.append(first.takeOver(LOG, 2), 10);
+    first.close();
+    cluster.stop("a", "b", "c");
+    for (String node : List.of("a", "b", "c")) {
+      cluster.node(node).wipe();
+    }
+    cluster.start("a", "b", "c");
+
+    Client next = cluster.client();
+    assertThatThrownBy(next.store.takeOver(LOG, 3)::join)
+        .hasMessageContaining("every copy of the entries from 10 on is lost");
+    assertThatThrownBy(next.store.read(LOG, 0, 5)::join)
+        .hasMessageContaining("every copy of entry 0 is lost");
+    await(() -> cluster.node("a").storage().waitingFor().toString().contains("every copy"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".log", ".sst", "locations/.*sst", "CURRENT", "lastMark", ".txn", ""})
+  void repairsADiskOnWhichTheseFilesAreDamaged(String ending) throws Exception {
+    cluster.segmentBytes(1 << 20);
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    LogWriter writer = writeToThree(client, 1);
+    written.append(writer, 300);
+    cluster.stop("a");
+    cluster.start("a");
+    cluster.node("a").awaitRepair();
+    cluster.stop("a");
+    damage(cluster.node("a"), ending);
+
+    cluster.start("a");
+    cluster.node("a").awaitRepair();
+    checkHeldBy("a", written);
+    await(() -> !Files.exists(cluster.node("a").disk.resolve("cluster-test/damaged")));
+  }
+
+  @Test
+  void findsAndRepairsDamageWhileItRuns() throws Exception {
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    written.append(writeToThree(client, 1), 100);
+    client.takeOver(LOG, 2);
+    Node node = cluster.node("a");
+    await(() -> bytesInEntryLogs(node) > 1_800_000);
+    long before = bytesInEntryLogs(node);
+    damage(node, "0.log");
+
+    await(() -> bytesInEntryLogs(node) > before + 100_000);
+    written.check(client.store, 0);
+    node.awaitRepair();
+    checkHeldBy("a", written);
+  }
+
+  @Test
+  void anotherMachineTakesOnTheCopiesOfOneThatStaysAway() throws Exception {
+    cluster.replaceAfter = Duration.ofSeconds(2);
+    cluster.add("a", "b", "c", "d");
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    LogWriter writer = writeToThree(client, 1);
+    written.append(writer, 100);
+    cluster.start("d");
+    cluster.stop("a");
+
+    await(() -> client.manifest(LOG).segments().stream().noneMatch(s -> s.members().contains("a")));
+    await(() -> writer.copies() == 3);
+    checkHeldBy("d", written);
+  }
+
+  @Test
+  void refusesTheDiskOfAnotherCluster() throws Exception {
+    cluster.add("a");
+    Path foreign = Files.createDirectories(cluster.node("a").disk.resolve("cluster-other"));
+    assertThatThrownBy(cluster.node("a")::start).hasMessageContaining("another cluster");
+    assertThat(foreign).exists();
+  }
+
+  /** Entries 10 to 19 go to a and b alone. Then a loses them, and only a and c return. */
+  private void leaveTheLastEntriesOnOneAbsentNode(String fault) throws Exception {
+    cluster.start("a", "b", "c");
+    Node a = cluster.node("a");
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      cluster.stop("a");
+      a.snapshot();
+      cluster.stop("c");
+      cluster.start("a");
+      written.append(writer, 10);
+    }
+    cluster.stop("a", "b");
+    switch (fault) {
+      case "old" -> a.rollBack();
+      case "wiped" -> a.wipe();
+      default -> damage(a, ".log");
+    }
+    cluster.start("a", "c");
+  }
+
+  private static long bytesInEntryLogs(Node node) {
+    return node.files("0.log").stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  /** Overwrites a few bytes in every 10 KB. */
+  private static void damage(Node node, String ending) throws IOException {
+    Random random = new Random(1);
+    List<Path> files = node.files(ending).stream().filter(Files::isRegularFile).toList();
+    assertThat(files).isNotEmpty();
+    for (Path path : files) {
+      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+        for (long at = 0; at < file.length(); at += 10_000) {
+          file.seek(at + random.nextLong(Math.min(10_000, file.length() - at)));
+          file.writeLong(random.nextLong());
+        }
+      }
+    }
+  }
+}

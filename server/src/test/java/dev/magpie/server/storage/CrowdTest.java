@@ -1,0 +1,50 @@
+package dev.magpie.server.storage;
+
+import static dev.magpie.server.storage.StorageCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.server.cluster.Crowd;
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.storage.StorageCluster.Client;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** Storage in a cluster that is too large for every node to probe every bookie. */
+class CrowdTest extends StorageFixture {
+  private final Written written = new Written(LOG, 2000);
+
+  @Test
+  void aWriterIsConnectedToItsMembersAloneAndOneThatBreaksButStaysPresentIsReplaced()
+      throws Exception {
+    cluster.bystanders = Crowd.SMALL;
+    cluster.replaceAfter = Duration.ofSeconds(1);
+    cluster.start("a", "b", "c", "d", "e");
+    Client idle = cluster.client();
+    Client client = cluster.client();
+    LogWriter writer = writeToThree(client, 1);
+    written.append(writer, 100);
+    List<String> first = membersOf(client);
+    assertThat(connected(idle)).isEmpty();
+    await(() -> connected(client).equals(first));
+
+    String broken = first.get(0);
+    cluster.stop(broken);
+    written.append(writer, 100);
+    await(() -> client.manifest(LOG).segmentsOn(broken) == 0);
+    written.check(client.store, 0);
+    await(() -> connected(client).equals(membersOf(client)));
+  }
+
+  private static List<String> membersOf(Client client) {
+    return Objects.requireNonNull(client.manifest(LOG).open()).members().stream().sorted().toList();
+  }
+
+  private static List<String> connected(Client client) {
+    return client.links.keySet().stream()
+        .filter(node -> client.to(node).isInUse())
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.magpie.server.storage;
+
+import static dev.magpie.server.storage.StorageCluster.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.storage.manifest.Manifest;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.junit.jupiter.api.Test;
+
+class ExternalBookKeeperTest extends StorageFixture {
+  private final Written written = new Written(LOG, 20_000);
+
+  @Test
+  void writesLedgersThatAnyClientCanReadAndLeavesNoneBehind() throws Exception {
+    cluster.segmentBytes(1 << 20);
+    Documents documents = cluster.metadata.documents();
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      stock.start("a", "b", "c");
+      try (LedgerLogStore one =
+              LedgerLogStore.external(stock.uri, "c", documents, cluster.settings);
+          LedgerLogStore two =
+              LedgerLogStore.external(stock.uri, "c", documents, cluster.settings);
+          BookKeeper other = stock.client()) {
+        long foreign = other.createLedger(BookKeeper.DigestType.CRC32C, new byte[0]).getId();
+        LogWriter old = StorageCluster.takeOver(one, LOG, 1);
+        while (manifestIn(one).segments().size() < 3) {
+          written.append(old, 16);
+        }
+        long first = manifestIn(one).segments().get(0).ledger();
+        await(() -> other.isClosed(first));
+        byte[] seenByOther =
+            other
+                .openLedger(first, BookKeeper.DigestType.CRC32C, "magpie".getBytes(UTF_8))
+                .readEntries(1, 1)
+                .nextElement()
+                .getEntry();
+        assertThat(seenByOther).isEqualTo(two.read(LOG, 0, 1).join().get(0));
+
+        stock.stop("a");
+        written.append(old, 10);
+        LogWriter next = StorageCluster.takeOver(two, LOG, 2);
+        assertThat(next.start()).isEqualTo(written.end());
+        assertThatThrownBy(written.append(old)::join).hasMessageContaining("was taken over");
+        written.append(next, 10);
+        written.check(one, 0);
+
+        two.trim(LOG, written.end()).join();
+        await(() -> ledgersIn(other).equals(Set.of(foreign, manifestIn(two).openLedger())));
+      }
+    }
+  }
+
+  private static Manifest manifestIn(LedgerLogStore store) {
+    return store.manifests().readLatest(LOG).join().manifest();
+  }
+
+  private static Set<Long> ledgersIn(BookKeeper client) throws IOException {
+    Set<Long> ledgers = new HashSet<>();
+    LedgerManager.LedgerRangeIterator ranges = client.getLedgerManager().getLedgerRanges(5000);
+    while (ranges.hasNext()) {
+      ledgers.addAll(ranges.next().getLedgers());
+    }
+    return ledgers;
+  }
+}

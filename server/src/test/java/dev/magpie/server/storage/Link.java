@@ -1,0 +1,112 @@
+package dev.magpie.server.storage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A TCP relay on loopback that can stop passing bytes, as if its far end were paused. */
+final class Link implements AutoCloseable {
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> doomed = ConcurrentHashMap.newKeySet();
+  private volatile int port;
+  private volatile CompletableFuture<Void> flowing = completedFuture(null);
+
+  Link(int port) throws IOException {
+    this.port = port;
+    spawn(this::accept);
+  }
+
+  String address() {
+    return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  void pause() {
+    flowing = new CompletableFuture<>();
+  }
+
+  /** As after a power cut at the far end: each present connection breaks when it is next used. */
+  void breakOnNextUse() {
+    doomed.addAll(sockets);
+  }
+
+  boolean isInUse() {
+    return !sockets.isEmpty();
+  }
+
+  void resume() {
+    flowing.complete(null);
+  }
+
+  /** Breaks the connections, losing what they held, and leads new ones to this port. */
+  void reset(int newPort) {
+    port = newPort;
+    sockets.forEach(this::drop);
+    resume();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    reset(port);
+  }
+
+  private void accept() {
+    while (!listener.isClosed()) {
+      Socket near = null;
+      try {
+        near = listener.accept();
+        relay(near, new Socket(InetAddress.getLoopbackAddress(), port));
+      } catch (IOException e) {
+        if (near != null) {
+          drop(near);
+        }
+      }
+    }
+  }
+
+  private void relay(Socket near, Socket far) {
+    sockets.addAll(List.of(near, far));
+    spawn(() -> pump(near, far));
+    spawn(() -> pump(far, near));
+  }
+
+  private void pump(Socket from, Socket to) {
+    byte[] buffer = new byte[1 << 16];
+    try {
+      to.setTcpNoDelay(true);
+      for (int n; (n = from.getInputStream().read(buffer)) > 0 && !doomed.remove(from); ) {
+        flowing.join();
+        to.getOutputStream().write(buffer, 0, n);
+      }
+    } catch (IOException e) {
+      // One end has gone, and the other follows.
+    } finally {
+      drop(from);
+      drop(to);
+    }
+  }
+
+  private void drop(Socket socket) {
+    sockets.remove(socket);
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void spawn(Runnable work) {
+    Thread thread = new Thread(work, "link");
+    thread.setDaemon(true);
+    thread.start();
+  }
+}

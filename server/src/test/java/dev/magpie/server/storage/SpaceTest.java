@@ -1,0 +1,158 @@
+package dev.magpie.server.storage;
+
+import static dev.magpie.server.storage.StorageCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.storage.StorageCluster.Client;
+import dev.magpie.server.storage.StorageCluster.Node;
+import dev.magpie.server.storage.bookie.Disk;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+class SpaceTest extends StorageFixture {
+  private static final int MB = 1 << 20;
+  private static final List<String> NODES = List.of("a", "b", "c");
+
+  private final Written written = new Written(LOG, 50_000);
+
+  @Test
+  void theReserveSuitsSmallAndLargeDisks() {
+    assertThat(Disk.reserveOf(60L * MB)).isEqualTo(20L * MB);
+    assertThat(Disk.reserveOf(200L * MB)).isEqualTo(64L * MB);
+    assertThat(Disk.reserveOf(8000L * MB)).isEqualTo(800L * MB);
+    assertThat(Disk.reserveOf(1L << 40)).isEqualTo(2048L * MB);
+  }
+
+  @Test
+  void aTrimGivesSpaceBackThoughAnotherLogSharesTheFiles() throws Exception {
+    cluster.segmentBytes(4 * MB);
+    cluster.add("a", "b", "c");
+    NODES.forEach(node -> cluster.node(node).maxStoredBytes = 64 * MB);
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    LogWriter writer = writeToThree(client, 1);
+    Written results = new Written("results", 1000);
+    LogWriter resultsWriter = client.takeOver("results", 1);
+    while (writer.hasRoom()) {
+      written.append(writer, 4);
+      results.append(resultsWriter, 1);
+      Thread.sleep(5);
+    }
+    results.append(resultsWriter, 10);
+    await(() -> cluster.node("a").storage().storedBytes() > 50 * MB);
+
+    client.store.trim(LOG, 0).join();
+    assertThat(client.store.firstIndex(LOG).join()).isZero();
+    written.append(client.takeOver(LOG, 2), 10);
+    long before = written.end() - 5;
+    client.store.trim(LOG, before).join();
+    long trimmedAt = System.nanoTime();
+    assertThat(client.store.firstIndex(LOG).join()).isBetween(before - 5, before);
+    assertThatThrownBy(client.store.read(LOG, 0, 1)::join).hasMessageContaining("trimmed");
+    for (String node : NODES) {
+      await(() -> cluster.node(node).storage().storedBytes() < 8 * MB);
+    }
+    System.out.printf("space came back %d ms after the trim%n", Futures.millisSince(trimmedAt));
+    await(resultsWriter::hasRoom);
+    written.check(client.store, before);
+    results.check(client.store, 0);
+  }
+
+  @Test
+  void oneFullNodeLeavesTwoCopies() throws Exception {
+    cluster.add("a", "b", "c");
+    cluster.node("a").maxStoredBytes = 10 * MB;
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    LogWriter writer = writeToThree(client, 1);
+    written.append(writer, 400);
+    await(() -> writer.copies() == 2);
+
+    written.append(writer, 400);
+    assertThat(writer.hasRoom()).isTrue();
+    assertThat(cluster.node("a").storage().waitingFor()).anyMatch(s -> s.contains("no room"));
+    written.check(client.store, 0);
+  }
+
+  /** Something else fills each disk to the last byte, while entries are on their way to it. */
+  @Test
+  void trulyFullDisksLoseNothingAndRecover() throws Exception {
+    cluster.segmentBytes(4 * MB);
+    cluster.add("a", "b", "c");
+    List<Node> nodes = NODES.stream().map(cluster::node).toList();
+    try {
+      for (Node node : nodes) {
+        Files.createDirectories(node.disk);
+        assumeTrue(
+            run("mount", "-t", "tmpfs", "-o", "size=200m", "small", node.disk.toString()),
+            "needs the right to mount a small file system");
+      }
+      cluster.start("a", "b", "c");
+      Client client = cluster.client();
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 200);
+
+      AtomicBoolean filling = new AtomicBoolean(true);
+      List<Thread> fillers =
+          nodes.stream()
+              .map(n -> new Thread(() -> fill(n.disk.resolve("filler"), filling)))
+              .toList();
+      fillers.forEach(Thread::start);
+      try {
+        assertThatThrownBy(() -> written.append(writer, 100_000)).hasMessageContaining("waiting");
+      } finally {
+        filling.set(false);
+      }
+      for (int i = 0; i < nodes.size(); i++) {
+        fillers.get(i).join();
+        Files.delete(nodes.get(i).disk.resolve("filler"));
+      }
+
+      LogWriter next = writeToThree(client, 2);
+      assertThat(next.start()).isGreaterThanOrEqualTo(written.end());
+      await(next::hasRoom);
+      written.append(next, 10);
+      cluster.stop("a", "b", "c");
+      cluster.start("a", "b", "c");
+      written.check(client.store, 0);
+    } finally {
+      cluster.stop("a", "b", "c");
+      for (Node node : nodes) {
+        run("umount", "--lazy", node.disk.toString());
+      }
+    }
+  }
+
+  private static void fill(Path file, AtomicBoolean filling) {
+    byte[] block = new byte[1 << 16];
+    while (filling.get()) {
+      try (OutputStream out =
+          Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+        while (filling.get()) {
+          out.write(block);
+        }
+      } catch (IOException full) {
+        LockSupport.parkNanos(5_000_000);
+      }
+    }
+  }
+
+  private static boolean run(String... command) throws InterruptedException {
+    try {
+      return new ProcessBuilder(command).start().waitFor() == 0;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package dev.magpie.server.storage.bookie;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.server.storage.StorageCluster;
+import dev.magpie.server.storage.fleet.Addressee;
+import dev.magpie.server.storage.fleet.LedgerEntry;
+import io.netty.buffer.Unpooled;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class FailedFlushTest {
+  private static final long LEDGER = 100_000;
+  private static final Addressee SELF = new Addressee(StorageCluster.ID, "a");
+
+  /** The journal takes the entry, but the file that it should move to cannot be made. */
+  @Test
+  @Timeout(60)
+  void anAcknowledgedEntryOutlivesAFlushThatFailed(@TempDir Path folder) throws Exception {
+    StorageSettings settings = new StorageSettings(folder, "127.0.0.1", 1, 1 << 30, Duration.ZERO);
+    LedgerEntry entry = LedgerEntry.of(LEDGER, 0, -1, 100, new byte[100]);
+    try (Disk disk = new Disk(folder, "test", settings.maxStoredBytes())) {
+      try (BookieRun run = new BookieRun(disk.store(), settings, disk, SELF)) {
+        run.bookie().trustFrom(LEDGER);
+        Path obstacle = Files.createDirectory(disk.store().resolve("ledgers/current/lastId"));
+        CompletableFuture<Integer> synced = new CompletableFuture<>();
+        WriteCallback callback = (code, ledger, id, bookie, context) -> synced.complete(code);
+        run.bookie().addEntry(entry.writeTo(Unpooled.buffer()), false, callback, this, SELF.key(0));
+        assertThat(synced.get()).isZero();
+        // Long enough for the flush that fails, and for a checkpoint after it.
+        Thread.sleep(2000);
+        Files.delete(obstacle);
+      }
+      try (BookieRun run = new BookieRun(disk.store(), settings, disk, SELF)) {
+        assertThat(run.bookie().check(LEDGER, 0)).isEqualTo(entry.size());
+      }
+    }
+  }
+}
