@@ -11,17 +11,23 @@ import java.lang.management.ManagementFactory;
  * @param idleMs how long nothing may happen on a connection
  * @param keepAliveMs the longest silence on the event stream
  */
-record Limits(
+public record Limits(
     int connections,
     int replays,
     long bufferBytes,
     long patienceMs,
     long idleMs,
     long keepAliveMs) {
+  /** Of an HTTP request, both as sent and after inflating. */
+  public static final int MAX_BODY_BYTES = 16 << 20;
+
+  /** The unanswered batches of one binary connection. */
+  public static final int MAX_IN_FLIGHT = 256;
+
   private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
   private static final int HEAP_BYTES_PER_REPLAY = 16 << 20;
 
-  static Limits forThisProcess() {
+  public static Limits forThisProcess() {
     long heap = Runtime.getRuntime().maxMemory();
     long connections = Math.min(100_000, heap / HEAP_BYTES_PER_CONNECTION);
     if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
@@ -29,7 +35,7 @@ record Limits(
       long descriptors = unix.getMaxFileDescriptorCount();
       connections = Math.min(connections, Math.max(descriptors / 2, descriptors - 2048));
     }
-    long bufferBytes = Math.max(heap / 8, 2L * Request.MAX_BODY_BYTES);
+    long bufferBytes = Math.max(heap / 8, 2L * MAX_BODY_BYTES);
     int replays = (int) Math.max(16, Math.min(64, heap / HEAP_BYTES_PER_REPLAY));
     return new Limits((int) connections, replays, bufferBytes, 60_000, 300_000, 5_000);
   }

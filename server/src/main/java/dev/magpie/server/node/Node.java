@@ -2,7 +2,7 @@ package dev.magpie.server.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.magpie.server.Context;
-import dev.magpie.server.api.ApiServer;
+import dev.magpie.server.api.port.ApiServer;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;

@@ -93,8 +93,8 @@ class BinaryTest extends ServedApi {
     ByteArrayOutputStream all = new ByteArrayOutputStream();
     LongStream.range(0, 1000).forEach(i -> all.writeBytes(frame(batch(i, 1))));
     say(socket, all.toByteArray());
-    await(() -> backend.received.size() >= BinarySession.MAX_IN_FLIGHT);
-    assertThat(settled(backend.received::size)).isLessThan(2 * BinarySession.MAX_IN_FLIGHT);
+    await(() -> backend.received.size() >= Limits.MAX_IN_FLIGHT);
+    assertThat(settled(backend.received::size)).isLessThan(2 * Limits.MAX_IN_FLIGHT);
     slow.complete(ONE);
     List<Long> answered = new ArrayList<>();
     while (answered.size() < 1000) {

@@ -70,7 +70,7 @@ class HttpTest extends ServedApi {
 
   @Test
   void tooManyBytesAreRefusedHoweverTheyCome() throws Exception {
-    String padded = batchJson(0, 1) + " ".repeat(Request.MAX_BODY_BYTES);
+    String padded = batchJson(0, 1) + " ".repeat(Limits.MAX_BODY_BYTES);
     problem(413, call("POST", "/v1/events", padded));
     problem(413, send(chunked(padded.getBytes(UTF_8))));
     problem(413, send(gzipped(padded.getBytes(UTF_8))));

@@ -2,6 +2,7 @@ package dev.magpie.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.server.api.routes.Routes;
 import io.swagger.v3.oas.models.Operation;
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import io.swagger.v3.parser.core.models.ParseOptions;

@@ -224,7 +224,7 @@ class SecuredApiTest extends ServedApi {
   void aCompressionBombIsRefused() throws Exception {
     ByteArrayOutputStream bomb = new ByteArrayOutputStream();
     try (GZIPOutputStream zeros = new GZIPOutputStream(bomb)) {
-      zeros.write(new byte[4 * Request.MAX_BODY_BYTES]);
+      zeros.write(new byte[4 * Limits.MAX_BODY_BYTES]);
     }
     for (String path : List.of("/v1/events", "/v1/traces")) {
       Socket socket =

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.FreePorts;
+import dev.magpie.server.api.port.ApiServer;
 import dev.magpie.server.runtime.EventLoops;
 import dev.magpie.server.security.ApiSecurity;
 import java.io.IOException;

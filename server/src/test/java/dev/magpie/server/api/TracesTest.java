@@ -209,7 +209,7 @@ class TracesTest extends ServedApi {
 
   @Test
   void refusalsHaveTheFormThatExportersRead() throws Exception {
-    byte[] bomb = gzip(new byte[Request.MAX_BODY_BYTES + 1]);
+    byte[] bomb = gzip(new byte[Limits.MAX_BODY_BYTES + 1]);
     Span.Builder tiny = Span.newBuilder().setKind(Span.SpanKind.SPAN_KIND_SERVER);
     byte[] crowd =
         export(

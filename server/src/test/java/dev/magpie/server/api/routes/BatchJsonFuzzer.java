@@ -1,4 +1,4 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +7,7 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.http.Problems;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,10 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.port;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Budget;
+import dev.magpie.server.api.Limits;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.Lobby;
 import dev.magpie.server.security.Scope;

@@ -1,10 +1,15 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
+import dev.magpie.server.api.Backend;
+import dev.magpie.server.api.Budget;
+import dev.magpie.server.api.http.Request;
+import dev.magpie.server.api.http.Response;
+import dev.magpie.server.api.http.StreamedBody;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -16,7 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /** The body of a replay: one group after another, each in its log's order. */
-final class ReplayFeed implements Feed {
+final class ReplayBody implements StreamedBody {
   private static final int PIECE_BYTES = 128 << 10;
 
   private final Executor workers;
@@ -28,7 +33,7 @@ final class ReplayFeed implements Feed {
   private boolean ended;
   private volatile boolean closed;
 
-  private ReplayFeed(Executor workers, Budget replays, ReplayFormat format) {
+  private ReplayBody(Executor workers, Budget replays, ReplayFormat format) {
     this.workers = workers;
     this.replays = replays;
     this.format = format;
@@ -39,7 +44,7 @@ final class ReplayFeed implements Feed {
       Request request, Backend backend, Executor workers, Budget replays) {
     Request.Range range = request.range();
     Layout layout = backend.layout();
-    ReplayFeed feed = new ReplayFeed(workers, replays, formatOf(request, layout));
+    ReplayBody feed = new ReplayBody(workers, replays, formatOf(request, layout));
     List<Integer> groups = groupsOf(request, layout);
     if (!replays.tryTake(1)) {
       throw Refusal.overloaded("this node is serving too many replays");

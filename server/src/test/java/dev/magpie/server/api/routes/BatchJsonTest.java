@@ -1,4 +1,4 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;

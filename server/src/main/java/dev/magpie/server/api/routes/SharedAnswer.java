@@ -1,8 +1,9 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.magpie.server.api.http.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;

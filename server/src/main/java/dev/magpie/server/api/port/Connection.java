@@ -1,7 +1,9 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.port;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.magpie.server.api.Budget;
+import dev.magpie.server.api.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -34,7 +36,7 @@ final class Connection extends ChannelDuplexHandler {
   private final Gate gate;
   private final Limits limits;
   private final Budget unreadAnswers;
-  private final Refusals refusals;
+  private final RefusalCounts refusals;
   private final Queue<ByteBuf> backlog = new ArrayDeque<>(2);
   private boolean held;
   private boolean feeding;
@@ -52,7 +54,7 @@ final class Connection extends ChannelDuplexHandler {
       Limits limits,
       Budget unreadAnswers,
       Budget strangersAnswers,
-      Refusals refusals) {
+      RefusalCounts refusals) {
     this.refusals = refusals;
     this.channel = channel;
     this.gate = gate;
@@ -65,7 +67,7 @@ final class Connection extends ChannelDuplexHandler {
     return channel;
   }
 
-  Refusals refusals() {
+  RefusalCounts refusals() {
     return refusals;
   }
 

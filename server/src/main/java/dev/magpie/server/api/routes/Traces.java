@@ -1,4 +1,4 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -6,6 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Backend;
+import dev.magpie.server.api.http.Problems;
+import dev.magpie.server.api.http.Request;
+import dev.magpie.server.api.http.Response;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -15,7 +19,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** OpenTelemetry's OTLP/HTTP, for traces. */
-record Traces(Backend backend, Parsers parsers) {
+public record Traces(Backend backend, Parsers parsers) {
   static final String PATH = "/v1/traces";
 
   private static final Pattern TARGET = Pattern.compile("(https?://[^/]*)?" + PATH + "(\\?.*)?");
@@ -62,7 +66,7 @@ record Traces(Backend backend, Parsers parsers) {
   }
 
   /** An exporter is told of any problem in OTLP's form. Other answers stay as they are. */
-  static Response forExporter(HttpRequest head, Response response) {
+  public static Response forExporter(HttpRequest head, Response response) {
     if (!Problems.TYPE.equals(response.headers().get("Content-Type"))
         || !TARGET.matcher(head.uri()).matches()) {
       return response;

@@ -1,4 +1,4 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.port;
 
 import dev.magpie.server.metrics.Page;
 import java.util.List;
@@ -7,11 +7,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Counts what the port turns down, in either protocol. Thread-safe. */
-final class Refusals {
+final class RefusalCounts {
   private final Map<Integer, LongAdder> requests = new ConcurrentHashMap<>();
   private final LongAdder connections = new LongAdder();
 
-  Refusals() {
+  RefusalCounts() {
     // Prometheus sees no rise in a series that begins with it.
     List.of(400, 401, 403, 404, 409, 413, 429, 503)
         .forEach(status -> requests.put(status, new LongAdder()));

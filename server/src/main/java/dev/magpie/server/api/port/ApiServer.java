@@ -1,8 +1,13 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.port;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Frames;
+import dev.magpie.server.api.Backend;
+import dev.magpie.server.api.Budget;
+import dev.magpie.server.api.Limits;
+import dev.magpie.server.api.http.Problems;
+import dev.magpie.server.api.routes.Routes;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.runtime.EventLoops;
 import dev.magpie.server.security.ApiSecurity;
@@ -34,7 +39,7 @@ public final class ApiServer implements AutoCloseable {
   private final Backend backend;
   private final Limits limits;
   private final Gate.Port port;
-  private final Refusals refusals = new Refusals();
+  private final RefusalCounts refusals = new RefusalCounts();
   private final Budget slots;
   private final Budget arrivingRequests;
   private final Budget unreadAnswers;
@@ -127,11 +132,11 @@ public final class ApiServer implements AutoCloseable {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf first = (ByteBuf) message;
-      Inflow inflow = new Inflow(arrivingRequests);
+      RequestBuffer buffer = new RequestBuffer(arrivingRequests);
       if (Frames.startsOpening(first.getByte(first.readerIndex()))) {
-        context.pipeline().addLast(new BinarySession(connection, backend, inflow));
+        context.pipeline().addLast(new BinarySession(connection, backend, buffer));
       } else {
-        HttpSession session = new HttpSession(connection, routes, inflow);
+        HttpSession session = new HttpSession(connection, routes, buffer);
         context.pipeline().addLast(new RequestDecoder(), session.encoder(), session);
       }
       context.fireChannelRead(first);

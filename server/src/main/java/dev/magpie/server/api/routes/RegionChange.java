@@ -1,4 +1,4 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;

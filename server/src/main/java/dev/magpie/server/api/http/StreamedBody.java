@@ -1,4 +1,4 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.http;
 
 import dev.magpie.protocol.Refusal;
 import java.util.concurrent.CompletableFuture;
@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
  * A long body, made piece by piece as its reader takes it. Nothing is sent before the first piece
  * is ready, so a failure up to then still gets its own status.
  */
-interface Feed {
+public interface StreamedBody {
   byte[] END = {};
 
   /** The next piece, which is empty only at the end. One call at a time. */

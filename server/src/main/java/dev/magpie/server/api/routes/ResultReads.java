@@ -1,4 +1,4 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -6,7 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Backend.Published;
+import dev.magpie.server.api.http.Request;
+import dev.magpie.server.api.http.Response;
+import dev.magpie.server.api.http.StreamedBody;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -17,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of published results. None says "not yet" or "latest" from a view that may lag. */
-final class Results {
+final class ResultReads {
   /** How many results a slow reader may keep in memory. */
   static final int PAGE = 8;
 
@@ -36,7 +40,7 @@ final class Results {
   private final long keepAliveMs;
   private volatile @Nullable Read lastSingle;
 
-  Results(Backend backend, long keepAliveMs) {
+  ResultReads(Backend backend, long keepAliveMs) {
     this.backend = backend;
     this.keepAliveMs = keepAliveMs;
   }
@@ -56,7 +60,7 @@ final class Results {
   CompletableFuture<Response> window(long window) {
     Published known = backend.known();
     if (known.first() <= window && window <= known.latest()) {
-      return single(window).thenApply(Results::immutable);
+      return single(window).thenApply(ResultReads::immutable);
     }
     return backend
         .published()
@@ -68,7 +72,7 @@ final class Results {
               if (window < published.first()) {
                 throw beforeFirst(window, published);
               }
-              return single(window).thenApply(Results::immutable);
+              return single(window).thenApply(ResultReads::immutable);
             });
   }
 
@@ -152,7 +156,7 @@ final class Results {
     return new Refusal(Refusal.NOT_FOUND, null, detail);
   }
 
-  private final class Lines implements Feed {
+  private final class Lines implements StreamedBody {
     private static final byte[] NEWLINE = {'\n'};
 
     private final long last;

@@ -1,4 +1,4 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.port;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -9,6 +9,9 @@ import dev.magpie.protocol.Frames;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Reply;
+import dev.magpie.server.api.Backend;
+import dev.magpie.server.api.Limits;
+import dev.magpie.server.api.http.Problems;
 import dev.magpie.server.security.Scope;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -19,13 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Speaks the protocol of {@link Frames} on one connection. A batch's bytes are copied once. */
 final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
-  static final int MAX_IN_FLIGHT = 256;
+
   private static final long HINT_PAUSE_NANOS = 1_000_000_000;
 
   private final Connection connection;
   private final Channel channel;
   private final Backend backend;
-  private final Inflow payload;
+  private final RequestBuffer payload;
 
   // The opening is read like a frame whose length is already known.
   private boolean opened;
@@ -38,7 +41,7 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   private long nextHintNanos = System.nanoTime();
   private @Nullable Refusal farewell;
 
-  BinarySession(Connection connection, Backend backend, Inflow payload) {
+  BinarySession(Connection connection, Backend backend, RequestBuffer payload) {
     this.connection = connection;
     this.channel = connection.channel();
     this.backend = backend;
@@ -119,7 +122,7 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
     } catch (RuntimeException failure) {
       saving = CompletableFuture.failedFuture(failure);
     }
-    connection.hold(++inFlight >= MAX_IN_FLIGHT);
+    connection.hold(++inFlight >= Limits.MAX_IN_FLIGHT);
     saving.whenCompleteAsync(
         (receipt, failure) -> answer(id, receipt, failure), channel.eventLoop());
   }
@@ -132,7 +135,7 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
             ? new Reply.Saved(id.sequence(), receipt, hint)
             : new Reply.Refused(id.sequence(), Problems.refusalOf(failure), hint));
     if (farewell == null) {
-      connection.hold(inFlight >= MAX_IN_FLIGHT);
+      connection.hold(inFlight >= Limits.MAX_IN_FLIGHT);
     } else {
       finishIfAllAnswered(farewell);
     }

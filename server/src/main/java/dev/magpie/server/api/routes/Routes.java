@@ -1,4 +1,4 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -7,6 +7,12 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Backend;
+import dev.magpie.server.api.Budget;
+import dev.magpie.server.api.Limits;
+import dev.magpie.server.api.http.Problems;
+import dev.magpie.server.api.http.Request;
+import dev.magpie.server.api.http.Response;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.security.Scope;
@@ -24,7 +30,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What each HTTP method and path does. */
-final class Routes {
+public final class Routes {
   /** Larger bodies are parsed by a worker, since the event loops also carry the nodes' pings. */
   private static final int INLINE_BYTES = 64 << 10;
 
@@ -46,12 +52,12 @@ final class Routes {
   private final Parsers parsers;
   private final List<Route> routes = new ArrayList<>();
 
-  Routes(Backend backend, Executor workers, Limits limits, Consumer<Page> port) {
+  public Routes(Backend backend, Executor workers, Limits limits, Consumer<Page> port) {
     this.backend = backend;
     this.workers = workers;
     parsers = new Parsers(limits);
-    Results results = new Results(backend, limits.keepAliveMs());
-    Ranges ranges = new Ranges(backend, workers);
+    ResultReads results = new ResultReads(backend, limits.keepAliveMs());
+    RangeReads ranges = new RangeReads(backend, workers);
     Budget replays = new Budget(limits.replays());
 
     add("POST", "/v1/events", (request, none) -> save(request));
@@ -65,11 +71,11 @@ final class Routes {
     add(
         "GET",
         "/v1/windows",
-        (request, none) -> results.range(Ranges.withoutCompleteOnly(request).range()));
+        (request, none) -> results.range(RangeReads.withoutCompleteOnly(request).range()));
     add(
         "GET",
         "/v1/stream",
-        (request, none) -> results.stream(Ranges.withoutCompleteOnly(request)));
+        (request, none) -> results.stream(RangeReads.withoutCompleteOnly(request)));
     add("GET", "/v1/rollup", (request, none) -> ranges.rollup(request));
     add("GET", "/v1/series", (request, none) -> ranges.series(request));
     add("GET", "/v1/merchants", ranges::merchant);
@@ -77,7 +83,7 @@ final class Routes {
     add(
         "GET",
         "/v1/replay",
-        (request, none) -> ReplayFeed.open(request, backend, workers, replays));
+        (request, none) -> ReplayBody.open(request, backend, workers, replays));
     SharedAnswer status = new SharedAnswer(() -> json(backend.status()), SURVEY_PAUSE_MS, workers);
     add("GET", "/v1/status", (request, none) -> status.get());
     Scrapes scrapes = new Scrapes(backend, workers, port);
@@ -93,7 +99,8 @@ final class Routes {
     add("PUT", "/v1/voters/*", this::replaceVoter);
     addPublic("/-/healthy", (request, none) -> text("healthy"));
     addPublic("/-/ready", (request, none) -> ready());
-    Response openApi = Response.of(200, Response.JSON, Dashboard.read("openapi.json"));
+    Response openApi =
+        Response.of(200, Response.JSON, Dashboard.read("/dev/magpie/server/api/openapi.json"));
     addPublic("/openapi.json", (request, none) -> completedFuture(openApi));
     Dashboard dashboard = new Dashboard();
     addPublic("/", (request, none) -> completedFuture(dashboard.page(request)));
@@ -112,7 +119,7 @@ final class Routes {
   }
 
   /** Null for what anyone may ask. Strangers are not even told that a path leads nowhere. */
-  @Nullable Scope scopeFor(Request request) {
+  public @Nullable Scope scopeFor(Request request) {
     String method = methodOf(request);
     for (Route route : routes) {
       if (route.method.equals(method) && route.path.matcher(request.path()).matches()) {
@@ -123,7 +130,7 @@ final class Routes {
   }
 
   /** Each route as its method, path and scope. */
-  List<String> list() {
+  public List<String> list() {
     return routes.stream()
         .map(
             route ->
@@ -147,7 +154,7 @@ final class Routes {
   }
 
   /** Throws, or fails its future with, whatever should become a problem document. */
-  CompletableFuture<Response> answer(Request request) {
+  public CompletableFuture<Response> answer(Request request) {
     String method = methodOf(request);
     if (!method.equals("GET") && isFromAnotherSite(request)) {
       // Any page that an operator visits can make the browser post to a node.

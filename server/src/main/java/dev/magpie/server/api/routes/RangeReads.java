@@ -1,4 +1,4 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.MerchantHistory;
@@ -8,6 +8,9 @@ import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.api.Backend;
+import dev.magpie.server.api.http.Request;
+import dev.magpie.server.api.http.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -15,14 +18,14 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The reads that span windows, and {@code complete_only}, which refuses an answer in part. */
-final class Ranges {
+final class RangeReads {
   private static final String COMPLETE_ONLY = "complete_only";
   private static final int INCOMPLETE = 409;
 
   private final Backend backend;
   private final Executor workers;
 
-  Ranges(Backend backend, Executor workers) {
+  RangeReads(Backend backend, Executor workers) {
     this.backend = backend;
     this.workers = workers;
   }

@@ -1,9 +1,10 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Limits;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;

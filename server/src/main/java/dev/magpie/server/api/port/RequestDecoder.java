@@ -1,4 +1,4 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.port;
 
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;

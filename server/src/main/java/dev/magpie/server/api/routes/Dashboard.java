@@ -1,8 +1,10 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.http.Request;
+import dev.magpie.server.api.http.Response;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,7 +46,7 @@ final class Dashboard {
   Dashboard() {
     Pattern.compile("\\s")
         .splitAsStream(OWN_FILES)
-        .forEach(name -> plain.put(name, read("dashboard/" + name)));
+        .forEach(name -> plain.put(name, read("/dev/magpie/server/api/dashboard/" + name)));
     CHART_FILES.forEach(name -> plain.put(name, read(CHARTS + name)));
     CRC32 checksum = new CRC32();
     plain.values().forEach(checksum::update);

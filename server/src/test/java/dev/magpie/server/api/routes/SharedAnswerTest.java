@@ -1,9 +1,10 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.http.Response;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;

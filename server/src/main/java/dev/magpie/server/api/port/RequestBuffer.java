@@ -1,6 +1,7 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.port;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Budget;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 
@@ -8,7 +9,7 @@ import java.util.Arrays;
  * Collects a connection's requests, one at a time. Memory follows the bytes that really came, so
  * announcing a large request claims nothing.
  */
-final class Inflow {
+final class RequestBuffer {
   /** Not charged, so that large requests cannot shut out ordinary ones. */
   private static final int FREE_BYTES = 16 << 10;
 
@@ -19,7 +20,7 @@ final class Inflow {
   private int size;
   private long charged;
 
-  Inflow(Budget budget) {
+  RequestBuffer(Budget budget) {
     this.budget = budget;
   }
 

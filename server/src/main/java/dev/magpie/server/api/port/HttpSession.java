@@ -1,8 +1,15 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.port;
 
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Limits;
+import dev.magpie.server.api.http.Problems;
+import dev.magpie.server.api.http.Request;
+import dev.magpie.server.api.http.Response;
+import dev.magpie.server.api.http.StreamedBody;
+import dev.magpie.server.api.routes.Routes;
+import dev.magpie.server.api.routes.Traces;
 import dev.magpie.server.security.Scope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -38,7 +45,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   private final Connection connection;
   private final Channel channel;
   private final Routes routes;
-  private final Inflow body;
+  private final RequestBuffer body;
   private final Queue<HttpObject> pipelined = new ArrayDeque<>(2);
 
   private HttpRequest head = NO_REQUEST;
@@ -48,10 +55,10 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   private boolean lastRequest;
 
   // The body that is being streamed, and whether it waits for the reader to catch up.
-  private @Nullable Feed feed;
+  private @Nullable StreamedBody feed;
   private boolean awaitingReader;
 
-  HttpSession(Connection connection, Routes routes, Inflow body) {
+  HttpSession(Connection connection, Routes routes, RequestBuffer body) {
     this.connection = connection;
     this.channel = connection.channel();
     this.routes = routes;
@@ -116,12 +123,12 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
     idle = false;
     lastRequest |= !HttpUtil.isKeepAlive(request);
     // Before any of the body is taken, so that strangers cannot use up the room for bodies.
-    Scope scope = routes.scopeFor(Request.of(request, Feed.END));
+    Scope scope = routes.scopeFor(Request.of(request, StreamedBody.END));
     if (scope != null) {
       connection.gate().admit(request.headers(), scope);
     }
-    long length = HttpUtil.getContentLength(request, (long) Request.MAX_BODY_BYTES);
-    if (length > Request.MAX_BODY_BYTES) {
+    long length = HttpUtil.getContentLength(request, (long) Limits.MAX_BODY_BYTES);
+    if (length > Limits.MAX_BODY_BYTES) {
       throw Request.tooLarge();
     }
     bodyLimit = scope == null ? 0 : (int) length;
@@ -161,7 +168,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
     answered();
   }
 
-  private void beginStream(Response response, Feed stream) {
+  private void beginStream(Response response, StreamedBody stream) {
     feed = stream;
     if (!channel.isActive()) {
       closeFeed();
@@ -180,7 +187,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
           HttpResponse start = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
           HttpUtil.setTransferEncodingChunked(start, chunked);
           channel.write(withHeaders(start, response));
-          sendPiece(head.method().equals(HttpMethod.HEAD) ? Feed.END : first);
+          sendPiece(head.method().equals(HttpMethod.HEAD) ? StreamedBody.END : first);
         });
   }
 
@@ -197,7 +204,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   }
 
   private void continueStream() {
-    Feed stream = feed;
+    StreamedBody stream = feed;
     if (stream == null || !awaitingReader || !channel.isWritable()) {
       return;
     }

@@ -1,6 +1,7 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.http;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Limits;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -14,12 +15,10 @@ import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP request that has arrived whole. The path is still percent-encoded. */
-record Request(
+public record Request(
     String method, String path, Map<String, List<String>> query, HttpHeaders headers, byte[] body) {
-  /** Both as sent and after inflating. */
-  static final int MAX_BODY_BYTES = 16 << 20;
 
-  static Request of(HttpRequest head, byte[] body) {
+  public static Request of(HttpRequest head, byte[] body) {
     // A proxy may send the whole URL.
     String uri = head.uri();
     QueryStringDecoder target =
@@ -32,12 +31,12 @@ record Request(
     }
   }
 
-  static Refusal tooLarge() {
+  public static Refusal tooLarge() {
     return new Refusal(
-        Refusal.TOO_LARGE, null, "a body holds at most " + MAX_BODY_BYTES + " bytes");
+        Refusal.TOO_LARGE, null, "a body holds at most " + Limits.MAX_BODY_BYTES + " bytes");
   }
 
-  static long number(String field, String text) {
+  public static long number(String field, String text) {
     try {
       return Long.parseLong(text);
     } catch (NumberFormatException e) {
@@ -46,7 +45,7 @@ record Request(
   }
 
   /** Leaves room for arithmetic: no window of a valid time lies this far out. */
-  static long window(String field, String text) {
+  public static long window(String field, String text) {
     long window = number(field, text);
     if (window < -(1L << 62) || window > 1L << 62) {
       return Long.signum(window) * (1L << 62);
@@ -54,7 +53,7 @@ record Request(
     return window;
   }
 
-  @Nullable String parameter(String name) {
+  public @Nullable String parameter(String name) {
     List<String> values = query.getOrDefault(name, List.of());
     if (values.size() > 1) {
       throw Refusal.invalid(name, "is given twice");
@@ -63,9 +62,9 @@ record Request(
   }
 
   /** Windows, both ends included. */
-  record Range(long from, long to) {}
+  public record Range(long from, long to) {}
 
-  Range range() {
+  public Range range() {
     Range range = new Range(requiredWindow("from"), requiredWindow("to"));
     if (range.to < range.from) {
       throw Refusal.invalid("to", "must not be less than from");
@@ -81,7 +80,7 @@ record Request(
     return window(name, text);
   }
 
-  boolean gzipped() {
+  public boolean gzipped() {
     return switch (headers.get("Content-Encoding", "").toLowerCase(Locale.ROOT)) {
       case "", "identity" -> false;
       case "gzip", "x-gzip" -> true;
@@ -90,12 +89,12 @@ record Request(
   }
 
   /** The body as it was before any compression. */
-  byte[] content() {
+  public byte[] content() {
     if (!gzipped()) {
       return body;
     }
     try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(body))) {
-      byte[] content = in.readNBytes(MAX_BODY_BYTES);
+      byte[] content = in.readNBytes(Limits.MAX_BODY_BYTES);
       if (in.read() >= 0) {
         throw tooLarge();
       }

@@ -1,9 +1,12 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.api.Backend;
+import dev.magpie.server.api.http.Request;
+import dev.magpie.server.api.http.Response;
 import dev.magpie.server.metrics.Jvm;
 import dev.magpie.server.metrics.LatestAnswer;
 import dev.magpie.server.metrics.Page;

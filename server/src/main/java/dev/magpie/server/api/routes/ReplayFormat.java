@@ -1,4 +1,4 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -6,6 +6,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
+import dev.magpie.server.api.http.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
@@ -20,7 +21,7 @@ interface ReplayFormat {
 
   void end(ByteBuf out);
 
-  /** See {@link Feed#brokenOff}. */
+  /** See {@link StreamedBody#brokenOff}. */
   byte[] brokenOff(Refusal why);
 
   /** Whole batches, as {@link SavedBatch} describes. */

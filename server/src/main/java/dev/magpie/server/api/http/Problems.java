@@ -1,4 +1,4 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.magpie.protocol.Json;
@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Turns failures into what callers are told. */
-final class Problems {
-  static final String TYPE = "application/problem+json";
+public final class Problems {
+  public static final String TYPE = "application/problem+json";
 
   private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
   private static final long LOG_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -26,7 +26,7 @@ final class Problems {
   private Problems() {}
 
   /** Whatever is not a refusal leaves the outcome unknown, which is what 503 says. */
-  static Refusal refusalOf(Throwable failure) {
+  public static Refusal refusalOf(Throwable failure) {
     Throwable cause = Loop.cause(failure);
     if (cause instanceof Refusal refusal) {
       return refusal.status() == Refusal.MOVED ? Refusal.unavailable(refusal.detail()) : refusal;
@@ -42,7 +42,7 @@ final class Problems {
   }
 
   /** As an RFC 9457 problem document. */
-  static Response responseTo(Throwable failure) {
+  public static Response responseTo(Throwable failure) {
     Refusal refusal = refusalOf(failure);
     ObjectNode problem = Json.MAPPER.createObjectNode();
     problem.put("type", "about:blank");
@@ -55,7 +55,7 @@ final class Problems {
     return refusal.retryable() ? response.with("Retry-After", "1") : response;
   }
 
-  static void hangUp(Channel channel, Throwable cause) {
+  public static void hangUp(Channel channel, Throwable cause) {
     // A failed handshake comes wrapped, and is the caller's fault like a broken connection.
     if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
       logSparingly(cause);

@@ -1,30 +1,32 @@
-package dev.magpie.server.api;
+package dev.magpie.server.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Backend.Published;
+import dev.magpie.server.api.http.StreamedBody;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One reader's server-sent events: every result from some window on, with the window as its id. */
-final class EventStream implements Feed {
+final class EventStream implements StreamedBody {
   private static final byte[] OPENING = "retry: 1000\n\n".getBytes(UTF_8);
   private static final byte[] KEEP_ALIVE = ": waiting\n\n".getBytes(UTF_8);
   private static final byte[] EVENT_END = "\n\n".getBytes(UTF_8);
 
   private final Backend backend;
-  private final Results results;
+  private final ResultReads results;
   private final long keepAliveMs;
   private CompletableFuture<Void> waiting = new CompletableFuture<>();
   private long next;
   private boolean opened;
   private boolean sentAny;
 
-  EventStream(Backend backend, Results results, long first, long keepAliveMs) {
+  EventStream(Backend backend, ResultReads results, long first, long keepAliveMs) {
     this.backend = backend;
     this.results = results;
     this.next = first;
