@@ -2,7 +2,7 @@ package dev.magpie.server.security;
 
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
-import dev.magpie.server.runtime.EventLoops;
+import dev.magpie.server.net.EventLoops;
 import io.netty.bootstrap.ChannelInitializerExtension;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

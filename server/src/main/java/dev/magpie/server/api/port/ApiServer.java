@@ -9,7 +9,7 @@ import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Problems;
 import dev.magpie.server.api.routes.Routes;
 import dev.magpie.server.metrics.Page;
-import dev.magpie.server.runtime.EventLoops;
+import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.security.ApiSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

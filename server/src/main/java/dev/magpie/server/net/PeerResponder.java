@@ -1,7 +1,8 @@
-package dev.magpie.server.runtime;
+package dev.magpie.server.net;
 
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.runtime.NettyPeers.Service;
+import dev.magpie.server.net.NettyPeers.Service;
+import dev.magpie.server.runtime.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,4 +1,4 @@
-package dev.magpie.server.runtime;
+package dev.magpie.server.net;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 

@@ -1,8 +1,11 @@
-package dev.magpie.server.runtime;
+package dev.magpie.server.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.NoAnswer;
+import dev.magpie.server.runtime.Peers;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;

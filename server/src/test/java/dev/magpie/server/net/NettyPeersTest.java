@@ -1,4 +1,4 @@
-package dev.magpie.server.runtime;
+package dev.magpie.server.net;
 
 import static dev.magpie.server.FreePorts.freePort;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -6,6 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.runtime.NoAnswer;
+import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.runtime.ThreadLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

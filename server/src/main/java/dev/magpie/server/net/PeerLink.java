@@ -1,7 +1,9 @@
-package dev.magpie.server.runtime;
+package dev.magpie.server.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.server.runtime.NoAnswer;
+import dev.magpie.server.runtime.Peers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

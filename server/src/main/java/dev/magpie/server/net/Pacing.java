@@ -1,4 +1,4 @@
-package dev.magpie.server.runtime;
+package dev.magpie.server.net;
 
 import io.netty.channel.SelectStrategy;
 import io.netty.util.IntSupplier;
