@@ -60,7 +60,7 @@ public final class ApiServer implements AutoCloseable {
     this(loops, listen, backend, security, Limits.forThisProcess());
   }
 
-  ApiServer(
+  public ApiServer(
       EventLoops loops,
       InetSocketAddress listen,
       Backend backend,

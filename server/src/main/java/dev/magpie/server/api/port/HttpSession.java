@@ -55,7 +55,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   private boolean lastRequest;
 
   // The body that is being streamed, and whether it waits for the reader to catch up.
-  private @Nullable StreamedBody feed;
+  private @Nullable StreamedBody streaming;
   private boolean awaitingReader;
 
   HttpSession(Connection connection, Routes routes, RequestBuffer body) {
@@ -145,10 +145,10 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
           body.clear();
           if (failure != null) {
             sendWhole(Problems.responseTo(failure));
-          } else if (response.feed() == null) {
+          } else if (response.stream() == null) {
             sendWhole(response);
           } else {
-            beginStream(response, response.feed());
+            beginStream(response, response.stream());
           }
         });
   }
@@ -169,9 +169,9 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   }
 
   private void beginStream(Response response, StreamedBody stream) {
-    feed = stream;
+    streaming = stream;
     if (!channel.isActive()) {
-      closeFeed();
+      closeStream();
       return;
     }
     await(
@@ -204,7 +204,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   }
 
   private void continueStream() {
-    StreamedBody stream = feed;
+    StreamedBody stream = streaming;
     if (stream == null || !awaitingReader || !channel.isWritable()) {
       return;
     }
@@ -240,7 +240,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   }
 
   private void answered() {
-    closeFeed();
+    closeStream();
     head = NO_REQUEST;
     if (lastRequest) {
       connection.finish();
@@ -251,10 +251,10 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void closeFeed() {
-    if (feed != null) {
-      feed.close();
-      feed = null;
+  private void closeStream() {
+    if (streaming != null) {
+      streaming.close();
+      streaming = null;
     }
   }
 
@@ -288,7 +288,9 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof Connection.Shutdown) {
       lastRequest = true;
-      if (event == Connection.Shutdown.REVOKED || idle || (feed != null && feed.endless())) {
+      if (event == Connection.Shutdown.REVOKED
+          || idle
+          || (streaming != null && streaming.endless())) {
         channel.close();
       }
     }
@@ -300,7 +302,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
       // Otherwise a worker may still hold the body, which stays charged until it is answered.
       body.clear();
     }
-    closeFeed();
+    closeStream();
     pipelined.forEach(ReferenceCountUtil::release);
     pipelined.clear();
   }

@@ -44,7 +44,7 @@ final class ReplayBody implements StreamedBody {
       Request request, Backend backend, Executor workers, Budget replays) {
     Request.Range range = request.range();
     Layout layout = backend.layout();
-    ReplayBody feed = new ReplayBody(workers, replays, formatOf(request, layout));
+    ReplayBody body = new ReplayBody(workers, replays, formatOf(request, layout));
     List<Integer> groups = groupsOf(request, layout);
     if (!replays.tryTake(1)) {
       throw Refusal.overloaded("this node is serving too many replays");
@@ -52,12 +52,12 @@ final class ReplayBody implements StreamedBody {
     return completedFuture(groups)
         .thenCompose(
             all ->
-                feed.readFrom(
+                body.readFrom(
                     all.stream().map(g -> backend.replay(g, range.from(), range.to())).toList()))
         .whenComplete(
             (response, failure) -> {
               if (failure != null) {
-                feed.close();
+                body.close();
               }
             });
   }
