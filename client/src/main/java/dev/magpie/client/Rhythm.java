@@ -11,10 +11,16 @@ final class Rhythm {
   private static final long STEP_MS = 5;
   private static final int STEPS_AFTER_WINDOW = 4;
 
+  // Receipts that take longer than this are a sign of a busy cluster.
+  private static final long PROMPT_MS = 200;
+  // For this long, events of the last window may still be recorded, and must not miss its seal.
+  private static final long WINDOW_START_MS = 300;
+
   private final long intervalMs;
   private final long phaseMs;
   private final long afterWindowMs;
   private long windowMs;
+  private long lastCutMs;
 
   Rhythm(long intervalMs, RandomGenerator random) {
     this.intervalMs = intervalMs;
@@ -24,6 +30,21 @@ final class Rhythm {
 
   void learnWindow(long lengthMs) {
     windowMs = lengthMs;
+  }
+
+  /**
+   * Whether to make a cut that is due. A node's work is mostly per batch, so while receipts are
+   * slow, batches are made fewer and larger. Never at the turn of a window.
+   *
+   * @param waitedMs how long the oldest batch has been without a receipt
+   */
+  boolean shouldCut(long nowMs, long wallClockMs, long waitedMs) {
+    boolean atTurn = windowMs > 0 && Math.floorMod(wallClockMs, windowMs) < WINDOW_START_MS;
+    if (!atTurn && waitedMs > PROMPT_MS && nowMs - lastCutMs < waitedMs / 2) {
+      return false;
+    }
+    lastCutMs = nowMs;
+    return true;
   }
 
   /** The first cut after now, by the monotonic clock. */

@@ -147,7 +147,7 @@ final class Sender implements Host.Guest {
       return;
     }
     if (nowMs >= cutAtMs) {
-      cutDue = true;
+      cutDue |= rhythm.shouldCut(nowMs, host.wallClockMs(), waitedMs(nowMs));
       cutAtMs = rhythm.nextCutMs(nowMs, host.wallClockMs());
     }
     if (nowMs >= retryAtMs) {
@@ -165,6 +165,10 @@ final class Sender implements Host.Guest {
       wakeAtMs = dueMs;
       host.wakeAt(dueMs, this);
     }
+  }
+
+  private long waitedMs(long nowMs) {
+    return unsettled.isEmpty() ? 0 : nowMs - unsettled.firstEntry().getValue().firstSentMs;
   }
 
   private long stallAtMs() {

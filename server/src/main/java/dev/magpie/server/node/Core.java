@@ -8,7 +8,9 @@ import dev.magpie.server.ingest.Ingest;
 import dev.magpie.server.log.Mark;
 import dev.magpie.server.placement.Demand;
 import dev.magpie.server.placement.Keeper;
+import dev.magpie.server.placement.Processors;
 import dev.magpie.server.placement.Readiness;
+import dev.magpie.server.placement.Room;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.placement.Weigher;
 import dev.magpie.server.publish.Publisher;
@@ -21,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** All of a node's protocol logic, wired up and running. It does no I/O of its own. */
@@ -57,7 +58,7 @@ public final class Core {
       boolean ownsShards,
       Readiness readiness,
       long resultsRetentionMs,
-      DoubleSupplier machineBusy) {
+      Processors processors) {
     this.context = context;
     this.control = control;
     this.groupLoops = groupLoops;
@@ -71,9 +72,12 @@ public final class Core {
     SecondRound.serve(context, groups);
     Keeper.serveAsWitness(context);
     if (ownsShards) {
-      Weigher.start(context, control, groups::eventsOf, machineBusy);
+      Room room = new Room(processors, control);
+      Weigher.start(context, control, groups::eventsOf, room);
+      keeper = new Keeper(context, control, logs, readiness, room, new Duties());
+    } else {
+      keeper = null;
     }
-    keeper = ownsShards ? new Keeper(context, control, logs, readiness, new Duties()) : null;
   }
 
   public Context context() {

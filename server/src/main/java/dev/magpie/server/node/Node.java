@@ -1,6 +1,5 @@
 package dev.magpie.server.node;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.magpie.server.Context;
 import dev.magpie.server.api.port.ApiServer;
 import dev.magpie.server.cluster.Crowd;
@@ -25,7 +24,6 @@ import dev.magpie.server.time.ClusterClock;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -145,7 +143,7 @@ public final class Node implements AutoCloseable {
             config.has(Role.SHARD),
             config.standby(),
             config.resultsRetentionMs(),
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad);
+            new OwnProcessors(compute));
     services.begin(new Services.Joined(member, storage, core));
     LOG.info("{} has joined, and listens at {}", config.id(), config.url());
     throw member.evicted().get();

@@ -2,96 +2,138 @@ package dev.magpie.server.placement;
 
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Guidance;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
 
 /**
  * Moves work from machines that are nearly full to machines that are not. Machines that look alike
  * can differ threefold in speed, and with even shares the slowest sets the limit for all.
  *
- * <p>The busiest owner is paired with the idlest, the next with the next, and so on. One is made to
- * look a log heavier and the other a log lighter, which has {@link Balance} move one log. While no
- * machine is nearly full, or all are, nothing moves. Belongs to the weigher's loop.
+ * <p>Each machine is taken to be busy in proportion to its logs' weights. Logs are passed, on
+ * paper, from the busiest to the one that would then be least busy, for as long as that clearly
+ * helps. The handicaps make the outcome look even, so {@link Balance} brings all of it about at
+ * once.
+ *
+ * <p>Part of a machine's load is not its logs', so the proportion overstates what a further log
+ * would cost. Hence, while the load stays as it is, no move looks better undone. Belongs to the
+ * weigher's loop.
  */
 final class Handicaps {
-  private static final double NEARLY_FULL = 0.68;
+  private static final double NEARLY_FULL = 0.65;
 
-  /** More than one log makes up, or it would be moved back. */
-  private static final double LEAST_GAP = 0.15;
+  /** Below this, a machine must be busy in two rounds, since one may have met a burst. */
+  private static final double URGENT = 0.85;
+
+  /** A log's new machine must end this much less busy than its old one was. */
+  private static final double LEAST_GAIN = 0.1;
+
+  /** No machine gets more than this many times the mean, since logs also take memory. */
+  private static final int MOST_SHARES = 2;
 
   /** Once all have been this idle for so many rounds, shares are made even again. */
   private static final double IDLE = 0.25;
 
   private static final int IDLE_ROUNDS = 360;
 
-  private Map<String, Double> lastRound = new HashMap<>();
+  /** A cost is the share of the machine that a unit of weight takes; it lies between these two. */
+  private record Share(String node, double leastCost, double mostCost, Queue<Integer> logs) {
+    int weight() {
+      return logs.stream().mapToInt(log -> log).sum();
+    }
+
+    double busy() {
+      return leastCost * weight();
+    }
+
+    double busyWith(int log) {
+      return mostCost * (weight() + log);
+    }
+  }
+
+  private Map<String, Double> lastCosts = Map.of();
   private int idleRounds;
 
   /**
    * Gives the handicaps as they should be.
    *
-   * @param busy by owner, the share of its machine's processors that was in use in this round
+   * @param busy by owner, the share of its machine's processors that is in use
    */
-  Map<String, Integer> judge(ClusterView view, Map<String, Double> busy) {
-    Map<String, Integer> handicaps = new TreeMap<>(view.guidance().handicaps());
-    handicaps.keySet().retainAll(view.members().keySet());
+  Map<String, Integer> judge(Placement placement, Map<String, Double> busy) {
     idleRounds = busy.values().stream().allMatch(share -> share < IDLE) ? idleRounds + 1 : 0;
     if (idleRounds >= IDLE_ROUNDS) {
       return Map.of();
     }
-
-    // A burst in one round counts for nothing, and nor does a lull.
-    Map<String, Double> least = new HashMap<>();
-    Map<String, Double> most = new HashMap<>();
-    Map<String, Double> before = lastRound;
-    busy.forEach(
-        (node, share) -> {
-          least.put(node, Math.min(share, before.getOrDefault(node, 0.0)));
-          most.put(node, Math.max(share, before.getOrDefault(node, 1.0)));
-        });
-    lastRound = new HashMap<>(busy);
-
-    int limit = Guidance.EVEN * view.owners().size() / Math.max(1, busy.size());
-    List<Map.Entry<String, Double>> givers =
-        sorted(least, Comparator.reverseOrder()).stream()
-            .filter(node -> logsOf(node.getKey(), view) > 1)
-            .filter(node -> handicaps.getOrDefault(node.getKey(), 0) + Guidance.EVEN <= limit)
-            .toList();
-    List<Map.Entry<String, Double>> takers =
-        sorted(most, Comparator.naturalOrder()).stream()
-            .filter(node -> handicaps.getOrDefault(node.getKey(), 0) - Guidance.EVEN >= -limit)
-            .toList();
-    for (int i = 0; i < Math.min(givers.size(), takers.size()); i++) {
-      double full = givers.get(i).getValue();
-      double spare = takers.get(i).getValue();
-      if (full >= NEARLY_FULL && spare <= Math.min(NEARLY_FULL, full - LEAST_GAP)) {
-        shift(handicaps, givers.get(i).getKey(), Guidance.EVEN);
-        shift(handicaps, takers.get(i).getKey(), -Guidance.EVEN);
-      }
+    ClusterView view = placement.view();
+    Map<String, Integer> handicaps = new TreeMap<>(view.guidance().handicaps());
+    handicaps.keySet().retainAll(view.members().keySet());
+    List<Share> shares = sharesOf(placement, busy);
+    int mean = (int) shares.stream().mapToInt(Share::weight).average().orElse(Guidance.EVEN);
+    while (passOneLog(shares, MOST_SHARES * mean)) {
+      shares.forEach(share -> handicaps.put(share.node(), mean - share.weight()));
     }
     handicaps.values().removeIf(handicap -> handicap == 0);
     return handicaps;
   }
 
-  /** The node is next judged by two rounds that both follow this one. */
-  private void shift(Map<String, Integer> handicaps, String node, int by) {
-    handicaps.merge(node, by, Integer::sum);
-    lastRound.remove(node);
+  /** Costs come from the logs that nodes own, and shares from those that they are meant to. */
+  private List<Share> sharesOf(Placement placement, Map<String, Double> busy) {
+    ClusterView view = placement.view();
+    Map<String, Integer> owned = new HashMap<>();
+    Map<String, Queue<Integer>> meant = new TreeMap<>();
+    view.owners()
+        .forEach(
+            (log, ownership) -> {
+              int weight = view.guidance().weightOf(log);
+              owned.merge(ownership.owner(), weight, Integer::sum);
+              placement
+                  .targetOf(log)
+                  .ifPresent(
+                      node ->
+                          meant
+                              .computeIfAbsent(node.id(), id -> new PriorityQueue<>())
+                              .add(weight));
+            });
+    Map<String, Double> costs = new HashMap<>();
+    List<Share> shares = new ArrayList<>();
+    meant.forEach(
+        (node, logs) -> {
+          Double now = busy.get(node);
+          Integer weight = owned.get(node);
+          if (now != null && weight != null) {
+            double cost = now / weight;
+            double before = lastCosts.getOrDefault(node, 0.0);
+            costs.put(node, cost);
+            double least = now >= URGENT ? cost : Math.min(cost, before);
+            shares.add(new Share(node, least, Math.max(cost, before), logs));
+          }
+        });
+    lastCosts = costs;
+    return shares;
   }
 
-  private static long logsOf(String node, ClusterView view) {
-    return view.owners().values().stream().filter(log -> log.owner().equals(node)).count();
-  }
-
-  private static List<Map.Entry<String, Double>> sorted(
-      Map<String, Double> shares, Comparator<Double> order) {
-    return shares.entrySet().stream()
-        .sorted(
-            Map.Entry.<String, Double>comparingByValue(order)
-                .thenComparing(Map.Entry.comparingByKey()))
-        .toList();
+  /** A machine keeps one log, or it would no longer be measured. */
+  private static boolean passOneLog(List<Share> shares, int mostWeight) {
+    Share giver =
+        shares.stream()
+            .filter(share -> share.logs().size() > 1 && share.busy() >= NEARLY_FULL)
+            .max(Comparator.comparingDouble(Share::busy))
+            .orElse(null);
+    if (giver == null) {
+      return false;
+    }
+    int log = giver.logs().element();
+    Share taker =
+        shares.stream()
+            .filter(share -> share.weight() + log <= mostWeight)
+            .min(Comparator.comparingDouble(share -> share.busyWith(log)))
+            .orElse(giver);
+    return taker.busyWith(log) <= giver.busy() - LEAST_GAIN
+        && taker.logs().add(giver.logs().remove());
   }
 }

@@ -1,5 +1,6 @@
 package dev.magpie.server.placement;
 
+import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.runtime.Loop;
 import java.util.ArrayList;
@@ -26,8 +27,11 @@ final class Holdings {
   private static final long FAILING_MS = 3000;
   private static final long RECOVERED_MS = 1000;
   private static final long OFFER_STANDS_MS = 3000;
-  private static final long FIRST_PENALTY_MS = 10_000;
-  private static final long MAX_PENALTY_MS = 160_000;
+
+  /**
+   * An overload that lasts this long is not just a burst, or what the loss of a log left behind.
+   */
+  private static final long OVERLOADED_MS = 3000;
 
   private static final class Holding {
     Tenure tenure;
@@ -47,16 +51,23 @@ final class Holdings {
   private final Loop loop;
   private final BiFunction<String, Long, Tenure> starter;
   private final Map<String, Holding> holdings = new TreeMap<>();
-  private long penaltyMs;
-  private long penaltyEndMs;
+  private final Room room;
+  private final Probation probation;
+  private long lostMs = Long.MIN_VALUE;
   private long slowMs = Long.MIN_VALUE;
   private boolean poorLink;
 
-  Holdings(String self, Loop loop, BiFunction<String, Long, Tenure> starter) {
+  Holdings(
+      String self,
+      Loop loop,
+      Room room,
+      Probation probation,
+      BiFunction<String, Long, Tenure> starter) {
     this.self = self;
     this.loop = loop;
     this.starter = starter;
-    this.penaltyEndMs = loop.nowMs();
+    this.room = room;
+    this.probation = probation;
   }
 
   /** Starts, restarts or ends the log's tenure, so that it matches the ownership. */
@@ -67,7 +78,8 @@ final class Holdings {
       holdings.remove(log);
       if (!offeredLately(holding) && !ownership.owner().equals(self)) {
         LOG.warn("{} took {} from this node", ownership.owner(), log);
-        penalise();
+        lostMs = loop.nowMs();
+        probation.begin();
       }
       holding = null;
     }
@@ -77,7 +89,8 @@ final class Holdings {
       }
     } else if (holding.tenure.hasEnded()) {
       restartAfterPause(holding);
-    } else if (holding.tenure.isServing() && holding.tenure.stalledMs() > SLOW_MS) {
+    } else if (holding.tenure.isServing()
+        && (holding.tenure.stalledMs() > SLOW_MS || holding.tenure.overloadedMs() > 0)) {
       slowMs = loop.nowMs();
     }
   }
@@ -108,16 +121,6 @@ final class Holdings {
     return holding.lastFailure != null && loop.nowMs() - holding.lastFailureMs < FAILING_MS;
   }
 
-  /** A node that keeps losing its logs waits longer each time before it asks for more. */
-  private void penalise() {
-    long sinceEndMs = loop.nowMs() - penaltyEndMs;
-    if (sinceEndMs >= 0) {
-      boolean relapse = sinceEndMs < 2 * penaltyMs;
-      penaltyMs = relapse ? Math.min(2 * penaltyMs, MAX_PENALTY_MS) : FIRST_PENALTY_MS;
-      penaltyEndMs = loop.nowMs() + penaltyMs;
-    }
-  }
-
   /** While it is so, this node takes no log from a live owner, and lets its own be taken. */
   void setPoorLink(boolean poor) {
     poorLink = poor;
@@ -134,13 +137,14 @@ final class Holdings {
   /** Whether a log would be better off here than with an owner that is alive but struggling. */
   boolean isFit() {
     return !poorLink
-        && loop.nowMs() >= penaltyEndMs
+        && probation.isOver()
         && slowMs < loop.nowMs() - SLOWNESS_COUNTS_MS
         && holdings.values().stream().noneMatch(this::failedLately);
   }
 
   List<LogState> states() {
     List<LogState> states = new ArrayList<>();
+    List<String> surplus = surplus();
     holdings.forEach(
         (log, holding) -> {
           Tenure tenure = holding.tenure;
@@ -156,11 +160,33 @@ final class Holdings {
           } else if (stuck) {
             trouble = tenure.whyStalled();
           }
+          // Slowness does not hold up the publisher's few appends, but every result waits for it.
+          boolean slowPublisher = log.equals(Context.RESULTS_LOG) && probation.isSlow();
           states.add(
               new LogState(
-                  log, tenure.epoch(), stuck || poorLink, tenure.copies(), trouble, tenure.mark()));
+                  log,
+                  tenure.epoch(),
+                  stuck || poorLink || slowPublisher,
+                  surplus.contains(log),
+                  tenure.copies(),
+                  trouble,
+                  tenure.mark()));
         });
     return states;
+  }
+
+  /**
+   * The logs that this node cannot keep up with. A full machine lets go of one at a time, since
+   * that makes room for the others. On one that is not full, something else is wrong with them all.
+   */
+  private List<String> surplus() {
+    long most = !room.isFull() ? holdings.size() : lostMs < loop.nowMs() - OVERLOADED_MS ? 1 : 0;
+    return holdings.values().stream()
+        .map(holding -> holding.tenure)
+        .filter(tenure -> tenure.isServing() && tenure.overloadedMs() > OVERLOADED_MS)
+        .map(Tenure::log)
+        .limit(most)
+        .toList();
   }
 
   void endAll() {

@@ -86,6 +86,7 @@ public final class Keeper {
   private final Loop loop;
   private final List<String> logs;
   private final Duties duties;
+  private final Room room;
   private final Holdings holdings;
   private final Standby standby;
   // When this node last saw the cluster grow.
@@ -102,13 +103,21 @@ public final class Keeper {
   private volatile List<LogState> states = List.of();
 
   /** Starts at once. */
-  public Keeper(Context context, Loop loop, List<String> logs, Readiness readiness, Duties duties) {
+  public Keeper(
+      Context context,
+      Loop loop,
+      List<String> logs,
+      Readiness readiness,
+      Room room,
+      Duties duties) {
     this.context = context;
     this.loop = loop;
     this.logs = logs;
     this.duties = duties;
-    this.holdings = new Holdings(context.self(), loop, duties::beginTenure);
-    this.standby = new Standby(context, loop, readiness, duties);
+    this.room = room;
+    this.standby = new Standby(context, loop, readiness, room, duties);
+    Probation probation = new Probation(loop, room.processors(), standby::allAreFull);
+    this.holdings = new Holdings(context.self(), loop, room, probation, duties::beginTenure);
     this.grownMs = loop.nowMs();
     this.placement = new Placement(context.directory().view(), logs);
     context
@@ -165,7 +174,7 @@ public final class Keeper {
     if (ping.unfit() != null) {
       unfitUntilMs.put(ping.unfit(), loop.nowMs() + 3 * Standby.PING_MS);
     }
-    return new Standby.Pulse(states, List.copyOf(unfitUntilMs.keySet()));
+    return new Standby.Pulse(states, List.copyOf(unfitUntilMs.keySet()), room.isFull());
   }
 
   private void tick() {
@@ -175,7 +184,9 @@ public final class Keeper {
     holdings.setPoorLink(standby.hasPoorLink());
     followView();
     if (!leaving) {
-      standby.tick(placement, logs, holdings.isFit()).forEach(log -> claim(log, Cause.FAILURE));
+      standby
+          .tick(placement, logs, holdings.isFit())
+          .forEach((log, why) -> claim(log, Cause.FAILURE, ": " + why));
       claimUnowned();
     }
     if (leaving || duties.isCheapToMove()) {
@@ -282,13 +293,17 @@ public final class Keeper {
   }
 
   private void claim(String log, Cause cause) {
+    claim(log, cause, "");
+  }
+
+  private void claim(String log, Cause cause, String detail) {
     if (claiming.add(log)) {
       loop.after(
           context.directory().claim(log, placement.view().epochOf(log)),
           won -> {
             claiming.remove(log);
             if (won && !stopped) {
-              LOG.info("Taking over {}, because {}", log, cause.words);
+              LOG.info("Taking over {}, because {}{}", log, cause.words, detail);
               takeovers.merge(cause, 1L, Long::sum);
               followView();
             }

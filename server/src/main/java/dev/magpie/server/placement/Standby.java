@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A takeover costs CPU, so on busy machines each wrong verdict would bring on the next. Hence
  * patience grows with the delays that were lately seen to end, the owner's and this node's own. A
  * machine that dies gives no such warning, and is given up as quickly as ever.
+ *
+ * <p>An owner that still answers may just have too much to do. A full machine would do no better,
+ * so it leaves such a log alone, and is slow to step in for any other cause but silence.
  */
 final class Standby {
   /** Asks a node about its logs. A standby that is in no state to take one gives its id. */
@@ -49,8 +53,9 @@ final class Standby {
    * @param logs absent if the witness heard nothing either
    * @param unfit the standbys that have lately said so. They go last, so nobody waits for their
    *     turn
+   * @param full whether the owner's machine is
    */
-  public record Pulse(@Nullable List<LogState> logs, List<String> unfit) {}
+  public record Pulse(@Nullable List<LogState> logs, List<String> unfit, boolean full) {}
 
   static final long PING_MS = 100;
   private static final long PING_TIMEOUT_MS = 2000;
@@ -78,6 +83,11 @@ final class Standby {
   /** The further wait if no witness answers. */
   private static final long UNWITNESSED_PATIENCE_MS = 2400;
 
+  /**
+   * A full machine waits this much longer to do an answering owner's work, and between two logs.
+   */
+  private static final long RELUCTANCE_MS = 3000;
+
   /** Times here are of {@link #watchedMs}. */
   private static final class Watch {
     long heardMs;
@@ -86,13 +96,18 @@ final class Standby {
     long answeredPingMs = Long.MIN_VALUE / 2;
     long silenceWitnessedMs = Long.MIN_VALUE;
     List<String> unfit = List.of();
+    boolean full;
   }
 
   private static final class Ward {
     long epoch;
     long sinceMs;
     long attendedMs;
+    // When the owner last kept up with the log, and when its part was last not in demand.
+    long keptUpMs;
+    long undemandedMs;
     int rank;
+    boolean claimed;
     int unsealedTicks;
     @Nullable Mark mark;
   }
@@ -100,6 +115,7 @@ final class Standby {
   private final Context context;
   private final Loop loop;
   private final Readiness readiness;
+  private final Room room;
   private final Keeper.Duties duties;
   private final Map<String, Watch> owners = new HashMap<>();
   private final Map<String, Ward> wards = new HashMap<>();
@@ -108,10 +124,12 @@ final class Standby {
   // The longest recent round trip to each node; for this node itself, the latest tick.
   private final Map<String, Double> delaysMs = new HashMap<>();
   private long lastTickMs;
+  private long claimedMs;
   private long outOfReachMs = Long.MIN_VALUE;
   private final OwnLink ownLink = new OwnLink();
 
-  Standby(Context context, Loop loop, Readiness readiness, Keeper.Duties duties) {
+  Standby(Context context, Loop loop, Readiness readiness, Room room, Keeper.Duties duties) {
+    this.room = room;
     this.readiness = readiness;
     this.duties = duties;
     this.context = context;
@@ -128,11 +146,13 @@ final class Standby {
                 context
                     .peers()
                     .ask(request.address(), new Ping(null), WITNESS_TIMEOUT_MS)
-                    .exceptionally(silence -> new Pulse(null, List.of())));
+                    .exceptionally(silence -> new Pulse(null, List.of(), false)));
   }
 
-  /** To be called every {@link #PING_MS}. Returns the logs that this node should claim now. */
-  List<String> tick(Placement placement, List<String> logs, boolean fit) {
+  /**
+   * To be called every {@link #PING_MS}. Returns the logs that this node should claim now, and why.
+   */
+  Map<String, String> tick(Placement placement, List<String> logs, boolean fit) {
     watchedMs += PING_MS;
     delaysMs.replaceAll((node, delayMs) -> delayMs * DELAY_FADING);
     noteDelay(context.self(), loop.nowMs() - lastTickMs - PING_MS);
@@ -140,7 +160,7 @@ final class Standby {
     if (!context.directory().isInReach()) {
       outOfReachMs = watchedMs;
     }
-    List<String> abandoned = new ArrayList<>();
+    Map<String, String> abandoned = new TreeMap<>();
     Map<String, Member> watched = new HashMap<>();
     for (String log : logs) {
       Member owner = placement.view().ownerOf(log);
@@ -153,13 +173,22 @@ final class Standby {
       Demand demand = duties.demandOn(log);
       boolean freshMark = watchedMs - watchOf(owner).answeredPingMs <= 2 * PING_MS;
       ward.unsealedTicks = demand == Demand.SEAL && freshMark ? ward.unsealedTicks + 1 : 0;
-      if (ward.mark != null
-          && (demand != Demand.NONE || (ward.rank == 0 && shouldPrepare(ward, owner)))) {
+      if (demand == Demand.NONE) {
+        ward.undemandedMs = watchedMs;
+      }
+      boolean standsIn = demand != Demand.NONE && isWilling(ward.undemandedMs);
+      if (ward.mark != null && (standsIn || (ward.rank == 0 && shouldPrepare(ward, owner)))) {
         context.logs().expectReads(log, ward.mark);
         duties.catchUp(log, ward.mark);
       }
-      if (shouldClaim(ward, owner, fit, placement) || (fit && failsToSeal(ward))) {
-        abandoned.add(log);
+      String why = whyClaim(ward, owner, fit, placement);
+      if (why != null) {
+        abandoned.put(log, why);
+        if (!ward.claimed) {
+          ward.claimed = true;
+          claimedMs = watchedMs;
+          room.noteNewLog();
+        }
       }
     }
     // It takes two others to tell a poor link here from one over there.
@@ -184,6 +213,11 @@ final class Standby {
             all.stream().filter(node -> node.id().compareTo(context.self()) < 0))
         .limit(2)
         .toList();
+  }
+
+  /** This machine, and all that it watches. */
+  boolean allAreFull() {
+    return room.isFull() && owners.values().stream().allMatch(watch -> watch.full);
   }
 
   boolean hasPoorLink() {
@@ -211,6 +245,9 @@ final class Standby {
       ward.epoch = epoch;
       ward.sinceMs = watchedMs;
       ward.attendedMs = watchedMs;
+      ward.keptUpMs = watchedMs;
+      ward.undemandedMs = watchedMs;
+      ward.claimed = false;
     }
     line.sort(Comparator.comparing(watchOf(owner).unfit::contains));
     ward.rank = line.indexOf(context.self());
@@ -229,29 +266,51 @@ final class Standby {
   /** An owner that answers, yet keeps a window waiting that most others have delivered. */
   private boolean failsToSeal(Ward ward) { // The first replay may have gone by an old mark.
     return ward.unsealedTicks > 1
-        && watchedMs - ward.sinceMs > NEW_OWNER_MS + context.settings().graceMs()
-        && isCalm();
+        && watchedMs - ward.sinceMs > NEW_OWNER_MS + context.settings().graceMs();
+  }
+
+  /** Whether to take on work of an owner that answers, which has been called for since then. */
+  private boolean isWilling(long sinceMs) {
+    return !room.isFull() || watchedMs - Math.max(sinceMs, claimedMs) > RELUCTANCE_MS;
   }
 
   private boolean isCalm() {
     return patienceWith(context.self()) == PATIENCE_MS;
   }
 
-  private boolean shouldClaim(Ward ward, Member owner, boolean fit, Placement placement) {
+  /** Null if the log should stay where it is. */
+  private @Nullable String whyClaim(Ward ward, Member owner, boolean fit, Placement placement) {
     Watch watch = watchOf(owner);
     boolean keepsItsTurn = fit || watch.unfit.contains(context.self());
     long turnMs = PATIENCE_MS * (keepsItsTurn ? ward.rank : ward.rank + 1);
     // While the voters elect a leader, those ahead cannot claim. They have replayed, and we have
     // not.
-    if (ward.rank > 0 && outOfReachMs > watchedMs - turnMs) {
-      return false;
+    boolean hasTurn = ward.rank == 0 || outOfReachMs <= watchedMs - turnMs;
+    boolean answers = watchedMs - watch.heardMs < PATIENCE_MS;
+    if (hasTurn && !answers && isGone(ward, owner, fit, turnMs, placement)) {
+      return "it is silent";
     }
-    long silentMs = watchedMs - watch.heardMs;
-    if (silentMs < PATIENCE_MS) {
-      // The owner is alive, so this node must be able to do better.
-      return fit && isCalm() && watchedMs - ward.attendedMs > 2 * PATIENCE_MS + turnMs;
+    // The owner is alive, so this node must be able to do better.
+    if (!fit || !isCalm()) {
+      return null;
     }
-    long patienceMs = patienceFor(owner);
+    if (failsToSeal(ward) && isWilling(ward.undemandedMs)) {
+      return "it does not seal";
+    }
+    if (!hasTurn || !answers) {
+      return null;
+    }
+    long dueMs = ward.attendedMs + 2 * PATIENCE_MS + turnMs;
+    if (watchedMs > dueMs && isWilling(dueMs)) {
+      return "it is stuck";
+    }
+    return watchedMs - ward.keptUpMs > PATIENCE_MS + turnMs && !room.isFull()
+        ? "it cannot keep up"
+        : null;
+  }
+
+  private boolean isGone(Ward ward, Member owner, boolean fit, long turnMs, Placement placement) {
+    Watch watch = watchOf(owner);
     boolean witnessed = watchedMs - PATIENCE_MS < watch.silenceWitnessedMs;
     if (!witnessed && placement.view().present().contains(owner.id())) {
       // If all who have a session seem silent, the fault is here. If they are dead, it soon shows.
@@ -259,8 +318,8 @@ final class Standby {
         return false;
       }
     }
-    return Math.min(silentMs, watchedMs - ward.attendedMs)
-        > patienceMs + turnMs + (witnessed ? 0 : UNWITNESSED_PATIENCE_MS);
+    return watchedMs - Math.max(watch.heardMs, ward.attendedMs)
+        > patienceFor(owner) + turnMs + (witnessed ? 0 : UNWITNESSED_PATIENCE_MS);
   }
 
   private long patienceFor(Member owner) {
@@ -320,6 +379,7 @@ final class Standby {
     }
     watch.heardMs = watchedMs;
     watch.unfit = pulse.unfit();
+    watch.full = pulse.full();
     for (LogState state : pulse.logs()) {
       Ward ward = wards.get(state.log());
       // An owner that was deposed may not know it yet.
@@ -328,6 +388,9 @@ final class Standby {
       }
       if (!state.stuck()) {
         ward.attendedMs = watchedMs;
+      }
+      if (!state.surplus()) {
+        ward.keptUpMs = watchedMs;
       }
       if (state.mark() != null && (ward.mark == null || !state.mark().isBehind(ward.mark))) {
         ward.mark = state.mark();

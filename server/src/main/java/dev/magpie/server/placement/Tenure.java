@@ -29,6 +29,9 @@ public final class Tenure {
 
   private static final long CHECK_MS = 100;
 
+  /** Refusals that are no further apart than this belong to one overload. */
+  private static final long OVERLOAD_GAP_MS = 1500;
+
   private record Append(long index, long sentMs, Runnable whenDurable) {}
 
   private final String log;
@@ -43,6 +46,8 @@ public final class Tenure {
   private long longestGapMs;
   private volatile boolean serving;
   private volatile long progressMs;
+  private volatile long firstRefusalMs;
+  private volatile long lastRefusalMs = Long.MIN_VALUE / 2;
   private volatile int copies;
   private volatile @Nullable String hindrance;
   private volatile @Nullable String endReason;
@@ -235,6 +240,20 @@ public final class Tenure {
   /** How long ago this tenure was last seen to get on with its work. */
   long stalledMs() {
     return loop.nowMs() - progressMs;
+  }
+
+  /** Says that work was turned away, because there is too much of it. */
+  public void noteOverload() {
+    long nowMs = loop.nowMs();
+    if (nowMs - lastRefusalMs > OVERLOAD_GAP_MS) {
+      firstRefusalMs = nowMs;
+    }
+    lastRefusalMs = nowMs;
+  }
+
+  /** For how long work has been turned away; 0 if that has ended. */
+  long overloadedMs() {
+    return loop.nowMs() - lastRefusalMs > OVERLOAD_GAP_MS ? 0 : lastRefusalMs - firstRefusalMs;
   }
 
   String whyStalled() {

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.DoubleSupplier;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -48,6 +47,10 @@ public final class Weigher {
 
   private static final Logger LOG = LoggerFactory.getLogger(Weigher.class);
   private static final long ROUND_MS = 10_000;
+
+  /** Logs move just after a result, so a round comes this long before a usual window ends. */
+  private static final long LEAD_MS = 700;
+
   private static final long ASK_MS = 2000;
   private static final int ROUNDS = 3;
   private static final int LEAST_CHANGE = 4;
@@ -77,10 +80,8 @@ public final class Weigher {
    * Starts at once.
    *
    * @param events counts what has come to this node for a group
-   * @param busy the share of the machine's processors in use since it was last asked
    */
-  public static void start(
-      Context context, Loop loop, IntToLongFunction events, DoubleSupplier busy) {
+  public static void start(Context context, Loop loop, IntToLongFunction events, Room room) {
     Weigher weigher = new Weigher(context, loop);
     context
         .peers()
@@ -91,13 +92,23 @@ public final class Weigher {
                   new Counts(
                       loop.nowMs(),
                       IntStream.range(0, weigher.groups).mapToLong(events).boxed().toList(),
-                      busy.getAsDouble());
+                      room.busy());
               return weigher
                   .canvass
                   .answer(context.self(), own, count.others())
                   .thenApply(AllCounts::new);
             });
-    loop.repeat(ROUND_MS, weigher::askOwners);
+    weigher.scheduleRound();
+  }
+
+  private void scheduleRound() {
+    long waitMs = ROUND_MS - Math.floorMod(context.timeMs() + LEAD_MS, ROUND_MS);
+    loop.schedule(
+        waitMs < ROUND_MS / 2 ? waitMs + ROUND_MS : waitMs,
+        () -> {
+          askOwners();
+          scheduleRound();
+        });
   }
 
   private void askOwners() {
@@ -129,9 +140,8 @@ public final class Weigher {
   private void relieve(Map<String, Counts> replies) {
     Map<String, Double> busy = new HashMap<>();
     replies.forEach((node, counts) -> busy.put(node, counts.busy()));
-    busy.values().removeIf(share -> !(share >= 0));
     ClusterView view = context.directory().view();
-    Map<String, Integer> now = handicaps.judge(view, busy);
+    Map<String, Integer> now = handicaps.judge(Placement.of(context), busy);
     if (!now.equals(view.guidance().handicaps())) {
       LOG.info(
           "Machines differ in their room; new handicaps, where {} is a log: {}",

@@ -62,7 +62,7 @@ final class GroupOwner {
     this.loop = tenure.loop();
     this.log = new GroupLog(context, group);
     this.published = published;
-    this.inbox = new Inbox(this::scheduleSave);
+    this.inbox = new Inbox(tenure, this::scheduleSave);
     this.lastAppendMs = loop.nowMs();
     loop.execute(() -> start(follower));
   }
@@ -171,6 +171,7 @@ final class GroupOwner {
     // Senders may have been unable to reach the group, so its overdue windows get more time.
     private final long graceEndMs;
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
+    private final long beganMs = loop.nowMs();
     private long durableCheckpoint;
 
     Serving(GroupState state, long graceEndMs) {
@@ -253,7 +254,7 @@ final class GroupOwner {
       // Retries wait too: the entry that holds their first try may not be durable yet.
       tenure.afterAppends(
           () -> {
-            inbox.answered(unanswered.removeFirst());
+            inbox.answered(unanswered.removeFirst(), beganMs);
             answers.forEach(Runnable::run);
           });
     }

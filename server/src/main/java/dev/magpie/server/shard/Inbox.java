@@ -3,29 +3,41 @@ package dev.magpie.server.shard;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.placement.Tenure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The batches that wait for a group's next entry. It bounds all that are unanswered. Thread-safe.
+ * The batches that wait for a group's next entry. It bounds all that are unanswered, to about what
+ * the group gets through in {@link #LONGEST_WAIT_MS}. A seal waits behind them, so a longer backlog
+ * belongs with the senders. Thread-safe.
  */
 final class Inbox {
   /** About three seconds of a group's traffic at the reference load: enough to span a takeover. */
   private static final int MAX_BYTES = 16 << 20;
 
+  /** However slow the group, this much is let in: the delay may not be the backlog's fault. */
+  private static final int MIN_BYTES = 512 << 10;
+
+  /** Under the time after which clients look for another node. */
+  private static final long LONGEST_WAIT_MS = 500;
+
   /** Roughly what a waiting batch takes beside its bytes. */
   private static final int OVERHEAD_BYTES = 300;
 
-  record Letter(Batch batch, CompletableFuture<OpenWindows> answer) {}
+  record Letter(Batch batch, CompletableFuture<OpenWindows> answer, long postedMs) {}
 
+  private final Tenure tenure;
   private final Runnable onFirstLetter;
   private List<Letter> letters = new ArrayList<>();
   private long unansweredBytes;
+  private long limitBytes = MAX_BYTES;
   private @Nullable Refusal closed;
 
-  Inbox(Runnable onFirstLetter) {
+  Inbox(Tenure tenure, Runnable onFirstLetter) {
+    this.tenure = tenure;
     this.onFirstLetter = onFirstLetter;
   }
 
@@ -33,10 +45,11 @@ final class Inbox {
     if (closed != null) {
       return CompletableFuture.failedFuture(closed);
     }
-    if (unansweredBytes >= MAX_BYTES) {
+    if (unansweredBytes >= limitBytes) {
+      tenure.noteOverload();
       return CompletableFuture.failedFuture(Refusal.overloaded("a shard has too much to save"));
     }
-    Letter letter = new Letter(batch, new CompletableFuture<>());
+    Letter letter = new Letter(batch, new CompletableFuture<>(), tenure.loop().nowMs());
     unansweredBytes += weightOf(letter);
     letters.add(letter);
     if (letters.size() == 1) {
@@ -52,8 +65,16 @@ final class Inbox {
     return taken;
   }
 
-  synchronized void answered(List<Letter> taken) {
-    taken.forEach(letter -> unansweredBytes -= weightOf(letter));
+  /** A wait from before {@code servingSinceMs} says nothing about the group's pace. */
+  synchronized void answered(List<Letter> taken, long servingSinceMs) {
+    long bytes = taken.stream().mapToLong(Inbox::weightOf).sum();
+    long waitedMs = tenure.loop().nowMs() - Math.max(taken.get(0).postedMs(), servingSinceMs);
+    long fitting =
+        waitedMs > LONGEST_WAIT_MS
+            ? unansweredBytes * LONGEST_WAIT_MS / waitedMs
+            : limitBytes + bytes / 4;
+    limitBytes = Math.max(MIN_BYTES, Math.min(MAX_BYTES, fitting));
+    unansweredBytes -= bytes;
   }
 
   /** Refuses all letters from now on, and returns those that were still waiting. */

@@ -13,6 +13,7 @@ import dev.magpie.server.cluster.Role;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.Mark;
 import dev.magpie.server.runtime.DirectLoop;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -34,13 +35,13 @@ class StandbyTest {
     Mark current = new Mark(2, 20, 2);
     Map<String, LogState> states =
         Map.of(
-            "owner", new LogState("group-0", 2, false, 3, null, current),
-            "deposed", new LogState("group-0", 1, false, 3, null, new Mark(1, 10, 1)));
+            "owner", new LogState("group-0", 2, false, false, 3, null, current),
+            "deposed", new LogState("group-0", 1, false, false, 3, null, new Mark(1, 10, 1)));
     Peers peers =
         answering(
             Peers.class,
             (ask, args) ->
-                completedFuture(new Standby.Pulse(List.of(states.get(args[0])), List.of())));
+                completedFuture(new Standby.Pulse(List.of(states.get(args[0])), List.of(), false)));
     List<Object> followed = new ArrayList<>();
     Keeper.Duties duties =
         answering(
@@ -66,7 +67,14 @@ class StandbyTest {
     TreeMap<String, Ownership> owners = new TreeMap<>(Map.of("group-0", new Ownership("owner", 2)));
     Placement placement =
         new Placement(new ClusterView(members, members.keySet(), owners, Guidance.NONE), LOGS);
-    Standby standby = new Standby(context, new DirectLoop(), Readiness.EARLY, duties);
+    Standby standby =
+        new Standby(
+            context,
+            new DirectLoop(),
+            Readiness.EARLY,
+            new Room(
+                null, answering(Loop.class, (method, args) -> method.equals("nowMs") ? 0L : null)),
+            duties);
 
     for (int tick = 0; tick < 5; tick++) {
       standby.tick(placement, LOGS, true);

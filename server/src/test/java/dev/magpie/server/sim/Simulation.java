@@ -7,6 +7,7 @@ import dev.magpie.server.cluster.Role;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.placement.Keeper;
 import dev.magpie.server.placement.LogState;
+import dev.magpie.server.placement.Processors;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.time.ClusterClock;
@@ -14,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -144,7 +146,22 @@ final class Simulation {
             life.host.member.has(Role.SHARD),
             plan.readiness(),
             plan.resultsRetentionMs(),
-            () -> Math.min(1, life.host.busyPerLog * logsServedBy(life.host)));
+            processorsOf(life));
+  }
+
+  private Processors processorsOf(Life life) {
+    Host host = life.host;
+    return new Processors() {
+      @Override
+      public double busy() {
+        return Math.min(1, host.busyPerLog * logsServedBy(host));
+      }
+
+      @Override
+      public CompletableFuture<Double> trySpeed() {
+        return CompletableFuture.supplyAsync(() -> host.slowCpu.isOn() ? 0.1 : 1, life::compute);
+      }
+    };
   }
 
   /** Hands the node's logs over as {@code Node} does, ends it, and then runs the task. */

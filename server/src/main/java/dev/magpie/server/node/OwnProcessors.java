@@ -1,0 +1,105 @@
+package dev.magpie.server.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.magpie.server.placement.Processors;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** This process's processors, as the operating system accounts for them. */
+final class OwnProcessors implements Processors {
+  /** Longer than the slice that a throttled process gets in one piece. */
+  private static final long TRIAL_NANOS = 40_000_000;
+
+  private static final String ALLOWED = "Cpus_allowed_list:";
+
+  /** Time that a hypervisor took is in neither, so a full virtual machine counts as full. */
+  record Ticks(long used, long idle) {
+    static final Ticks NONE = new Ticks(0, 0);
+
+    /** From the lines of /proc/stat, for a list of processors such as {@code 0-3,8}. */
+    static Ticks of(List<String> stat, String allowed) {
+      long used = 0;
+      long idle = 0;
+      for (String line : stat) {
+        String[] field = line.split(" ", 9);
+        if (field[0].matches("cpu\\d+")
+            && lists(allowed, Integer.parseInt(field[0].substring(3)))) {
+          long[] ticks = Arrays.stream(field, 1, 8).mapToLong(Long::parseLong).toArray();
+          long waiting = ticks[3] + ticks[4];
+          idle += waiting;
+          used += Arrays.stream(ticks).sum() - waiting;
+        }
+      }
+      return new Ticks(used, idle);
+    }
+
+    double busySince(Ticks earlier) {
+      long all = used + idle - earlier.used - earlier.idle;
+      return all > 0 ? (double) (used - earlier.used) / all : 0;
+    }
+
+    private static boolean lists(String allowed, int processor) {
+      return Arrays.stream(allowed.split(","))
+          .map(range -> range.split("-"))
+          .anyMatch(
+              ends ->
+                  Integer.parseInt(ends[0]) <= processor
+                      && processor <= Integer.parseInt(ends[ends.length - 1]));
+    }
+  }
+
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final Executor compute;
+  private Ticks last = readTicks();
+
+  OwnProcessors(Executor compute) {
+    this.compute = compute;
+  }
+
+  /** The JVM's figure knows a container's quota, but not to which processors it is pinned. */
+  @Override
+  public double busy() {
+    Ticks earlier = last;
+    last = readTicks();
+    double pinned = last.busySince(earlier);
+    double whole = system.getCpuLoad();
+    return Math.min(1, whole > pinned ? whole : pinned);
+  }
+
+  @Override
+  public CompletableFuture<Double> trySpeed() {
+    return CompletableFuture.supplyAsync(OwnProcessors::spin, compute);
+  }
+
+  private static double spin() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long beganNanos = System.nanoTime();
+    long usedNanos = threads.getCurrentThreadCpuTime();
+    while (usedNanos >= 0 && threads.getCurrentThreadCpuTime() - usedNanos < TRIAL_NANOS) {
+      Thread.onSpinWait();
+    }
+    return (double) TRIAL_NANOS / (System.nanoTime() - beganNanos);
+  }
+
+  private static Ticks readTicks() {
+    try {
+      for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
+        if (line.startsWith(ALLOWED)) {
+          return Ticks.of(
+              Files.readAllLines(Path.of("/proc/stat")), line.substring(ALLOWED.length()).strip());
+        }
+      }
+      return Ticks.NONE;
+    } catch (IOException | RuntimeException notLinux) {
+      return Ticks.NONE;
+    }
+  }
+}

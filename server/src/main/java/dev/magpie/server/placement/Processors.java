@@ -1,0 +1,12 @@
+package dev.magpie.server.placement;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The processors that a node may use. What they report only guides where logs go. */
+public interface Processors {
+  /** The share of them that was in use since the last call; 0 if that is unknown. */
+  double busy();
+
+  /** Runs a thread for a moment, and gives the share of a processor that it got. */
+  CompletableFuture<Double> trySpeed();
+}
