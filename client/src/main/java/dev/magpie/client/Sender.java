@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,7 @@ final class Sender implements Host.Guest {
   private final AtomicLong links = new AtomicLong();
 
   private long nextSequence;
+  private long highestSaved = -1;
   private long linkedAtMs;
   private long progressAtMs;
   private long cutAtMs;
@@ -167,8 +169,10 @@ final class Sender implements Host.Guest {
     }
   }
 
+  /** For a receipt. A batch that others have overtaken says nothing about the cluster's pace. */
   private long waitedMs(long nowMs) {
-    return unsettled.isEmpty() ? 0 : nowMs - unsettled.firstEntry().getValue().firstSentMs;
+    Map.Entry<Long, SentBatch> oldest = unsettled.higherEntry(highestSaved);
+    return oldest == null ? 0 : nowMs - oldest.getValue().firstSentMs;
   }
 
   private long stallAtMs() {
@@ -191,7 +195,8 @@ final class Sender implements Host.Guest {
     }
     waiting.clear();
     waiting.addAll(unsettled.values());
-    retry(RETRIES_PER_LINK, nowMs);
+    // After more than a takeover, the nodes need their time for recovering, not for refusing.
+    retry(waitedMs(nowMs) > QUIET_MS ? 1 : RETRIES_PER_LINK, nowMs);
   }
 
   private void saved(Link link, Reply.Saved reply, long nowMs) {
@@ -203,6 +208,7 @@ final class Sender implements Host.Guest {
         return;
       }
       patience.answeredAfter(nowMs - (current ? batch.lastSentMs : batch.firstSentMs));
+      highestSaved = Math.max(highestSaved, reply.sequence());
       settle(batch, new Outcome.Saved(reply.receipt()));
     }
     progressAtMs = nowMs;

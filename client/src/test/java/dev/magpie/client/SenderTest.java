@@ -101,6 +101,18 @@ class SenderTest {
   }
 
   @Test
+  void aSlowClusterGetsFewerBatchesButAWindowsLastEventsAtOnce() {
+    World world = new World();
+    world.host.nodes.values().forEach(node -> node.saveMs = 550);
+    world.load(30_000);
+    world.assertAllSavedOnce();
+    assertThat(world.batches()).isBetween(90, 150);
+    assertThat(world.host.stored.values())
+        .allMatch(
+            stored -> stored.atMs() < (stored.batch().earliestMs() / 10_000 + 1) * 10_000 + 25);
+  }
+
+  @Test
   void aWindowsEndCutsABatch() {
     World world = new World(1, 3_600_000);
     world.load(25_000);

@@ -70,7 +70,7 @@ final class Inbox {
     long bytes = taken.stream().mapToLong(Inbox::weightOf).sum();
     long waitedMs = tenure.loop().nowMs() - Math.max(taken.get(0).postedMs(), servingSinceMs);
     long fitting =
-        waitedMs > LONGEST_WAIT_MS
+        waitedMs > LONGEST_WAIT_MS && unansweredBytes > MIN_BYTES
             ? unansweredBytes * LONGEST_WAIT_MS / waitedMs
             : limitBytes + bytes / 4;
     limitBytes = Math.max(MIN_BYTES, Math.min(MAX_BYTES, fitting));
