@@ -1,13 +1,9 @@
 package dev.magpie.client.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,21 +89,12 @@ public final class ResultFeed implements AutoCloseable {
   private void listen(NodeApi node) throws IOException, InterruptedException {
     Long last = lastWindow;
     Map<String, String> resume = last == null ? Map.of() : Map.of("Last-Event-ID", last.toString());
-    try (BufferedReader lines =
-        new BufferedReader(
-            new InputStreamReader(
-                node.exchange(node.connect("/v1/stream", resume), null), UTF_8))) {
-      String data = null;
-      for (String line;
-          !Thread.currentThread().isInterrupted() && (line = lines.readLine()) != null; ) {
-        if (line.startsWith("data:")) {
-          data = line.substring("data:".length());
-        } else if (line.isEmpty() && data != null) {
-          long nowMs = System.currentTimeMillis();
-          if (!offer(new Arrival(Json.MAPPER.readValue(data, WindowResult.class), nowMs))) {
-            return;
-          }
-          data = null;
+    try (ResultStream stream =
+        new ResultStream(node.exchange(node.connect("/v1/stream", resume), null))) {
+      for (String json; (json = stream.next()) != null; ) {
+        long nowMs = System.currentTimeMillis();
+        if (!offer(new Arrival(Json.MAPPER.readValue(json, WindowResult.class), nowMs))) {
+          return;
         }
       }
     }

@@ -3,6 +3,7 @@ package dev.magpie.lab.torture.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.client.http.NodeApi;
+import dev.magpie.client.http.ResultStream;
 import dev.magpie.lab.torture.history.Cells;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
@@ -10,10 +11,7 @@ import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -79,18 +77,11 @@ final class Readers {
     while (notebook.isOpen()) {
       long askedMs = notebook.nowMs();
       String path = next == null ? "/v1/stream" : "/v1/stream?from=" + next;
-      try (BufferedReader lines =
-          new BufferedReader(new InputStreamReader(node.open(path), UTF_8))) {
-        String data = null;
-        for (String line; notebook.isOpen() && (line = lines.readLine()) != null; ) {
-          if (line.startsWith("data:")) {
-            data = line.substring("data:".length());
-          } else if (line.isEmpty() && data != null) {
-            Fact.Shown shown = shown(data);
-            note(node, Fact.Way.STREAM, askedMs, next, shown);
-            next = shown.window() + 1;
-            data = null;
-          }
+      try (ResultStream stream = new ResultStream(node.open(path))) {
+        for (String json; notebook.isOpen() && (json = stream.next()) != null; ) {
+          Fact.Shown shown = shown(json);
+          note(node, Fact.Way.STREAM, askedMs, next, shown);
+          next = shown.window() + 1;
         }
       } catch (IOException | Refusal away) {
         // An outage says nothing about results.
@@ -133,8 +124,8 @@ final class Readers {
       if (refusal.status() == Refusal.NOT_FOUND || refusal.status() == Refusal.EXPIRED) {
         note(node, way, askedMs, window, null);
       }
-    } catch (IOException | UncheckedIOException away) {
-      // An outage says nothing about results, nor does an answer that a crash cut short.
+    } catch (IOException away) {
+      // An outage says nothing about results.
     }
   }
 
@@ -160,7 +151,7 @@ final class Readers {
         notebook.write(
             new Fact.Status(
                 notebook.nowMs(), nameOf(node), status.ready(), epochs, status.waitingFor()));
-      } catch (IOException | UncheckedIOException | Refusal away) {
+      } catch (IOException | Refusal away) {
         // The gap in the record shows it.
       }
       Thread.sleep(STATUS_MS);

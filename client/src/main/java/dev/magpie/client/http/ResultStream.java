@@ -1,0 +1,43 @@
+package dev.magpie.client.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the server-sent events of one answer from {@code /v1/stream}. Not thread-safe. */
+public final class ResultStream implements Closeable {
+  private static final String DATA = "data:";
+
+  private final BufferedReader lines;
+
+  public ResultStream(InputStream body) {
+    lines = new BufferedReader(new InputStreamReader(body, UTF_8));
+  }
+
+  /**
+   * The next result's JSON. Null once the stream has ended or the thread is interrupted. An event
+   * counts only with the empty line after it, so one that was cut short is never given.
+   */
+  public @Nullable String next() throws IOException {
+    String data = null;
+    for (String line;
+        !Thread.currentThread().isInterrupted() && (line = lines.readLine()) != null; ) {
+      if (line.startsWith(DATA)) {
+        data = line.substring(DATA.length());
+      } else if (line.isEmpty() && data != null) {
+        return data;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    lines.close();
+  }
+}
