@@ -11,28 +11,24 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Counts what one group's log holds of a result's window and shards, and audits that log. */
+/** Tallies one group's replay, and notes batches that are there twice or in the wrong group. */
 final class GroupReplay implements Consumer<SavedBatch> {
   private static final int MAX_VIOLATIONS = 5;
 
   private final Layout layout;
   private final int group;
-  private final long window;
-  private final Coverage coverage;
+  private final GroupTally tally;
   private final Set<BatchId> seen = new HashSet<>();
-  private final ExactTally tally = new ExactTally();
   private final List<String> violations = new ArrayList<>();
 
   GroupReplay(Layout layout, int group, WindowResult result) {
     this.layout = layout;
     this.group = group;
-    this.window = result.window();
-    this.coverage = new Coverage(layout, result);
+    tally = new GroupTally(layout, group, result);
   }
 
-  /** If not, the group need not be read, and it may well be unreachable. */
   boolean isIncluded() {
-    return coverage.includesAnyOf(group);
+    return tally.isIncluded();
   }
 
   @Override
@@ -48,15 +44,12 @@ final class GroupReplay implements Consumer<SavedBatch> {
       if (layout.groupOf(shard) != group) {
         violation("holds an event of shard " + shard + ", in " + batch.id());
       }
-      long ownWindow = layout.windowOf(event.timeMs());
-      if (saved.open().place(ownWindow) == window && coverage.includes(shard)) {
-        tally.add(batch, event, ownWindow != window);
-      }
+      tally.add(saved, event);
     }
   }
 
   ExactTally tally() {
-    return tally;
+    return tally.exact();
   }
 
   List<String> violations() {

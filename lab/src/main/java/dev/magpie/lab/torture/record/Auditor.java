@@ -6,8 +6,8 @@ import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.load.Part;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
-import dev.magpie.lab.verify.Coverage;
 import dev.magpie.lab.verify.ExactTally;
+import dev.magpie.lab.verify.GroupTally;
 import dev.magpie.lab.verify.ResultChecker;
 import dev.magpie.lab.verify.Verdict;
 import dev.magpie.protocol.Json;
@@ -188,7 +188,7 @@ final class Auditor {
       hash = Readers.shown(new String(json, UTF_8)).hash();
       awaited =
           IntStream.range(0, layout.groups())
-              .filter(new Coverage(layout, result)::includesAnyOf)
+              .filter(group -> new GroupTally(layout, group, result).isIncluded())
               .count();
       if (awaited == 0) {
         judge();

@@ -2,8 +2,8 @@ package dev.magpie.lab.torture.record;
 
 import dev.magpie.lab.torture.history.Cells;
 import dev.magpie.lab.torture.history.Fact;
-import dev.magpie.lab.verify.Coverage;
 import dev.magpie.lab.verify.ExactTally;
+import dev.magpie.lab.verify.GroupTally;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
@@ -16,20 +16,18 @@ public final class GroupAudit implements Consumer<SavedBatch> {
   private final Layout layout;
   private final int group;
   private final long window;
-  private final Coverage coverage;
+  private final GroupTally tally;
   private final Cells cells = new Cells();
-  private final ExactTally tally = new ExactTally();
 
   public GroupAudit(Layout layout, int group, WindowResult result) {
     this.layout = layout;
     this.group = group;
     this.window = result.window();
-    this.coverage = new Coverage(layout, result);
+    this.tally = new GroupTally(layout, group, result);
   }
 
-  /** Whether the result speaks of any of this group's shards. */
   boolean isIncluded() {
-    return coverage.includesAnyOf(group);
+    return tally.isIncluded();
   }
 
   @Override
@@ -38,13 +36,9 @@ public final class GroupAudit implements Consumer<SavedBatch> {
     long events = 0;
     long fingerprint = 0;
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
-      long ownWindow = layout.windowOf(event.timeMs());
-      if (saved.open().place(ownWindow) == window) {
+      if (tally.add(saved, event)) {
         events++;
         fingerprint += Cells.hashOf(batch, event);
-        if (coverage.isWhole() || coverage.includes(shardOf(batch, event))) {
-          tally.add(batch, event, ownWindow != window);
-        }
       }
     }
     if (events > 0) {
@@ -58,11 +52,6 @@ public final class GroupAudit implements Consumer<SavedBatch> {
   }
 
   public ExactTally tally() {
-    return tally;
-  }
-
-  private int shardOf(Batch batch, Batch.Cursor event) {
-    return layout.rowStartOf(batch.id().source())
-        + layout.columnOf(batch.bytes(), event.merchantOffset(), event.merchantLength());
+    return tally.exact();
   }
 }
