@@ -20,6 +20,11 @@ public final class AckTimes implements BatchListener {
   private long fromMs = Long.MIN_VALUE;
   private long toMs = Long.MAX_VALUE;
 
+  /** How long a batch that is settled now has waited since it should have been sent. */
+  public static long sinceDueMs(SentBatch batch, long nowMs) {
+    return Math.max(batch.tookMs(), nowMs - batch.earliestMs() - DUE_WITHIN_MS);
+  }
+
   /** From now on, takes only batches whose oldest event lies in {@code [startMs, endMs)}. */
   public synchronized void limitTo(long startMs, long endMs) {
     fromMs = startMs;
@@ -30,9 +35,9 @@ public final class AckTimes implements BatchListener {
   public synchronized void settled(SentBatch batch, Outcome outcome) {
     long oldestMs = batch.earliestMs();
     if (outcome instanceof Outcome.Saved && fromMs <= oldestMs && oldestMs < toMs) {
-      long ageMs = Math.max(0, System.currentTimeMillis() - oldestMs);
-      fromDue.recordValueWithCount(Math.max(batch.tookMs(), ageMs - DUE_WITHIN_MS), batch.size());
-      fromEvent.recordValueWithCount(ageMs, batch.size());
+      long nowMs = System.currentTimeMillis();
+      fromDue.recordValueWithCount(sinceDueMs(batch, nowMs), batch.size());
+      fromEvent.recordValueWithCount(Math.max(0, nowMs - oldestMs), batch.size());
     }
   }
 

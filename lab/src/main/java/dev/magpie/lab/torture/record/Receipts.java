@@ -3,6 +3,7 @@ package dev.magpie.lab.torture.record;
 import dev.magpie.client.BatchListener;
 import dev.magpie.client.Outcome;
 import dev.magpie.client.SentBatch;
+import dev.magpie.lab.load.AckTimes;
 import dev.magpie.lab.load.Spread;
 import dev.magpie.lab.torture.history.Cells;
 import dev.magpie.lab.torture.history.Fact;
@@ -22,9 +23,6 @@ import org.HdrHistogram.Histogram;
 public final class Receipts implements BatchListener {
   /** Sources with names that begin like this test the rules, and stay out of the figures. */
   static final String ODD_SOURCE = "odd-";
-
-  // When all is well, no event waits longer than this for its batch to leave.
-  private static final long DUE_WITHIN_MS = 110;
 
   private record Place(long window, int group) {}
 
@@ -135,11 +133,9 @@ public final class Receipts implements BatchListener {
     return Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length));
   }
 
-  /** From when the batch should have left, so that a stall counts in full. */
   private synchronized void time(SentBatch batch, Receipt receipt) {
     long nowMs = notebook.nowMs();
-    long lateMs = nowMs - batch.earliestMs() - DUE_WITHIN_MS;
-    lastSecond.recordValueWithCount(Math.max(batch.tookMs(), lateMs), batch.size());
+    lastSecond.recordValueWithCount(AckTimes.sinceDueMs(batch, nowMs), batch.size());
     redated += receipt.redated().size();
     silenceMs = lastReceiptMs == 0 ? 0 : Math.max(silenceMs, nowMs - lastReceiptMs);
     lastReceiptMs = nowMs;
