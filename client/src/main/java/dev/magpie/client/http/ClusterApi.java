@@ -24,9 +24,16 @@ public final class ClusterApi {
 
   // The node that failed last is at the end.
   private final List<NodeApi> nodes;
+  private final long patienceMs;
 
+  /** Allows a node ten seconds of silence, and {@link #read} half a minute. */
   public ClusterApi(List<URI> urls) {
-    nodes = new ArrayList<>(urls.stream().map(url -> new NodeApi(url, SILENCE_MS)).toList());
+    this(urls, SILENCE_MS, PATIENCE_MS);
+  }
+
+  public ClusterApi(List<URI> urls, int silenceMs, long patienceMs) {
+    nodes = new ArrayList<>(urls.stream().map(url -> new NodeApi(url, silenceMs)).toList());
+    this.patienceMs = patienceMs;
   }
 
   /** The given nodes, and a few more with this role that the first to answer knows of. */
@@ -44,9 +51,9 @@ public final class ClusterApi {
     return inOrder().stream().map(NodeApi::url).toList();
   }
 
-  /** Tries the nodes in turn for half a minute. A refusal that no retry would mend is thrown. */
+  /** Tries the nodes in turn until patience ends. A refusal that no retry would mend is thrown. */
   public <T> T read(Read<T> read) throws IOException, InterruptedException {
-    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PATIENCE_MS);
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(patienceMs);
     while (true) {
       try {
         return readOnce(read);

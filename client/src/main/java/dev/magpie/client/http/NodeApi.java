@@ -23,6 +23,7 @@ import java.net.URI;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
@@ -52,13 +53,18 @@ public record NodeApi(URI url, int silenceMs) {
     return Json.read(get("/v1/status"), ClusterStatus.class);
   }
 
-  public ClusterSettings settings() throws IOException {
+  /** A status that has the settings. Until the node has joined, it refuses as unavailable. */
+  public ClusterStatus joinedStatus() throws IOException {
     ClusterStatus status = status();
     if (status.settings() == null) {
       throw Refusal.unavailable(
           status.node() + " has not joined yet: " + String.join("; ", status.waitingFor()));
     }
-    return status.settings();
+    return status;
+  }
+
+  public ClusterSettings settings() throws IOException {
+    return Objects.requireNonNull(joinedStatus().settings());
   }
 
   /** Empty before the first result. */

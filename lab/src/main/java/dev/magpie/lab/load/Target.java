@@ -1,13 +1,13 @@
 package dev.magpie.lab.load;
 
+import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
-import dev.magpie.protocol.Refusal;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -19,31 +19,12 @@ import java.util.stream.Stream;
 public record Target(List<URI> given, ClusterSettings settings, List<ClusterStatus.Node> nodes) {
   private static final long FIND_WITHIN_MS = 10_000;
   private static final int SILENCE_MS = 3_000;
-  private static final int RETRY_MS = 200;
 
   /** Asks these nodes in turn, for some seconds, until one describes the cluster. */
   public static Target discover(List<URI> urls) throws IOException, InterruptedException {
-    List<NodeApi> apis = urls.stream().map(url -> new NodeApi(url, SILENCE_MS)).toList();
-    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FIND_WITHIN_MS);
-    String trouble = "no URL was given";
-    do {
-      for (NodeApi api : apis) {
-        try {
-          ClusterStatus status = api.status();
-          if (status.settings() != null) {
-            return new Target(List.copyOf(urls), status.settings(), status.nodes());
-          }
-          trouble = status.node() + " has not joined: " + String.join("; ", status.waitingFor());
-        } catch (IOException | Refusal e) {
-          if (e instanceof Refusal refusal && !refusal.retryable()) {
-            throw refusal;
-          }
-          trouble = String.valueOf(e.getMessage());
-        }
-      }
-      Thread.sleep(RETRY_MS);
-    } while (System.nanoTime() < deadline);
-    throw new IOException(trouble);
+    ClusterStatus status =
+        new ClusterApi(urls, SILENCE_MS, FIND_WITHIN_MS).read(NodeApi::joinedStatus);
+    return new Target(List.copyOf(urls), Objects.requireNonNull(status.settings()), status.nodes());
   }
 
   public List<URI> ingestUrls() {
