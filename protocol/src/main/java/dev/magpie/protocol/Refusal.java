@@ -60,6 +60,10 @@ public final class Refusal extends RuntimeException {
 
   /** True if the outcome is unknown, so that the same request should be sent again. */
   public boolean retryable() {
+    return isRetryable(status);
+  }
+
+  public static boolean isRetryable(int status) {
     return status == MOVED || status == OVERLOADED || status == UNAVAILABLE;
   }
 }

@@ -14,7 +14,6 @@ import dev.magpie.lab.local.TemporaryCluster;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
-import dev.magpie.summary.FoldSettings;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -157,16 +156,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private ClusterSettings settings() {
-    FoldSettings trees = layoutOptions.foldSettings();
-    return new ClusterSettings(
-        layoutOptions.layout(),
-        trees.counterTree(),
-        trees.latencyTree(),
-        trees.histogramOnly(),
-        !oneRound,
-        Durations.parseMs(grace),
-        Durations.parseLimitMs(partialAfter),
-        Durations.parseLimitMs(retention));
+    return layoutOptions.clusterSettings(!oneRound, grace, partialAfter, retention);
   }
 
   /** Each local measurement gets a fresh cluster, so that none pays for the one before. */

@@ -1,5 +1,6 @@
 package dev.magpie.cli.options;
 
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import dev.magpie.summary.FoldSettings;
@@ -57,5 +58,20 @@ public final class LayoutOptions {
   /** Throws {@link IllegalArgumentException} for an unknown shape, too. */
   public FoldSettings foldSettings() {
     return new FoldSettings(shards, layout().spread(), counterTree, latencyTree, histogramOnly);
+  }
+
+  /** With the options that only a cluster has, whose defaults depend on the command. */
+  public ClusterSettings clusterSettings(
+      boolean secondRound, String grace, String partialAfter, String retention) {
+    FoldSettings trees = foldSettings();
+    return new ClusterSettings(
+        layout(),
+        trees.counterTree(),
+        trees.latencyTree(),
+        trees.histogramOnly(),
+        secondRound,
+        Durations.parseMs(grace),
+        Durations.parseLimitMs(partialAfter),
+        Durations.parseLimitMs(retention));
   }
 }

@@ -16,7 +16,6 @@ import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Secrets;
-import dev.magpie.summary.FoldSettings;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -153,16 +152,7 @@ public final class ClusterCommand {
       if (nodes < 1) {
         throw new IllegalArgumentException("--nodes must be at least 1");
       }
-      FoldSettings trees = layoutOptions.foldSettings();
-      return new ClusterSettings(
-          layoutOptions.layout(),
-          trees.counterTree(),
-          trees.latencyTree(),
-          trees.histogramOnly(),
-          !oneRound,
-          Durations.parseMs(grace),
-          Durations.parseLimitMs(partialAfter),
-          Durations.parseLimitMs(retention));
+      return layoutOptions.clusterSettings(!oneRound, grace, partialAfter, retention);
     }
 
     /** Repeating the first command is fine, but a changed option must not be silently ignored. */

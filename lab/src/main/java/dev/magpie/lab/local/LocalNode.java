@@ -130,6 +130,14 @@ public final class LocalNode {
     signal("STOP");
   }
 
+  /** Returns only once the process stands still or is gone, so that its files do not change. */
+  public void pauseAndWait() throws IOException, InterruptedException {
+    pause();
+    while (isRunning() && !isPaused()) {
+      Thread.sleep(1);
+    }
+  }
+
   public void resume() throws IOException, InterruptedException {
     signal("CONT");
   }

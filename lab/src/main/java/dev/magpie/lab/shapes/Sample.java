@@ -88,10 +88,6 @@ public final class Sample {
     return (int) (regionAndLatencyOf[event] >>> LATENCY_BITS);
   }
 
-  public String regionName(int region) {
-    return regions.names.get(region);
-  }
-
   public long latency(int event) {
     return regionAndLatencyOf[event] & ((1L << LATENCY_BITS) - 1);
   }

@@ -29,7 +29,7 @@ final class ReceiptCheck {
       if (answer.receipt() != first.receipt()) {
         broken(first, "another receipt from " + answer.node());
       }
-    } else if (!new Refusal(answer.status(), null, "").retryable()) {
+    } else if (!Refusal.isRetryable(answer.status())) {
       broken(first, answer.status() + " from " + answer.node());
     }
   }

@@ -79,10 +79,7 @@ final class DiskFaults {
     if (!running) {
       node.kill();
     }
-    node.pause();
-    while (node.isRunning() && !node.isPaused()) {
-      Thread.sleep(1);
-    }
+    node.pauseAndWait();
     scene.notebook.say(String.join("; ", Disks.damage(node, scene.random)));
     node.resume();
     if (running) {

@@ -20,11 +20,8 @@ final class Disks {
 
   /** Copies the disk as a crash would leave it. The node stands still meanwhile. */
   static void backUp(LocalNode node) throws IOException, InterruptedException {
-    node.pause();
     try {
-      while (node.isRunning() && !node.isPaused()) {
-        Thread.sleep(1);
-      }
+      node.pauseAndWait();
       Shell.run("rm -rf \"$2\"; cp -a \"$1\" \"$2\"", node.dataDir(), backupOf(node));
     } finally {
       node.resume();

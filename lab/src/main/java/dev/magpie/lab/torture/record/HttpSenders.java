@@ -139,7 +139,7 @@ final class HttpSenders {
         if (status == OK) {
           return;
         }
-        if (status != NO_ANSWER && !new Refusal(status, null, "").retryable()) {
+        if (status != NO_ANSWER && !Refusal.isRetryable(status)) {
           // A refusal speaks for one try only.
           if (tries == 1 && status != Refusal.TOO_OLD) {
             notebook.write(new Fact.Refused(notebook.nowMs(), batch.id()));
