@@ -1,6 +1,6 @@
 package dev.magpie.lab.bench;
 
-import dev.magpie.lab.load.Spread;
+import dev.magpie.lab.load.Timings;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
@@ -19,9 +19,9 @@ public record BenchReport(
     long savedPerSecond,
     long lostEvents,
     double redatedShare,
-    Spread ackMs,
-    Spread eventToAckMs,
-    Spread freshnessMs,
+    Timings ackMs,
+    Timings eventToAckMs,
+    Timings freshnessMs,
     Tightness tightness,
     Folds folds,
     Cpu cpuSecondsPerMillion,

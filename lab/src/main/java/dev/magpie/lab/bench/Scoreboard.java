@@ -1,7 +1,7 @@
 package dev.magpie.lab.bench;
 
 import dev.magpie.client.http.ResultFeed.Arrival;
-import dev.magpie.lab.load.Spread;
+import dev.magpie.lab.load.Timings;
 import dev.magpie.lab.verify.Verdict;
 import dev.magpie.protocol.WindowResult;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ final class Scoreboard {
   private static final int VIOLATIONS_PER_WINDOW = 3;
 
   private final Schedule schedule;
-  private final Histogram freshness = Spread.histogram();
+  private final Histogram freshness = Timings.histogram();
   private final List<String> problems = new ArrayList<>();
   private final List<WindowResult> measuredResults = new ArrayList<>();
   private int complete;
@@ -101,8 +101,8 @@ final class Scoreboard {
         schedule.measuredFrom(), schedule.last(), complete, partial, missing, wrong, unchecked);
   }
 
-  Spread freshness() {
-    return Spread.of(freshness);
+  Timings freshness() {
+    return Timings.of(freshness);
   }
 
   double redatedShare() {

@@ -15,8 +15,8 @@ public final class AckTimes implements BatchListener {
   private static final long DUE_WITHIN_MS =
       MagpieClient.DEFAULT_BATCH_INTERVAL.toMillis() + Pacer.TICK_MS;
 
-  private final Histogram fromDue = Spread.histogram();
-  private final Histogram fromEvent = Spread.histogram();
+  private final Histogram fromDue = Timings.histogram();
+  private final Histogram fromEvent = Timings.histogram();
   private long fromMs = Long.MIN_VALUE;
   private long toMs = Long.MAX_VALUE;
 
@@ -42,12 +42,12 @@ public final class AckTimes implements BatchListener {
   }
 
   /** From the intended send time to the receipt. */
-  public synchronized Spread ack() {
-    return Spread.of(fromDue);
+  public synchronized Timings ack() {
+    return Timings.of(fromDue);
   }
 
   /** From a batch's oldest event to the receipt, so including the wait for the batch. */
-  public synchronized Spread eventToAck() {
-    return Spread.of(fromEvent);
+  public synchronized Timings eventToAck() {
+    return Timings.of(fromEvent);
   }
 }

@@ -24,8 +24,8 @@ public record LoadReport(
     long refused,
     long unknown,
     long savedPerSecond,
-    Spread ackMs,
-    Spread eventToAckMs,
+    Timings ackMs,
+    Timings eventToAckMs,
     long generatorLagMs,
     long retries,
     long moves) {}

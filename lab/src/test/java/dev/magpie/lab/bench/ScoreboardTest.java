@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.client.http.ResultFeed.Arrival;
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Part;
-import dev.magpie.lab.load.Spread;
+import dev.magpie.lab.load.Timings;
 import dev.magpie.lab.traffic.Mix;
 import dev.magpie.lab.verify.Verdict;
 import dev.magpie.protocol.Layout;
@@ -53,7 +53,7 @@ class ScoreboardTest {
   void theWarmUpIsCheckedButNotMeasured() {
     score.add(arrival(1, 5_000), verdict("events is 1, not 2"));
     score.add(arrival(2, 600), verdict());
-    assertThat(score.freshness()).isEqualTo(new Spread(600, 600, 600));
+    assertThat(score.freshness()).isEqualTo(new Timings(600, 600, 600));
     assertThat(score.problems()).containsExactly("window 1: events is 1, not 2");
   }
 

@@ -1,7 +1,7 @@
 package dev.magpie.lab.torture.check;
 
 import dev.magpie.lab.load.Part;
-import dev.magpie.lab.load.Spread;
+import dev.magpie.lab.load.Timings;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
 import dev.magpie.lab.torture.history.RecordReader;
@@ -154,9 +154,9 @@ public final class Checker {
   }
 
   private Summary summarise(long seed, Timeline timeline) {
-    Histogram freshness = Spread.histogram();
+    Histogram freshness = Timings.histogram();
     timeline.windows().forEach(window -> freshness.recordValue(Math.max(0, window.freshnessMs())));
-    Histogram ackTimes = Spread.histogram();
+    Histogram ackTimes = Timings.histogram();
     for (Fact.Ended ended : ends.values()) {
       try {
         ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(ended.ackMs()));
@@ -181,8 +181,8 @@ public final class Checker {
         seconds.stream().mapToLong(Fact.Second::redated).sum() / (double) Math.max(1, saved),
         timeline.windows().size(),
         timeline.windows().stream().filter(window -> !window.complete()).count(),
-        Spread.of(freshness),
-        Spread.of(ackTimes),
+        Timings.of(freshness),
+        Timings.of(ackTimes),
         seconds.stream().mapToLong(Fact.Second::silenceMs).max().orElse(0),
         timeline.takeovers(timeline.startMs(), timeline.endMs()),
         promises);

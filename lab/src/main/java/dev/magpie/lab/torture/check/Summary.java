@@ -1,6 +1,6 @@
 package dev.magpie.lab.torture.check;
 
-import dev.magpie.lab.load.Spread;
+import dev.magpie.lab.load.Timings;
 import dev.magpie.lab.torture.history.Promise;
 import java.util.Map;
 
@@ -23,8 +23,8 @@ public record Summary(
     double redatedShare,
     int windows,
     long partialWindows,
-    Spread freshnessMs,
-    Spread ackMs,
+    Timings freshnessMs,
+    Timings ackMs,
     long longestStallMs,
     long takeovers,
     Map<Promise, Findings.Finding> promises) {}

@@ -3,7 +3,7 @@ package dev.magpie.lab.torture.history;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.magpie.lab.load.Part;
-import dev.magpie.lab.load.Spread;
+import dev.magpie.lab.load.Timings;
 import dev.magpie.lab.verify.Verdict;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
@@ -91,7 +91,7 @@ public sealed interface Fact {
    *
    * @param silenceMs the longest time without a receipt that ended in it
    */
-  record Second(long atMs, long saved, long redated, Spread ackMs, long silenceMs)
+  record Second(long atMs, long saved, long redated, Timings ackMs, long silenceMs)
       implements Fact {}
 
   /** What the cluster must do while a fault lasts, beyond keeping its promises. */

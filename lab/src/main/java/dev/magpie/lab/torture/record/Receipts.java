@@ -4,7 +4,7 @@ import dev.magpie.client.BatchListener;
 import dev.magpie.client.Outcome;
 import dev.magpie.client.SentBatch;
 import dev.magpie.lab.load.AckTimes;
-import dev.magpie.lab.load.Spread;
+import dev.magpie.lab.load.Timings;
 import dev.magpie.lab.torture.history.Cells;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
@@ -34,8 +34,8 @@ public final class Receipts implements BatchListener {
   private final Layout layout;
   private final Notebook notebook;
   private final TreeMap<Long, Cells> unwritten = new TreeMap<>();
-  private final Histogram lastSecond = Spread.histogram();
-  private final Histogram wholeRun = Spread.histogram();
+  private final Histogram lastSecond = Timings.histogram();
+  private final Histogram wholeRun = Timings.histogram();
   private long redated;
   private long lastReceiptMs;
   private long silenceMs;
@@ -118,7 +118,7 @@ public final class Receipts implements BatchListener {
             notebook.nowMs(),
             lastSecond.getTotalCount(),
             redated,
-            Spread.of(lastSecond),
+            Timings.of(lastSecond),
             silenceMs);
     wholeRun.add(lastSecond);
     lastSecond.reset();
