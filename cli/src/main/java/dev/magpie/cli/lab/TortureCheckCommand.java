@@ -1,7 +1,7 @@
 package dev.magpie.cli.lab;
 
 import dev.magpie.lab.torture.check.Checker;
-import dev.magpie.lab.torture.check.Report;
+import dev.magpie.lab.torture.check.ReportSvg;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.FaultList;
 import dev.magpie.lab.torture.history.RecordReader;
@@ -51,10 +51,10 @@ final class TortureCheckCommand implements Callable<Integer> {
   static int judge(CommandSpec spec, List<Path> records, List<Fact.Fault> faults, Path report)
       throws IOException {
     Checker.Judgement judgement = Checker.check(records, faults);
-    Files.writeString(report, Report.draw(judgement));
+    Files.writeString(report, ReportSvg.draw(judgement));
     PrintWriter err = spec.commandLine().getErr();
     judgement
-        .summary()
+        .figures()
         .promises()
         .forEach(
             (promise, finding) -> {
@@ -63,7 +63,7 @@ final class TortureCheckCommand implements Callable<Integer> {
               finding.examples().forEach(example -> err.println("          " + example));
             });
     err.println("The report is " + report);
-    spec.commandLine().getOut().println(Json.MAPPER.writeValueAsString(judgement.summary()));
-    return judgement.summary().ok() ? 0 : 1;
+    spec.commandLine().getOut().println(Json.MAPPER.writeValueAsString(judgement.figures()));
+    return judgement.figures().ok() ? 0 : 1;
   }
 }

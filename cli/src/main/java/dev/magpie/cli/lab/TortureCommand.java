@@ -2,7 +2,7 @@ package dev.magpie.cli.lab;
 
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Part;
-import dev.magpie.lab.torture.nemesis.Harm;
+import dev.magpie.lab.torture.nemesis.FaultKind;
 import dev.magpie.lab.torture.nemesis.Sandbox;
 import dev.magpie.lab.torture.nemesis.Torture;
 import dev.magpie.lab.traffic.Mix;
@@ -92,9 +92,11 @@ public final class TortureCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter err = spec.commandLine().getErr();
-    List<Harm> harms =
-        faults.isEmpty() ? List.of(Harm.values()) : faults.stream().map(Harm::parse).toList();
-    Torture torture = planWith(harms);
+    List<FaultKind> kinds =
+        faults.isEmpty()
+            ? List.of(FaultKind.values())
+            : faults.stream().map(FaultKind::parse).toList();
+    Torture torture = planWith(kinds);
     if (!Sandbox.isInside()) {
       Optional<String> obstacle = Sandbox.obstacle();
       if (obstacle.isEmpty()) {
@@ -102,21 +104,21 @@ public final class TortureCommand implements Callable<Integer> {
         return Sandbox.rerun(
             magpie.getCommand().getClass(), magpie.getParseResult().originalArgs());
       }
-      List<Harm> impossible = harms.stream().filter(Harm::needsSandbox).toList();
+      List<FaultKind> impossible = kinds.stream().filter(FaultKind::needsSandbox).toList();
       String lack =
           impossible + ", which need user namespaces, iproute2 and nftables: " + obstacle.get();
       if (!impossible.isEmpty() && !faults.isEmpty()) {
         throw new IOException("cannot inject " + lack);
       } else if (!impossible.isEmpty()) {
         err.println("LEFT OUT " + lack);
-        torture = planWith(harms.stream().filter(harm -> !harm.needsSandbox()).toList());
+        torture = planWith(kinds.stream().filter(kind -> !kind.needsSandbox()).toList());
       }
     }
     Path record = torture.run(err::println);
     return TortureCheckCommand.judge(spec, List.of(record), List.of(), out.resolve("report.svg"));
   }
 
-  private Torture planWith(List<Harm> harms) {
+  private Torture planWith(List<FaultKind> kinds) {
     Layout layout =
         Layout.of(
             Durations.parseMs(window),
@@ -134,6 +136,6 @@ public final class TortureCommand implements Callable<Integer> {
         new LoadPlan(
             LoadPlan.parseRate(rate), Mix.REFERENCE.withSources(sources), seed, Part.WHOLE);
     long durationMs = duration == null ? 0 : Durations.parseMs(duration);
-    return new Torture(nodes, voters, settings, load, harms, durationMs, secure, out);
+    return new Torture(nodes, voters, settings, load, kinds, durationMs, secure, out);
   }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Judges the records of one run. Where it cannot tell it says so; it never passes by default. */
 public final class Checker {
   /** The figures and verdicts, and what the report draws. */
-  public record Judgement(Summary summary, Timeline timeline) {}
+  public record Judgement(RunFigures figures, Timeline timeline) {}
 
   private final Findings findings = new Findings();
   private final ReceiptCheck receipts = new ReceiptCheck(findings);
@@ -124,7 +124,7 @@ public final class Checker {
     if (ended) {
       new ProgressCheck(timeline, findings).check(last, abandonedBatches);
     }
-    return new Judgement(summarise(began.seed(), timeline), timeline);
+    return new Judgement(figuresOf(began.seed(), timeline), timeline);
   }
 
   private EventCheck events() {
@@ -153,7 +153,7 @@ public final class Checker {
     return windows;
   }
 
-  private Summary summarise(long seed, Timeline timeline) {
+  private RunFigures figuresOf(long seed, Timeline timeline) {
     Histogram freshness = Timings.histogram();
     timeline.windows().forEach(window -> freshness.recordValue(Math.max(0, window.freshnessMs())));
     Histogram ackTimes = Timings.histogram();
@@ -169,7 +169,7 @@ public final class Checker {
     Map<Promise, Findings.Finding> promises = findings.all();
     Findings.Grade worst =
         Collections.max(promises.values().stream().map(Findings.Finding::grade).toList());
-    return new Summary(
+    return new RunFigures(
         worst == Findings.Grade.PASS,
         worst,
         seed,

@@ -41,7 +41,7 @@ public record Torture(
     int voters,
     ClusterSettings settings,
     LoadPlan load,
-    List<Harm> harms,
+    List<FaultKind> kinds,
     long durationMs,
     boolean secure,
     Path out) {
@@ -60,7 +60,7 @@ public record Torture(
 
   /** Returns the record's file. */
   public Path run(Consumer<String> progress) throws IOException, InterruptedException {
-    if (!Sandbox.isInside() && harms.stream().anyMatch(Harm::needsSandbox)) {
+    if (!Sandbox.isInside() && kinds.stream().anyMatch(FaultKind::needsSandbox)) {
       throw new IllegalStateException("these faults would strike this machine's network and disk");
     }
     Path file = Files.createDirectories(out).resolve("record-1" + RecordWriter.SUFFIX);
@@ -95,11 +95,11 @@ public record Torture(
   private void torment(LocalCluster cluster, Notebook notebook) throws InterruptedException {
     SplittableRandom random = new SplittableRandom(load.seed());
     long endMs = notebook.nowMs() + durationMs;
-    List<Harm> deck = new ArrayList<>();
+    List<FaultKind> deck = new ArrayList<>();
     try {
       do {
         if (deck.isEmpty()) {
-          deck.addAll(harms);
+          deck.addAll(kinds);
           Collections.shuffle(deck, new Random(random.nextLong()));
         }
         Scene scene = new Scene(cluster, random.split(), notebook);

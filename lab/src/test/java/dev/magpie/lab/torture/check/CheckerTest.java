@@ -346,10 +346,10 @@ final class CheckerTest {
     }
     List<Fact.Fault> faults = FaultList.parse(List.of("# note", "1799000000 1799000002.5 <cut>"));
     Checker.Judgement both = Checker.check(RecordReader.find(List.of(dir)), faults);
-    assertThat(both.summary().ok()).isTrue();
+    assertThat(both.figures().ok()).isTrue();
     assertThat(faults.get(0).endMs()).isEqualTo(1_799_000_002_500L);
-    assertThat(Report.draw(both)).contains("PASS", "&lt;cut>");
-    assertThat(Checker.check(files.subList(1, 2), faults).summary().verdict())
+    assertThat(ReportSvg.draw(both)).contains("PASS", "&lt;cut>");
+    assertThat(Checker.check(files.subList(1, 2), faults).figures().verdict())
         .isEqualTo(Grade.UNKNOWN);
   }
 
@@ -361,7 +361,7 @@ final class CheckerTest {
     }
     byte[] whole = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOf(whole, whole.length * 3 / 4));
-    assertThat(Checker.check(List.of(file), List.of()).summary().verdict())
+    assertThat(Checker.check(List.of(file), List.of()).figures().verdict())
         .isEqualTo(Grade.UNKNOWN);
   }
 
@@ -405,9 +405,9 @@ final class CheckerTest {
   }
 
   private void expect(Promise broken, String words) {
-    Summary summary = run.check();
-    assertThat(summary.ok()).isFalse();
-    summary
+    RunFigures figures = run.check();
+    assertThat(figures.ok()).isFalse();
+    figures
         .promises()
         .forEach(
             (promise, finding) -> {

@@ -143,10 +143,10 @@ final class SmallRun {
     return edit.apply(facts.stream()).toList();
   }
 
-  Summary check() {
+  RunFigures check() {
     Checker checker = new Checker();
     facts().forEach(fact -> checker.add(fact, 0));
-    return checker.finish().summary();
+    return checker.finish().figures();
   }
 
   private static int shardOf(Event event) {

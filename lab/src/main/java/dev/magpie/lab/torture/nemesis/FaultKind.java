@@ -6,7 +6,7 @@ import java.util.Locale;
 import java.util.stream.Stream;
 
 /** The kinds of fault. Each is an episode: it does its harm, waits, and undoes it. */
-public enum Harm {
+public enum FaultKind {
   KILL(ProcessFaults::kill),
   KILL_SEVERAL(ProcessFaults::killSeveral),
   CRASH(ProcessFaults::crash),
@@ -46,13 +46,13 @@ public enum Harm {
   @SuppressWarnings("ImmutableEnumChecker")
   final Episode episode;
 
-  Harm(Episode episode) {
+  FaultKind(Episode episode) {
     this.episode = episode;
   }
 
-  public static Harm parse(String name) {
+  public static FaultKind parse(String name) {
     return Stream.of(values())
-        .filter(harm -> harm.toString().equals(name))
+        .filter(kind -> kind.toString().equals(name))
         .findAny()
         .orElseThrow(
             () -> new IllegalArgumentException("'" + name + "' is none of " + List.of(values())));

@@ -11,7 +11,7 @@ import java.util.Map;
  * @param freshnessMs from a window's end until a reader held its result, complete or not
  * @param longestStallMs the longest time in which a recorder got no receipt at all
  */
-public record Summary(
+public record RunFigures(
     boolean ok,
     Findings.Grade verdict,
     long seed,

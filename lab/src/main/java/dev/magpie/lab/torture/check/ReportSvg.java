@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /** Draws a run as one SVG page: the verdicts, then faults, freshness and receipts on one axis. */
-public final class Report {
+public final class ReportSvg {
   private static final int WIDTH = 1400;
   private static final int LEFT = 150;
   private static final int RIGHT = WIDTH - 30;
@@ -22,18 +22,18 @@ public final class Report {
   private static final String AMBER = "#d98c00";
   private static final String RED = "#c0262d";
 
-  private final Summary summary;
+  private final RunFigures figures;
   private final Timeline timeline;
   private final StringBuilder svg = new StringBuilder();
   private double top = 30;
 
-  private Report(Checker.Judgement judgement) {
-    summary = judgement.summary();
+  private ReportSvg(Checker.Judgement judgement) {
+    figures = judgement.figures();
     timeline = judgement.timeline();
   }
 
   public static String draw(Checker.Judgement judgement) {
-    return new Report(judgement).page();
+    return new ReportSvg(judgement).page();
   }
 
   private String page() {
@@ -54,11 +54,11 @@ public final class Report {
     text(
         20,
         top,
-        colourOf(summary.verdict()),
+        colourOf(figures.verdict()),
         "font-size='18' font-weight='bold'",
         format(
             "%s: %d faults in %d s, seed %d",
-            summary.verdict(), summary.faults(), summary.seconds(), summary.seed()));
+            figures.verdict(), figures.faults(), figures.seconds(), figures.seed()));
     top += 22;
     text(
         20,
@@ -68,19 +68,19 @@ public final class Report {
         format(
             "%,d events saved, %.2f%% redated. %d windows, %d partial. Freshness p50 %,d, p99 %,d,"
                 + " max %,d ms. Receipts p50 %,d, p99 %,d ms. Longest stall %,d ms. %d takeovers.",
-            summary.saved(),
-            100 * summary.redatedShare(),
-            summary.windows(),
-            summary.partialWindows(),
-            summary.freshnessMs().p50(),
-            summary.freshnessMs().p99(),
-            summary.freshnessMs().max(),
-            summary.ackMs().p50(),
-            summary.ackMs().p99(),
-            summary.longestStallMs(),
-            summary.takeovers()));
+            figures.saved(),
+            100 * figures.redatedShare(),
+            figures.windows(),
+            figures.partialWindows(),
+            figures.freshnessMs().p50(),
+            figures.freshnessMs().p99(),
+            figures.freshnessMs().max(),
+            figures.ackMs().p50(),
+            figures.ackMs().p99(),
+            figures.longestStallMs(),
+            figures.takeovers()));
     top += 8;
-    summary
+    figures
         .promises()
         .forEach(
             (promise, finding) -> {
@@ -121,7 +121,7 @@ public final class Report {
 
   private void freshness() {
     heading("Freshness: from a window's end to its result (red: partial)");
-    double most = logPanel(summary.freshnessMs().max(), 100);
+    double most = logPanel(figures.freshnessMs().max(), 100);
     for (Timeline.Window window : timeline.windows()) {
       dot(
           x(window.endMs()),
@@ -154,7 +154,7 @@ public final class Report {
       sums[0] += second.saved();
       sums[1] += second.redated();
     }
-    double most = Math.max(1, 3.0 * summary.saved() / Math.max(1, bySecond.size()));
+    double most = Math.max(1, 3.0 * figures.saved() / Math.max(1, bySecond.size()));
     frame();
     for (int i = 0; i <= 3; i++) {
       gridLine(top + PANEL - PANEL * i / 3.0, format("%,.0f", most * i / 3));
@@ -236,10 +236,10 @@ public final class Report {
     top += PANEL;
     long step =
         LongStream.of(10, 30, 60, 120, 300, 600)
-            .filter(s -> summary.seconds() / s < 20)
+            .filter(s -> figures.seconds() / s < 20)
             .findFirst()
             .orElse(3600);
-    for (long second = 0; second <= summary.seconds(); second += step) {
+    for (long second = 0; second <= figures.seconds(); second += step) {
       double at = x(timeline.startMs() + second * 1000);
       box(at, top, 1, 4, GREY, 1);
       text(at, top + ROW, GREY, "text-anchor='middle'", second + " s");
