@@ -15,6 +15,7 @@ import dev.magpie.summary.wire.WireWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The ways to count merchants, and their judge. */
 final class CountSubjects {
@@ -44,11 +45,19 @@ final class CountSubjects {
   }
 
   List<Subject<?>> all() {
-    return List.of(
-        new Counters(NAMES.get(0), true),
-        new Counters(NAMES.get(1), false),
-        new MisraGries(),
-        new Exact());
+    return Stream.concat(NAMES.stream(), Stream.of(Subject.EXACT))
+        .<Subject<?>>map(this::named)
+        .toList();
+  }
+
+  private Subject<?> named(String name) {
+    return switch (name) {
+      case "counters" -> new Counters(name, true);
+      case "counters-blind" -> new Counters(name, false);
+      case "misra-gries" -> new MisraGries();
+      case Subject.EXACT -> new Exact();
+      default -> throw new IllegalStateException(name + " has no subject");
+    };
   }
 
   /** The largest unlisted merchant is among the true top 101, so checking those checks all. */
@@ -136,7 +145,7 @@ final class CountSubjects {
   private final class MisraGries implements Subject<MisraGriesSummary> {
     @Override
     public String name() {
-      return NAMES.get(2);
+      return "misra-gries";
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The ways to summarise latencies, and their judge. A summary here is a list by region. */
 final class LatencySubjects {
@@ -28,12 +29,20 @@ final class LatencySubjects {
   }
 
   List<Subject<?>> all() {
-    return List.of(
-        new Summaries(NAMES.get(0), Parts.BOTH, false),
-        new Summaries(NAMES.get(1), Parts.RANKS_ONLY, false),
-        new Summaries(NAMES.get(2), Parts.RANKS_ONLY, true),
-        new Summaries(NAMES.get(3), Parts.HISTOGRAM_ONLY, false),
-        new Exact());
+    return Stream.concat(NAMES.stream(), Stream.of(Subject.EXACT))
+        .<Subject<?>>map(this::named)
+        .toList();
+  }
+
+  private Subject<?> named(String name) {
+    return switch (name) {
+      case "gk+histogram" -> new Summaries(name, Parts.BOTH, false);
+      case "gk" -> new Summaries(name, Parts.RANKS_ONLY, false);
+      case "gk-eager" -> new Summaries(name, Parts.RANKS_ONLY, true);
+      case "histogram" -> new Summaries(name, Parts.HISTOGRAM_ONLY, false);
+      case Subject.EXACT -> new Exact();
+      default -> throw new IllegalStateException(name + " has no subject");
+    };
   }
 
   private <T> List<T> byRegion(IntFunction<T> value) {

@@ -13,7 +13,8 @@ import java.util.function.ToDoubleFunction;
  */
 public final class ShapePlot {
   /** Okabe and Ito's colours, which stay apart for colour-blind readers. */
-  private static final List<String> COLOURS = List.of("#0072b2", "#e69f00", "#cc79a7", "#009e73");
+  private static final List<String> COLOURS =
+      List.of("#0072b2", "#e69f00", "#cc79a7", "#009e73", "#d55e00", "#56b4e9");
 
   private static final int LEFT = 120;
   private static final int TOP = 66;
@@ -147,7 +148,7 @@ public final class ShapePlot {
   }
 
   private String colour(String summary) {
-    return COLOURS.get(summaries.indexOf(summary));
+    return COLOURS.get(summaries.indexOf(summary) % COLOURS.size());
   }
 
   private static String powerOfTen(int power) {
