@@ -95,15 +95,15 @@ class ArchitectureTest {
     onlyInside("org.apache.kafka..", "dev.magpie.bridge..");
   }
 
-  /** A checker that shared code with the summaries could share their mistakes. */
+  /** A checker that shared code with the summaries or the nodes could share their mistakes. */
   @Test
   void theCheckerUsesNothingThatItChecks() {
     noClasses()
         .that()
-        .resideInAPackage("dev.magpie.lab.verify..")
+        .resideInAnyPackage("dev.magpie.lab.verify..", "dev.magpie.lab.torture.check..")
         .should()
         .dependOnClassesThat()
-        .resideInAPackage("dev.magpie.summary..")
+        .resideInAnyPackage("dev.magpie.summary..", "dev.magpie.server..")
         .check(MAGPIE);
   }
 
