@@ -8,6 +8,11 @@ public final class Crowd {
   /** Up to this many members, everybody may talk to everybody. */
   public static final int SMALL = 32;
 
+  /**
+   * With more, most nodes have little to do, and what they cost is how often their threads wake.
+   */
+  public static final int LARGE = 128;
+
   /** Reached at 512 members. Beyond it, news would take seconds to be noticed. */
   private static final int MAX_STRETCH = 16;
 

@@ -4,6 +4,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Beat;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import java.util.ArrayList;
@@ -64,8 +65,12 @@ final class Courier {
 
   private void wake() {
     if (!ticking.get() && ticking.compareAndSet(false, true)) {
-      loop.execute(this::tick);
+      loop.schedule(holdMs(), this::tick);
     }
+  }
+
+  private long holdMs() {
+    return Beat.holdMs(context.directory().view(), context.timeMs());
   }
 
   private void tick() {
@@ -81,7 +86,7 @@ final class Courier {
       }
     }
     if (!trips.isEmpty() || !waiting.isEmpty()) {
-      loop.schedule(TICK_MS, this::tick);
+      loop.schedule(Math.max(TICK_MS, holdMs()), this::tick);
       return;
     }
     ticking.set(false);

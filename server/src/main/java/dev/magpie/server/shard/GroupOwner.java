@@ -6,6 +6,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Beat;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.Inbox.Letter;
@@ -23,13 +24,6 @@ import java.util.function.LongSupplier;
  * methods that other classes call are thread-safe; the rest runs on the tenure's loop.
  */
 final class GroupOwner {
-  /**
-   * A busy group appends once in this time. All groups of the cluster keep the same beat, so that
-   * their entries share fsyncs and wake-ups. Receipts should still leave within the 40 ms after
-   * which TCP spends a packet on an acknowledgement of its own.
-   */
-  private static final long LINGER_MS = 25;
-
   /** An append this shortly before a beat counts as on it, since clocks are read to the ms. */
   private static final long EARLY_MS = 2;
 
@@ -144,9 +138,9 @@ final class GroupOwner {
   }
 
   private void scheduleSave() {
+    long beatMs = Beat.periodMs(context.directory().view());
     long sinceMs = loop.nowMs() - lastAppendMs - EARLY_MS;
-    long waitMs =
-        Math.max(0, LINGER_MS - Math.floorMod(context.timeMs() - sinceMs, LINGER_MS) - sinceMs);
+    long waitMs = Math.max(0, beatMs - Math.floorMod(context.timeMs() - sinceMs, beatMs) - sinceMs);
     tenure.schedule(
         waitMs,
         () -> {

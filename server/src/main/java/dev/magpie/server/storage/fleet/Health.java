@@ -39,6 +39,8 @@ import org.slf4j.LoggerFactory;
 public final class Health implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Health.class);
   private static final long PROBE_MS = 100;
+  // In a large cluster, or a writer would send as many probes as entries.
+  private static final long RARE_PROBE_MS = 350;
   // Bookies that this node does not use are probed in turns, so that the cost does not grow.
   private static final int IDLE_PROBES_AT_ONCE = 4;
   private static final int ROUNDS_PER_IDLE_PROBE_IN_CROWD = 10;
@@ -242,6 +244,8 @@ public final class Health implements AutoCloseable {
       List<Site> all = fleet.sites();
       sites = all;
       zoned = all.stream().anyMatch(site -> site.zone() != null);
+      Optional<Set<String>> crowd = fleet.presentInCrowd();
+      long pauseMs = crowd.map(Set::size).orElse(0) > Crowd.LARGE ? RARE_PROBE_MS : 0;
       List<String> idle = new ArrayList<>();
       for (Site site : all) {
         Node node = of(site.node());
@@ -250,15 +254,13 @@ public final class Health implements AutoCloseable {
         if (site.local()) {
           local = site.node();
         }
-        if (Futures.millisSince(node.usedAt) < IN_USE_MS) {
-          probe(site.node(), node);
-        } else {
+        if (Futures.millisSince(node.usedAt) >= IN_USE_MS) {
           idle.add(site.node());
+        } else if (!node.isUp() || Futures.millisSince(node.probedAt) >= pauseMs) {
+          probe(site.node(), node);
         }
       }
-      fleet
-          .presentInCrowd()
-          .ifPresentOrElse(present -> presume(idle, present), () -> probeInTurns(idle));
+      crowd.ifPresentOrElse(present -> presume(idle, present), () -> probeInTurns(idle));
     } catch (RuntimeException e) {
       LOG.warn("Could not probe the storage nodes", e);
     }

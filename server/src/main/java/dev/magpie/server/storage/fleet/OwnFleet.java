@@ -25,11 +25,14 @@ import java.util.function.BiPredicate;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.net.BookieSocketAddress;
 import org.apache.bookkeeper.proto.BookieAddressResolver;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's storage nodes. They read the manifests themselves, to repair and to delete. */
 public final class OwnFleet implements Fleet {
   /** Not a ledger: reading it gives the bookie's {@link Report}. */
   public static final long REPORT_LEDGER = 0;
+
+  private record Sites(ClusterView view, List<Site> sites) {}
 
   private final String self;
   private final String clusterId;
@@ -38,6 +41,8 @@ public final class OwnFleet implements Fleet {
   private final LedgerIds ids;
   private final WriteOffs writeOffs;
   private final Map<String, Addressee> addressees = new ConcurrentHashMap<>();
+  // They are asked for ten times a second, and a crowd is long to go through.
+  private volatile @Nullable Sites lastSites;
 
   public OwnFleet(String self, String clusterId, Directory directory, Documents documents) {
     this.self = self;
@@ -76,6 +81,15 @@ public final class OwnFleet implements Fleet {
   @Override
   public List<Site> sites() {
     ClusterView view = directory.view();
+    Sites known = lastSites;
+    if (known == null || !known.view().equals(view)) {
+      known = new Sites(view, sitesIn(view));
+      lastSites = known;
+    }
+    return known.sites();
+  }
+
+  private List<Site> sitesIn(ClusterView view) {
     return view.members().values().stream()
         .filter(member -> member.has(Role.STORAGE))
         .map(
