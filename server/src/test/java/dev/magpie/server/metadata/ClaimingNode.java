@@ -8,7 +8,8 @@ import java.nio.file.Path;
 
 /**
  * A process that claims a log of its own over and over. For each success it prints when the claim
- * began and ended, and whether its voter leads. It ends with its standard input.
+ * began and ended, whether its voter leads, and whether that has yet to catch up. It ends with its
+ * standard input.
  */
 public final class ClaimingNode {
   private ClaimingNode() {}
@@ -22,7 +23,8 @@ public final class ClaimingNode {
       long beganMs = System.currentTimeMillis();
       if (directory.claim(log, directory.view().epochOf(log)).exceptionally(no -> false).get()) {
         boolean leads = node.config.has(Role.VOTER) && node.voter().leads();
-        System.out.println(beganMs + " " + System.currentTimeMillis() + " " + leads);
+        boolean lags = node.config.has(Role.VOTER) && !node.serves();
+        System.out.println(beganMs + " " + System.currentTimeMillis() + " " + leads + " " + lags);
       }
       Thread.sleep(20);
     }

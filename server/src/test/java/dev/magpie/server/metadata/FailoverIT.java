@@ -23,7 +23,7 @@ class FailoverIT {
   // Generous for a crowded machine, yet below the 4 s for which a client waits on a silent server.
   private static final long LIMIT_MS = 3000;
 
-  private record Claim(long beganMs, long endedMs, boolean leads) {}
+  private record Claim(long beganMs, long endedMs, boolean leads, boolean lags) {}
 
   @ParameterizedTest
   @ValueSource(strings = {"KILL", "STOP"})
@@ -54,7 +54,7 @@ class FailoverIT {
 
   /** The JVM writes its own warnings to standard output too. */
   private static boolean isClaim(String line) {
-    return line.matches("\\d+ \\d+ \\w+");
+    return line.matches("\\d+ \\d+ \\w+ \\w+");
   }
 
   private static Claimant settledLeader(List<Claimant> nodes) throws Exception {
@@ -62,13 +62,17 @@ class FailoverIT {
       node.firstClaimAfter(System.currentTimeMillis());
     }
     while (true) {
-      // A node claims through another voter before its own has caught up.
       Thread.sleep(2000);
       long nowMs = System.currentTimeMillis();
+      List<Claim> claims = new ArrayList<>();
       for (Claimant node : nodes) {
-        if (node.firstClaimAfter(nowMs).leads()) {
-          return node;
-        }
+        claims.add(node.firstClaimAfter(nowMs));
+      }
+      // A node claims through another voter before its own has caught up. Until then that one is
+      // unproven, and rightly makes no quorum once the leader has gone.
+      int leader = claims.stream().map(Claim::leads).toList().indexOf(true);
+      if (leader >= 0 && claims.stream().noneMatch(Claim::lags)) {
+        return nodes.get(leader);
       }
     }
   }
@@ -133,7 +137,10 @@ class FailoverIT {
       String[] words = line.split(" ", -1);
       claims.add(
           new Claim(
-              Long.parseLong(words[0]), Long.parseLong(words[1]), Boolean.parseBoolean(words[2])));
+              Long.parseLong(words[0]),
+              Long.parseLong(words[1]),
+              Boolean.parseBoolean(words[2]),
+              Boolean.parseBoolean(words[3])));
     }
   }
 }
