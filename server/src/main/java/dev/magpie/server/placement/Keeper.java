@@ -288,7 +288,9 @@ public final class Keeper {
     boolean current = placement.view().epochOf(offer.log()) == offer.epoch();
     // Two owners that planned at different moments may both have chosen this node.
     boolean wanted =
-        offer.urgent() || placement.targetOf(offer.log()).filter(this::isSelf).isPresent();
+        offer.urgent()
+            || (holdings.isFit()
+                && placement.targetOf(offer.log()).filter(this::isSelf).isPresent());
     return current && wanted && !leaving;
   }
 

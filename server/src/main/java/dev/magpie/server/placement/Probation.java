@@ -12,6 +12,9 @@ final class Probation {
   private static final long MAX_PENALTY_MS = 160_000;
   private static final long TRIAL_PAUSE_MS = 3000;
 
+  /** In a row, since a throttled process has its lucky moments. */
+  private static final int TRIALS = 3;
+
   /** Of one processor. */
   private static final double FAST_ENOUGH = 0.3;
 
@@ -24,7 +27,9 @@ final class Probation {
   private long penaltyMs;
   private long penaltyEndMs;
   private boolean trying;
+  // Each counts the latest trials in a row.
   private int failedTrials;
+  private int passedTrials = TRIALS;
 
   /** Where all machines are full, none is fast, and none need be. */
   Probation(Loop loop, Processors processors, BooleanSupplier allAreFull) {
@@ -42,6 +47,7 @@ final class Probation {
       penaltyMs = relapse ? Math.min(2 * penaltyMs, MAX_PENALTY_MS) : FIRST_PENALTY_MS;
       penaltyEndMs = loop.nowMs() + penaltyMs;
     }
+    passedTrials = 0;
     if (!trying) {
       trying = true;
       trySpeed();
@@ -49,7 +55,7 @@ final class Probation {
   }
 
   boolean isOver() {
-    return loop.nowMs() >= penaltyEndMs && failedTrials == 0;
+    return loop.nowMs() >= penaltyEndMs && passedTrials >= TRIALS;
   }
 
   /** One trial may have met a pause. */
@@ -67,6 +73,7 @@ final class Probation {
             || allAreFull.getAsBoolean()
             || loop.nowMs() - penaltyEndMs > MAX_TRIALS_MS;
     failedTrials = passed ? 0 : failedTrials + 1;
+    passedTrials = passed ? passedTrials + 1 : 0;
     trying = !isOver();
     if (trying) {
       loop.schedule(failedTrials == 1 ? 0 : TRIAL_PAUSE_MS, this::trySpeed);

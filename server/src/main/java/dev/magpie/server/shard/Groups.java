@@ -118,11 +118,14 @@ public final class Groups {
 
   /** Saves a batch whose events all belong to the group, and says how they were dated. */
   public CompletableFuture<OpenWindows> save(int group, Batch batch) {
-    events.addAndGet(group, batch.size());
-    return ask(group, owner -> owner.save(batch));
+    CompletableFuture<OpenWindows> saved = ask(group, owner -> owner.save(batch));
+    if (!saved.isCompletedExceptionally()) {
+      events.addAndGet(group, batch.size());
+    }
+    return saved;
   }
 
-  /** How many events have come here for the group, saved or not. */
+  /** How many events the group has let in here. Refused ones come again, and would count twice. */
   public long eventsOf(int group) {
     return events.get(group);
   }
