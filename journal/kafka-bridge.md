@@ -32,13 +32,30 @@ there too, so they survive crashes exactly.
 - **Compaction** cannot be undone, so "the same records" cannot always hold. It need not: the plan is a range of
   offsets, so a retry can only lack records, and none can move to another batch. The alternative, stopping
   whenever a hash of the batch differs, would call an operator for a case in which nothing is wrong.
-- **A refused region's** records are marked in the plan, a bit for each offset. It is committed again and sent under
-  the same name without them.
+- **A refused region's** records are marked in the plan, a bit for each offset, once the batch is [withdrawn](#saved-or-set-aside).
+  The rest is committed again and sent under the next name.
 - **The source is the partition**, not the record's server. A batch has one source, so 6,000 servers would
   cut each fetch into thousands of batches.
 - **409 is not the only doubt.** Later still, Magpie forgets the session and would save the batch again, so
   a plan's sequence is its time, which the group checks. And a paused bridge can hear 409 about a batch that others finished long ago, so it
   commits once more, as proof that the partition is still its own, before it stops for an operator.
+
+## Saved or set aside
+
+A refusal speaks for one try. When the smaller batch kept the name of the refused one, a paused bridge could still send the
+whole plan. If the region was allowed by then, or the name was already saved, its records got into each group that the smaller batch
+had not reached. They were then both saved and in the dead-letter topic.
+
+| Option | Why not |
+|---|---|
+| Send the smaller batch under a new name | The late try then saves the good records twice. |
+| Ask about the regions before planning | A region can be retired between the question and the batch. |
+| Stop in doubt when an inherited plan is refused | A rebalance at the wrong moment would call an operator, who cannot see the paused bridge either. |
+| Push the session's floor past the name | That stops the late try, but no longer tells if it came first. |
+| **Withdraw the batch** | Chosen. Each group decides once, in its log, between a try and the withdrawal, and says which won. |
+
+A withdrawal is a piece without events, so the log needs no new kind of entry. A split batch can be saved in one group and
+withdrawn in another; hence the plan's second set of bits, and at most 8,000 offsets. Each refused region costs one more request.
 
 ## Speed
 

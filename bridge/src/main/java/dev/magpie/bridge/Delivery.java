@@ -1,5 +1,8 @@
 package dev.magpie.bridge;
 
+import org.jspecify.annotations.Nullable;
+import dev.magpie.protocol.Withdrawal;
+import java.util.Set;
 import dev.magpie.bridge.DeadLetters.Letter;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Event;
@@ -19,9 +22,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Settles a committed plan with the cluster. Thread-safe.
  *
- * <p>Two tries of a plan can differ only by lacking records: those that Kafka has since compacted
- * away, and those of a refused region. A group saves one try, so a record that is in all tries is
- * saved exactly once, and any other at most once.
+ * <p>Two tries under one name can differ only by lacking records that Kafka has since compacted
+ * away. A group saves one try, so a record that is in all tries is saved exactly once, and any other
+ * at most once. A record is set aside, or gets another name, only after the cluster has confirmed a
+ * withdrawal without it.
  */
 record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters) {
   private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
@@ -38,44 +42,64 @@ record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters)
     List<Event> events = new ArrayList<>();
     List<Long> offsets = new ArrayList<>();
     BitSet refused = plan.refusedBits();
+    BitSet spent = plan.spentBits();
     List<Letter> bad = new ArrayList<>();
     for (ConsumerRecord<byte[], byte[]> record : records) {
       try {
         Event event = format.read(record.value());
-        if (refused.get((int) (record.offset() - plan.offset()))) {
+        int place = (int) (record.offset() - plan.offset());
+        if (refused.get(place)) {
           throw Refusal.invalid("region", "'" + event.region() + "' is refused by the cluster");
         }
-        events.add(event);
-        offsets.add(record.offset());
+        if (!spent.get(place)) {
+          events.add(event);
+          offsets.add(record.offset());
+        }
       } catch (Refusal refusal) {
         bad.add(new Letter(record, refusal.detail()));
       }
     }
+    Body body = new Body(sourceOf(partition), plan.session(), plan.sequence(), events);
     try {
       if (!events.isEmpty()) {
-        save(new Body(sourceOf(partition), plan.session(), plan.sequence(), events));
+        post("/v1/events", body);
       }
+    } catch (Refusal refusal) {
+      // A 409 may only mean that another bridge has withdrawn the batch.
+      boolean conflict = refusal.status() == Refusal.TOO_OLD;
+      return withdraw(body, offsets, conflict ? null : regionBlamedBy(refusal, events));
+    }
+    deadLetters.setAside(bad);
+    return new Outcome.Settled(new Counts(records.size() - bad.size(), bad.size(), 0));
+  }
+
+  /** A refusal speaks for one try. A paused bridge may still make another, which could succeed. */
+  private Outcome withdraw(Body body, List<Long> offsets, @Nullable String refusedRegion)
+      throws InterruptedException {
+    Set<Integer> saved;
+    try {
+      saved = Set.copyOf(Json.read(post("/v1/withdrawals", body), Withdrawal.class).saved());
     } catch (Refusal refusal) {
       if (refusal.status() == Refusal.TOO_OLD) {
         return new Outcome.Doubt();
       }
-      String region = regionBlamedBy(refusal, events);
-      return new Outcome.RegionRefused(
-          IntStream.range(0, events.size())
-              .filter(i -> events.get(i).region().equals(region))
-              .mapToObj(offsets::get)
-              .toList());
+      throw refusal;
     }
-    deadLetters.setAside(bad);
-    return new Outcome.Settled(new Counts(events.size(), bad.size(), 0));
+    List<Long> refused = new ArrayList<>();
+    List<Long> rest = new ArrayList<>();
+    for (int i = 0; i < offsets.size(); i++) {
+      if (!saved.contains(i)) {
+        (body.events.get(i).region().equals(refusedRegion) ? refused : rest).add(offsets.get(i));
+      }
+    }
+    return new Outcome.Withdrawn(refused, rest);
   }
 
-  private void save(Body body) throws InterruptedException {
+  private byte[] post(String path, Body body) throws InterruptedException {
     byte[] json = Json.toBytes(body);
     for (long tries = 0; ; tries++) {
       try {
-        cluster.readOnce(node -> node.send("POST", "/v1/events", json));
-        return;
+        return cluster.readOnce(node -> node.send("POST", path, json));
       } catch (IOException unknown) {
         if (tries % TRIES_PER_WARNING == 0) {
           LOG.warn("{} waits for the cluster: {}", body.source, unknown.getMessage());

@@ -125,10 +125,8 @@ final class Lane {
     markCommitted = false;
     if (outcome instanceof Outcome.Settled settled) {
       settle(settled.counts());
-    } else if (outcome instanceof Outcome.RegionRefused refused) {
-      // This is committed before the next try. A successor that sent the whole plan would get the
-      // receipt of the smaller batch, and count the refused records as saved.
-      mark = mark.without(refused.offsets());
+    } else if (outcome instanceof Outcome.Withdrawn withdrawn) {
+      mark = mark.after(withdrawn, nowMs);
     } else if (inDoubt == InDoubt.STOP) {
       stuck = true;
     } else {

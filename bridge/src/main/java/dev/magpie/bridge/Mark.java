@@ -1,5 +1,6 @@
 package dev.magpie.bridge;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.protocol.BatchId;
@@ -20,16 +21,22 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * of this sequence.
  *
  * @param sequence when the plan was made, so that the cluster knows a retry of any age
- * @param refused a bit for each offset of the plan that is left out for its region, in Base64
+ * @param refused a bit for each offset of the plan that is set aside for its region, in Base64
+ * @param spent likewise for each that an earlier, withdrawn sequence has settled, saved or refused
  */
-record Mark(long offset, long end, String session, long sequence, String refused, Counts counts) {
+record Mark(long offset, long end, String session, long sequence, String refused, String spent, Counts counts) {
   private static final String PREFIX = "magpie1 ";
 
   /** A plan spans no more, so that its bits fit the 4,096 characters that a broker takes. */
-  static final int MAX_OFFSETS = 16_000;
+  static final int MAX_OFFSETS = 8_000;
+
+  Mark {
+    // Earlier builds did not write it.
+    spent = requireNonNullElse(spent, "");
+  }
 
   static Mark startingAt(long offset) {
-    return new Mark(offset, offset, newSession(), 0, "", Counts.NONE);
+    return new Mark(offset, offset, newSession(), 0, "", "", Counts.NONE);
   }
 
   /** An offset that was set from outside begins a new session. */
@@ -59,33 +66,50 @@ record Mark(long offset, long end, String session, long sequence, String refused
   }
 
   Mark planning(long newEnd, long nowMs) {
-    return new Mark(offset, newEnd, session, Math.max(sequence, nowMs), "", counts);
+    return new Mark(offset, newEnd, session, Math.max(sequence, nowMs), "", "", counts);
   }
 
-  Mark without(List<Long> offsets) {
-    BitSet bits = refusedBits();
-    offsets.forEach(each -> bits.set((int) (each - offset)));
-    String more = Base64.getEncoder().encodeToString(bits.toByteArray());
-    return new Mark(offset, end, session, sequence, more, counts);
+  /** The rest of the plan, under the next name. */
+  Mark after(Outcome.Withdrawn withdrawn, long nowMs) {
+    BitSet nowRefused = refusedBits();
+    withdrawn.refused().forEach(each -> nowRefused.set((int) (each - offset)));
+    BitSet nowSpent = new BitSet();
+    nowSpent.set(0, (int) (end - offset));
+    withdrawn.rest().forEach(each -> nowSpent.clear((int) (each - offset)));
+    long next = Math.max(sequence + 1, nowMs);
+    return new Mark(offset, end, session, next, encode(nowRefused), encode(nowSpent), counts);
   }
 
   /** Counted from {@code offset}. */
   BitSet refusedBits() {
-    return BitSet.valueOf(Base64.getDecoder().decode(refused));
+    return decode(refused);
+  }
+
+  /** Counted from {@code offset}. */
+  BitSet spentBits() {
+    return decode(spent);
   }
 
   Mark settled(Counts outcome) {
-    return new Mark(end, end, session, sequence + 1, "", counts.plus(outcome));
+    return new Mark(end, end, session, sequence + 1, "", "", counts.plus(outcome));
   }
 
   /** Passes over offsets that hold no record, such as those of aborted transactions. */
   Mark movedTo(long later) {
-    return new Mark(later, later, session, sequence, "", counts);
+    return new Mark(later, later, session, sequence, "", "", counts);
   }
 
   /** The same plan under a name that the cluster has never seen. */
   Mark renamed(long nowMs) {
-    return new Mark(offset, end, newSession(), nowMs, refused, counts);
+    return new Mark(offset, end, newSession(), nowMs, refused, spent, counts);
+  }
+
+  private static String encode(BitSet bits) {
+    return Base64.getEncoder().encodeToString(bits.toByteArray());
+  }
+
+  private static BitSet decode(String bits) {
+    return BitSet.valueOf(Base64.getDecoder().decode(bits));
   }
 
   private static String newSession() {

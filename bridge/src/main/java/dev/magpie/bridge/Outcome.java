@@ -6,8 +6,14 @@ import java.util.List;
 sealed interface Outcome {
   record Settled(Counts counts) implements Outcome {}
 
-  /** This try saved nothing, because of the records at these offsets. */
-  record RegionRefused(List<Long> offsets) implements Outcome {}
+  /**
+   * The plan's name is closed. The records at these offsets are not saved, and no try under that
+   * name can save them any more. Its other records are saved.
+   *
+   * @param refused those of a region that the cluster refuses
+   * @param rest those to send again
+   */
+  record Withdrawn(List<Long> refused, List<Long> rest) implements Outcome {}
 
   /** The cluster can no longer tell if it is saved. */
   record Doubt() implements Outcome {}

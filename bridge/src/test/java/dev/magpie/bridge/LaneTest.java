@@ -1,5 +1,7 @@
 package dev.magpie.bridge;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -75,7 +77,7 @@ class LaneTest {
   }
 
   @Test
-  void refusalsFitACommitAndGiveNoRecordASecondName() {
+  void refusalsFitACommitAndOnlyAWithdrawalGivesARecordAnotherName() {
     Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.STOP);
     List<ConsumerRecord<byte[], byte[]>> all =
         LongStream.range(0, 400)
@@ -85,6 +87,7 @@ class LaneTest {
     lane.read(all, 2_000_000);
     List<ConsumerRecord<byte[], byte[]>> settled = new ArrayList<>();
     Map<Long, String> names = new HashMap<>();
+    Set<String> withdrawn = new HashSet<>();
     for (Mark mark; (mark = lane.nextCommit(0, true)) != null; ) {
       assertThat(mark.toCommit().metadata()).hasSizeLessThan(4096);
       List<ConsumerRecord<byte[], byte[]>> batch = lane.committed();
@@ -94,12 +97,19 @@ class LaneTest {
       assertThat(batch.get(batch.size() - 1).offset()).isEqualTo(mark.end() - 1);
       // A paused bridge may still send any earlier try.
       String name = mark.session() + " " + mark.sequence();
+      assertThat(withdrawn).doesNotContain(name);
       assertThat(offsetsOf(batch))
           .allMatch(offset -> names.computeIfAbsent(offset, unused -> name).equals(name));
       // Each record has a region of its own, and all are refused.
       int refused = mark.refusedBits().cardinality();
+      assertThat(mark.spentBits().cardinality())
+          .isEqualTo(refused == 0 ? 0 : mark.end() - mark.offset() - (batch.size() - refused));
       if (refused < batch.size()) {
-        lane.delivered(new Outcome.RegionRefused(List.of(batch.get(refused).offset())), 0);
+        List<Long> offsets = offsetsOf(batch);
+        assertThat(withdrawn.add(name)).isTrue();
+        names.keySet().removeAll(offsets);
+        List<Long> rest = offsets.subList(refused + 1, offsets.size());
+        lane.delivered(new Outcome.Withdrawn(List.of(offsets.get(refused)), rest), 0);
       } else {
         settled.addAll(batch);
         lane.delivered(new Outcome.Settled(new Counts(0, batch.size(), 0)), 0);

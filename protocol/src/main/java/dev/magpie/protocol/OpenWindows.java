@@ -8,6 +8,9 @@ public record OpenWindows(long oldest, long newest) {
   /** Stands for any range that left all of a batch's events in their own windows. */
   public static final OpenWindows ALL = new OpenWindows(Long.MIN_VALUE, Long.MAX_VALUE);
 
+  /** Stands in for the dating of a batch that was withdrawn before it was saved. */
+  public static final OpenWindows WITHDRAWN = new OpenWindows(Long.MIN_VALUE, Long.MIN_VALUE);
+
   public OpenWindows {
     if (oldest > newest) {
       throw new IllegalArgumentException("no window is open: " + oldest + " > " + newest);

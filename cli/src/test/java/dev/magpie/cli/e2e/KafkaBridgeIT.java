@@ -1,5 +1,7 @@
 package dev.magpie.cli.e2e;
 
+import dev.magpie.protocol.Refusal;
+import java.util.concurrent.atomic.AtomicReference;
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -187,6 +189,45 @@ class KafkaBridgeIT {
   }
 
   @Test
+  void aRecordIsSavedOrSetAsideWhateverAPausedBridgeSendsLater() throws Exception {
+    broker.createTopic(TOPIC, 1, Map.of());
+    try (Producer<String, String> producer = broker.producer(Map.of())) {
+      for (int i = 0; i < 40; i++) {
+        producer.send(new ProducerRecord<>(TOPIC, jsonOf(new Event(1, "m" + i, "mars", 0))));
+      }
+    }
+    produce("a", 1);
+    Process bridge = bridge();
+    awaitCounts(new Counts(1, 40, 0));
+    bridge.destroy();
+    bridge.waitFor();
+
+    // The region is now allowed, and the try that was refused arrives once more.
+    byte[] regions = Json.toBytes(Map.of("regions", List.of("eu", "us", "mars"), "fixed", true));
+    eventually(() -> rig.node(1).api().send("PUT", "/v1/regions", regions));
+    String request = new String(proxy.refused.get(0), UTF_8);
+    String lateAnswer = finalAnswer("/v1/events", request.substring(request.indexOf('{')));
+    assertSavedOnce();
+    assertThat(lateAnswer).isEqualTo("409");
+
+    // One bridge's withdrawal wins in one group, and another's try in the other three.
+    produce("b", 40);
+    long now = System.currentTimeMillis();
+    List<Event> planned = expected.subList(1, 41);
+    ObjectNode plan = ((ObjectNode) mark()).put("end", 81).put("sequence", now);
+    ObjectNode batch = plan.deepCopy().put("source", "kafka:requests:0");
+    batch.set("events", Json.MAPPER.valueToTree(planned.subList(0, 1)));
+    assertThat(finalAnswer("/v1/withdrawals", batch.toString())).isEqualTo("{\"saved\":[]}");
+    batch.set("events", Json.MAPPER.valueToTree(planned));
+    assertThat(finalAnswer("/v1/events", batch.toString())).isEqualTo("409");
+    commit(plan);
+    bridge();
+
+    awaitCounts(new Counts(41, 40, 0));
+    assertSavedOnce();
+  }
+
+  @Test
   void aBatchInDoubtStopsTheBridgeUntilAnOperatorDecides() throws Exception {
     broker.createTopic(TOPIC, 1, Map.of());
     produce("before", 30);
@@ -213,13 +254,7 @@ class KafkaBridgeIT {
         ((ObjectNode) mark())
             .put("session", BatchId.TIMED + "forgotten")
             .put("sequence", System.currentTimeMillis() - 7_200_000);
-    awaitMembers(0);
-    broker
-        .admin
-        .alterConsumerGroupOffsets(
-            GROUP, Map.of(FIRST, new OffsetAndMetadata(50, MARK_PREFIX + old)))
-        .all()
-        .get();
+    commit(old);
     assertStopsInDoubt("offsets 50 to 59 of requests-0");
     bridge("--in-doubt", "skip");
     produce("c", 5);
@@ -342,6 +377,29 @@ class KafkaBridgeIT {
     signal(bridge, signal);
     proxy.fate = () -> Fate.PASS;
     return bridge;
+  }
+
+  /** The body of the answer, or the status of a refusal. */
+  private String finalAnswer(String path, String json) throws Exception {
+    AtomicReference<String> answer = new AtomicReference<>();
+    eventually(
+        () -> {
+          try {
+            byte[] body = rig.node(1).api().send("POST", path, json.getBytes(UTF_8));
+            answer.set(new String(body, UTF_8).strip());
+          } catch (Refusal refusal) {
+            assertThat(refusal.retryable()).isFalse();
+            answer.set(String.valueOf(refusal.status()));
+          }
+        });
+    return requireNonNull(answer.get());
+  }
+
+  private void commit(JsonNode mark) throws Exception {
+    awaitMembers(0);
+    OffsetAndMetadata offset =
+        new OffsetAndMetadata(mark.path("offset").asLong(), MARK_PREFIX + mark);
+    broker.admin.alterConsumerGroupOffsets(GROUP, Map.of(FIRST, offset)).all().get();
   }
 
   private static void signal(Process process, String name) throws Exception {

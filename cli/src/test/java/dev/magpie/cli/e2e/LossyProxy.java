@@ -29,6 +29,9 @@ final class LossyProxy implements AutoCloseable {
   /** The bytes of each request that was saved, but whose sender was not told. */
   final List<byte[]> unanswered = new CopyOnWriteArrayList<>();
 
+  /** The bytes of each request that got 400. */
+  final List<byte[]> refused = new CopyOnWriteArrayList<>();
+
   volatile Supplier<Fate> fate = () -> Fate.PASS;
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -59,9 +62,15 @@ final class LossyProxy implements AutoCloseable {
         if (request.toString(ISO_8859_1).startsWith("GET")) {
           break;
         }
+        String asked = request.toString(ISO_8859_1);
+        String answer = new String(bytes, 0, count, ISO_8859_1);
+        if (answer.startsWith("HTTP/1.1 400")) {
+          refused.add(request.toByteArray());
+        }
         boolean saved =
-            request.toString(ISO_8859_1).startsWith("POST")
-                && new String(bytes, 0, count, ISO_8859_1).startsWith("HTTP/1.1 200");
+            asked.startsWith("POST")
+                && !asked.startsWith("POST /v1/withdrawals")
+                && answer.startsWith("HTTP/1.1 200");
         Fate chosen = saved ? fate.get() : Fate.PASS;
         if (chosen != Fate.PASS) {
           unanswered.add(request.toByteArray());

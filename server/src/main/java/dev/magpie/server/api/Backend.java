@@ -1,5 +1,6 @@
 package dev.magpie.server.api;
 
+import dev.magpie.protocol.Withdrawal;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
@@ -35,6 +36,9 @@ public interface Backend {
 
   /** Saves a batch, through whichever nodes own its shards. Answers within a few seconds. */
   CompletableFuture<Receipt> save(Batch batch);
+
+  /** Ends a batch's chance of being saved, and tells which of its events already are. */
+  CompletableFuture<Withdrawal> withdraw(Batch batch);
 
   SpanAttributes spanAttributes();
 

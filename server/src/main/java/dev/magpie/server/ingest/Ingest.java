@@ -1,5 +1,6 @@
 package dev.magpie.server.ingest;
 
+import dev.magpie.protocol.Withdrawal;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
@@ -76,6 +77,24 @@ public final class Ingest {
           }
         });
     return answer;
+  }
+
+  /** Makes sure that no more of the batch is ever saved, and tells what already is. */
+  public CompletableFuture<Withdrawal> withdraw(Batch batch) {
+    Batch empty = Batch.of(batch.id(), List.of());
+    Map<Integer, CompletableFuture<OpenWindows>> datings = new HashMap<>();
+    for (Piece piece : Piece.split(batch, layout)) {
+      datings.put(piece.group(), savePiece(new Piece(piece.group(), empty)));
+    }
+    return allOf(List.copyOf(datings.values()))
+        .handle(
+            (done, failure) -> {
+              if (failure != null) {
+                throw Retry.asRefusal(failure);
+              }
+              datings.values().removeIf(dating -> dating.join().equals(OpenWindows.WITHDRAWN));
+              return new Withdrawal(Piece.indexesIn(datings.keySet(), batch, layout));
+            });
   }
 
   public Entrances entrances() {
@@ -167,6 +186,9 @@ public final class Ingest {
     Map<Integer, OpenWindows> redating = new HashMap<>();
     for (int i = 0; i < pieces.size(); i++) {
       OpenWindows dating = datings.get(i).join();
+      if (dating.equals(OpenWindows.WITHDRAWN)) {
+        throw Refusal.conflict("the batch was withdrawn");
+      }
       if (!dating.equals(OpenWindows.ALL)) {
         redating.put(pieces.get(i).group(), dating);
       }

@@ -1,5 +1,6 @@
 package dev.magpie.server.ingest;
 
+import java.util.Set;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.Layout;
@@ -41,6 +42,18 @@ record Piece(int group, Batch batch) {
       }
     }
     return pieces;
+  }
+
+  /** The places in the batch of the events that belong to these groups. */
+  static List<Integer> indexesIn(Set<Integer> groups, Batch batch, Layout layout) {
+    List<Integer> indexes = new ArrayList<>();
+    int rowStart = layout.rowStartOf(batch.id().source());
+    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      if (groups.contains(groupOf(batch, event, rowStart, layout))) {
+        indexes.add(event.index());
+      }
+    }
+    return indexes;
   }
 
   static int groupOf(Batch batch, Batch.Cursor event, int rowStart, Layout layout) {

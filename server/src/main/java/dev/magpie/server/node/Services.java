@@ -1,5 +1,6 @@
 package dev.magpie.server.node;
 
+import dev.magpie.protocol.Withdrawal;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
@@ -97,6 +98,11 @@ final class Services implements Backend {
   public CompletableFuture<Receipt> save(Batch batch) {
     long beganNanos = System.nanoTime();
     return acks.watch(coreAs(Role.INGEST).ingest().save(batch), beganNanos);
+  }
+
+  @Override
+  public CompletableFuture<Withdrawal> withdraw(Batch batch) {
+    return coreAs(Role.INGEST).ingest().withdraw(batch);
   }
 
   @Override

@@ -87,7 +87,7 @@ final class GroupOwner {
   CompletableFuture<Boolean> hasSaved(BatchId id) {
     return whenServing(
         group ->
-            group.state.sessions().datingOf(id) != null
+            group.state.sessions().hasSaved(id)
                 ? CompletableFuture.completedFuture(true)
                 : confirmOwnership().thenApply(confirmed -> false));
   }

@@ -62,7 +62,7 @@ final class Sessions {
   }
 
   /**
-   * How the batch was dated when it was saved, or null if it is not saved. A batch that is named by
+   * How the batch was dated when it was saved or withdrawn, or null if it is neither. A batch that is named by
    * its fingerprint needs no receipt, so its dating is not kept.
    *
    * @throws Refusal if it is too old to tell
@@ -77,6 +77,12 @@ final class Sessions {
       throw tooOld(id);
     }
     return session == null ? null : session.datingOf(id.sequence());
+  }
+
+  /** As {@link #datingOf}, but a withdrawn batch is not saved. */
+  boolean hasSaved(BatchId id) {
+    OpenWindows dating = datingOf(id);
+    return dating != null && !dating.equals(OpenWindows.WITHDRAWN);
   }
 
   private static Refusal tooOld(BatchId id) {
@@ -100,7 +106,7 @@ final class Sessions {
       throw Refusal.overloaded(
           "too many sessions; a sender should keep one for as long as it runs");
     }
-    if (redatedRuns >= MAX_REDATED_RUNS && open.redatesAny(batch, layout)) {
+    if (redatedRuns >= MAX_REDATED_RUNS && !datingFor(batch, open).equals(OpenWindows.ALL)) {
       throw Refusal.overloaded("too many batches are dated outside the open windows");
     }
   }
@@ -129,12 +135,20 @@ final class Sessions {
       fingerprints.add(fingerprint);
       return OpenWindows.ALL;
     }
-    OpenWindows dating = open.redatesAny(batch, layout) ? open : OpenWindows.ALL;
+    OpenWindows dating = datingFor(batch, open);
     Session session = sessions.computeIfAbsent(new Key(batch.id()), unused -> new Session());
     redatedRuns -= session.redatedRuns();
     session.add(batch.id().sequence(), batch.settledBelow(), dating);
     redatedRuns += session.redatedRuns();
     return dating;
+  }
+
+  /** A piece without events is a withdrawal: it takes the name, so that no later try is saved. */
+  private OpenWindows datingFor(BatchHead batch, OpenWindows open) {
+    if (batch.size() == 0) {
+      return OpenWindows.WITHDRAWN;
+    }
+    return open.redatesAny(batch, layout) ? open : OpenWindows.ALL;
   }
 
   /** To be called at each seal, before its checkpoint. */

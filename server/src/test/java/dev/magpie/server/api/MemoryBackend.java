@@ -1,5 +1,6 @@
 package dev.magpie.server.api;
 
+import dev.magpie.protocol.Withdrawal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -54,6 +55,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
     known = new Published(first, latest);
     truth = completedFuture(known);
     waiters.stream().filter(w -> w.window <= latest).forEach(w -> w.published.complete(null));
+  }
+
+  @Override
+  public CompletableFuture<Withdrawal> withdraw(Batch batch) {
+    return CompletableFuture.completedFuture(new Withdrawal(List.of()));
   }
 
   @Override

@@ -81,6 +81,7 @@ class SecuredApiTest extends ServedApi {
     "GET /assets/../v1/status, read",
     "GET http://x/v1/windows/1, read",
     "POST /v1/events, ingest",
+    "POST /v1/withdrawals, ingest",
     "POST /v1/traces, ingest",
     "PUT /v1/regions, admin",
     "POST /v1/nodes/n2/give-up, admin",

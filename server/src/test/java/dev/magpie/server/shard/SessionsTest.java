@@ -108,6 +108,19 @@ class SessionsTest {
   }
 
   @Test
+  void aWithdrawalTakesItsNameAndNoOtherThroughTheLogAndACheckpoint() {
+    List<Batch> entry =
+        List.of(batch("s", 5, 0, 3), Batch.of(id("s", 6), List.of()), batch("s", 7, 0, 10));
+    new Columns(Columns.encode(entry)).heads().forEach(head -> sessions.add(head, OPEN));
+    age(1);
+
+    assertThat(entry.stream().map(batch -> sessions.datingOf(batch.id())))
+        .containsExactly(OPEN, OpenWindows.WITHDRAWN, OpenWindows.ALL);
+    assertThat(entry.stream().map(batch -> sessions.hasSaved(batch.id())))
+        .containsExactly(true, false, true);
+  }
+
+  @Test
   void aShrunkSessionCarriesOn() {
     sessions.add(batch("s", 6, 0, 10), OPEN);
     age(20);

@@ -1,5 +1,6 @@
 package dev.magpie.server.api.routes;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
@@ -37,7 +38,7 @@ public final class Routes {
   /** A status asks every node, and each open dashboard wants one every few seconds. */
   private static final long SURVEY_PAUSE_MS = 200;
 
-  private static final Set<String> INGEST_PATHS = Set.of("/v1/events", "/v1/traces");
+  private static final Set<String> INGEST_PATHS = Set.of("/v1/events", "/v1/withdrawals", "/v1/traces");
 
   /** {@code name} is what stood in place of the path's star. */
   private interface Handler {
@@ -60,7 +61,8 @@ public final class Routes {
     RangeReads ranges = new RangeReads(backend, workers);
     Budget replays = new Budget(limits.replays());
 
-    add("POST", "/v1/events", (request, none) -> save(request));
+    add("POST", "/v1/events", (request, none) -> withBatch(request, backend::save));
+    add("POST", "/v1/withdrawals", (request, none) -> withBatch(request, backend::withdraw));
     Traces traces = new Traces(backend, parsers);
     add("POST", Traces.PATH, (request, none) -> traces.export(request));
     add("GET", "/v1/windows/latest", (request, none) -> ranges.single(request, results::latest));
@@ -179,12 +181,12 @@ public final class Routes {
     return completedFuture(Problems.responseTo(wrongMethod).with("Allow", allow));
   }
 
-  private CompletableFuture<Response> save(Request request) {
+  private <T> CompletableFuture<Response> withBatch(Request request, Function<Batch, CompletableFuture<T>> action) {
     CompletableFuture<Batch> batch =
         request.gzipped() || request.body().length > INLINE_BYTES
             ? parsers.run(() -> BatchJson.parse(request.content()))
             : completedFuture(BatchJson.parse(request.body()));
-    return json(batch.thenCompose(backend::save));
+    return json(batch.thenCompose(action));
   }
 
   private CompletableFuture<Response> replaceRegions(Request request) {
