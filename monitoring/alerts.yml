@@ -151,6 +151,20 @@ groups:
           summary: "{{ $labels.instance }} keeps telling callers to try again."
           runbook: docs/operations.md#magpieoverloaded
 
+      - alert: MagpieSourceWastesSessions
+        expr: max by (cluster, source) (magpie_largest_source_sessions) > 3000
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.source }} keeps starting new sessions, and will be refused."
+          runbook: docs/operations.md#magpiesourcewastessessions
+
+      - alert: MagpieSessionsFilling
+        expr: max by (cluster) (magpie_sessions) > 70000
+        labels: {severity: warning}
+        annotations:
+          summary: "A group remembers over 70,000 sessions, and refuses new senders at 100,000."
+          runbook: docs/operations.md#magpiesessionsfilling
+
       - alert: MagpieCallersRefused
         expr: sum by (cluster, status) (rate(magpie_refusals_total{status=~"400|401|403|413"}[5m])) > 0.1
         for: 10m

@@ -225,6 +225,24 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'magpie_largest_source_sessions{cluster="main",instance="n1",log="group-0",source="api-17"}', values: 0+500x10}
+      - {series: 'magpie_sessions{cluster="main",instance="n1",log="group-0"}', values: 60000+1500x10}
+    alert_rule_test:
+      - {alertname: MagpieSourceWastesSessions, eval_time: 5m}
+      - alertname: MagpieSourceWastesSessions
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {cluster: main, source: api-17, severity: warning}
+            exp_annotations: {summary: "api-17 keeps starting new sessions, and will be refused.", runbook: "docs/operations.md#magpiesourcewastessessions"}
+      - {alertname: MagpieSessionsFilling, eval_time: 5m}
+      - alertname: MagpieSessionsFilling
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: warning}
+            exp_annotations: {summary: "A group remembers over 70,000 sessions, and refuses new senders at 100,000.", runbook: "docs/operations.md#magpiesessionsfilling"}
+
+  - interval: 1m
+    input_series:
       - {series: 'magpie_refusals_total{cluster="main",instance="n1",status="404"}', values: 0+60x40}
       - {series: 'magpie_refusals_total{cluster="main",instance="n1",status="401"}', values: 0x15 60+60x19}
     alert_rule_test:

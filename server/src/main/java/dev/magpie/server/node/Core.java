@@ -88,6 +88,10 @@ public final class Core {
     return ingest;
   }
 
+  public Groups groups() {
+    return groups;
+  }
+
   public ResultFeed feed() {
     return feed;
   }

@@ -1,5 +1,6 @@
 package dev.magpie.server.node;
 
+import dev.magpie.server.shard.SessionUsage;
 import dev.magpie.protocol.Pem;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's health as metrics, all from memory. */
 final class Vitals {
+  /** A source with fewer is not named, or each ordinary restart could begin a new series. */
+  private static final int NOTABLE_SESSIONS = 100;
+
   private final NodeConfig config;
   private final Franchise franchise;
   // Read at the start, like the certificates in use: a renewed file is no help until a restart.
@@ -76,6 +80,7 @@ final class Vitals {
       writeView(page, parts.core().context());
       writeFreshness(page, parts.core().context(), parts.core().feed());
       writeStorage(page, parts.storage());
+      parts.core().groups().sessionUsage().forEach((log, usage) -> writeSessions(page, log, usage));
       Keeper keeper = parts.core().keeper();
       if (keeper != null) {
         writeLogs(page, keeper);
@@ -133,6 +138,18 @@ final class Vitals {
         "storage_problems",
         "Troubles with storage that /v1/status names.",
         storage.waitingFor().size());
+  }
+
+  private static void writeSessions(Page page, String log, SessionUsage usage) {
+    page.gauge("sessions", "Senders' sessions that a group remembers.", usage.all(), "log", log);
+    page.gauge(
+        "largest_source_sessions",
+        "The most of them that one source has.",
+        usage.ofLargestSource(),
+        "log",
+        log,
+        "source",
+        usage.ofLargestSource() < NOTABLE_SESSIONS ? "" : usage.largestSource());
   }
 
   private void writeLogs(Page page, Keeper keeper) {

@@ -47,6 +47,7 @@ final class GroupOwner {
   // Completes on the loop, once the log is replayed.
   private final CompletableFuture<Serving> serving = new CompletableFuture<>();
   private volatile long lastAppendMs;
+  private volatile SessionUsage sessionUsage = SessionUsage.NONE;
 
   /** {@code published} gives the latest window that this node knows to have a result. */
   GroupOwner(Context context, int group, Tenure tenure, Follower follower, LongSupplier published) {
@@ -66,6 +67,11 @@ final class GroupOwner {
    */
   CompletableFuture<OpenWindows> save(Batch batch) {
     return inbox.post(batch);
+  }
+
+  /** As of the last seal. */
+  SessionUsage sessionUsage() {
+    return sessionUsage;
   }
 
   CompletableFuture<WindowPart> partOf(long window) {
@@ -271,6 +277,7 @@ final class GroupOwner {
       state
           .sealBelow(window, checkpoint)
           .forEach(entry -> tenure.append(entry.toBytes(), () -> {}));
+      sessionUsage = state.sessions().usage();
       long sealedBelow = state.oldestOpen();
       long end = tenure.nextIndex();
       tenure.afterAppends(

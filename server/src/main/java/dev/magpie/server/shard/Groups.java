@@ -130,6 +130,18 @@ public final class Groups {
     return events.get(group);
   }
 
+  /** By the logs of the groups that this node runs. */
+  public Map<String, SessionUsage> sessionUsage() {
+    Map<String, SessionUsage> usage = new HashMap<>();
+    for (int group = 0; group < owners.length(); group++) {
+      GroupOwner owner = owners.get(group);
+      if (owner != null) {
+        usage.put(Context.groupLog(group), owner.sessionUsage());
+      }
+    }
+    return usage;
+  }
+
   /** Completes once the group has sealed the window. */
   public CompletableFuture<WindowPart> partOf(int group, long window) {
     return window <= published.getAsLong()

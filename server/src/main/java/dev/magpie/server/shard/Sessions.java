@@ -52,7 +52,8 @@ final class Sessions {
   private final long forgetAfterSeals;
   private final Map<Key, Session> sessions = new HashMap<>();
   private final Fingerprints fingerprints;
-  private int redatedRuns;
+  private final Quota places = new Quota(MAX_SESSIONS);
+  private final Quota redatedRuns = new Quota(MAX_REDATED_RUNS);
 
   Sessions(ClusterSettings settings) {
     layout = settings.layout();
@@ -102,11 +103,12 @@ final class Sessions {
     if (key.isTimed()) {
       checkTime(batch.id(), sessions.containsKey(key), open);
     }
-    if (sessions.size() >= MAX_SESSIONS && !sessions.containsKey(key)) {
+    if (!sessions.containsKey(key) && !places.admits(key.source)) {
       throw Refusal.overloaded(
-          "too many sessions; a sender should keep one for as long as it runs");
+          "too many sessions, %s of them this source's; a sender should keep one for as long as it runs"
+              .formatted(places.heldBy(key.source)));
     }
-    if (redatedRuns >= MAX_REDATED_RUNS && !datingFor(batch, open).equals(OpenWindows.ALL)) {
+    if (!datingFor(batch, open).equals(OpenWindows.ALL) && !redatedRuns.admits(key.source)) {
       throw Refusal.overloaded("too many batches are dated outside the open windows");
     }
   }
@@ -136,10 +138,15 @@ final class Sessions {
       return OpenWindows.ALL;
     }
     OpenWindows dating = datingFor(batch, open);
-    Session session = sessions.computeIfAbsent(new Key(batch.id()), unused -> new Session());
-    redatedRuns -= session.redatedRuns();
+    Key key = new Key(batch.id());
+    Session session = sessions.get(key);
+    if (session == null) {
+      session = new Session();
+      remember(key, session);
+    }
+    int runsBefore = session.redatedRuns();
     session.add(batch.id().sequence(), batch.settledBelow(), dating);
-    redatedRuns += session.redatedRuns();
+    redatedRuns.take(key.source, session.redatedRuns() - runsBefore);
     return dating;
   }
 
@@ -159,12 +166,13 @@ final class Sessions {
       Session session = named.getValue();
       long idleSeals = session.age();
       if (idleSeals >= shrinkAfterSeals) {
-        redatedRuns -= session.redatedRuns();
+        redatedRuns.take(named.getKey().source, -session.redatedRuns());
         session.shrink();
       }
       if (idleSeals >= forgetAfterSeals
           && (!named.getKey().isTimed()
               || session.highest() + Session.REMEMBERED < horizonMs(oldestOpen))) {
+        places.take(named.getKey().source, -1);
         all.remove();
       }
     }
@@ -192,10 +200,18 @@ final class Sessions {
       return;
     }
     for (ByteSource in = new ByteSource(part); in.hasMore(); ) {
-      Key key = new Key(in.text(), in.text());
-      Session session = Session.readFrom(in);
-      sessions.put(key, session);
-      redatedRuns += session.redatedRuns();
+      remember(new Key(in.text(), in.text()), Session.readFrom(in));
     }
+  }
+
+  SessionUsage usage() {
+    String largest = places.largestSource();
+    return new SessionUsage(places.taken(), largest, places.heldBy(largest));
+  }
+
+  private void remember(Key key, Session session) {
+    sessions.put(key, session);
+    places.take(key.source, 1);
+    redatedRuns.take(key.source, session.redatedRuns());
   }
 }

@@ -27,6 +27,7 @@ class SessionsTest {
   private static final ClusterSettings SETTINGS =
       new ClusterSettings(Layout.of(WINDOW_MS, 16, 16), "auto", "auto", 500, 8000, 60 * WINDOW_MS);
   private static final OpenWindows OPEN = new OpenWindows(10, 11);
+  private static final Event ON_TIME = new Event(10 * WINDOW_MS, "m", "r", 1);
 
   private Sessions sessions = new Sessions(SETTINGS);
   private long oldestOpen = OPEN.oldest();
@@ -134,14 +135,49 @@ class SessionsTest {
   @Test
   void aFullTableRefusesNewSessionsAndKeepsTheOld() {
     for (int i = 0; i < Sessions.MAX_SESSIONS; i++) {
-      sessions.add(batch("s" + i, 0, 0, 10), OPEN);
+      offer(firstBatchOf("source-" + i, "s"));
     }
     assertThat(sessions.checkpoint()).hasSizeGreaterThan(1);
     reload();
 
     assertRefused(() -> sessions.checkRoom(batch("new", 0, 0, 10), OPEN), Refusal.OVERLOADED);
-    sessions.checkRoom(batch("s7", 1, 0, 10), OPEN);
-    assertThat(sessions.datingOf(id("s0", 0))).isNotNull();
+    offer(Batch.of(new BatchId("source-7", "s", 1), List.of(ON_TIME)));
+    assertThat(sessions.datingOf(new BatchId("source-0", "s", 0))).isNotNull();
+  }
+
+  @Test
+  void aSourceThatWastesSessionsShutsOutOnlyItselfAndOnlyUntilTheyExpire() {
+    for (int i = 0; i < 9091; i++) {
+      offer(firstBatchOf("looping", "s" + i));
+    }
+    assertRefused(() -> offer(firstBatchOf("looping", "new")), Refusal.OVERLOADED);
+    reload();
+
+    assertRefused(() -> offer(firstBatchOf("looping", "new")), Refusal.OVERLOADED);
+    offer(firstBatchOf("healthy", "s"));
+    offer(Batch.of(new BatchId("looping", "s0", 1), List.of(ON_TIME)));
+    assertThat(sessions.usage()).isEqualTo(new SessionUsage(9092, "looping", 9091));
+    for (int seal = 0; seal < 80; seal++) {
+      sessions.age(++oldestOpen);
+    }
+    assertThat(sessions.usage()).isEqualTo(SessionUsage.NONE);
+    offer(firstBatchOf("looping", "new"));
+  }
+
+  @Test
+  void aSourceWithScatteredLateBatchesLeavesRoomForTheLateBatchesOfOthers() {
+    for (int i = 0; i < 9091; i++) {
+      offer(batch("s" + i / 500, i % 500 * 2, 0, 3));
+    }
+    reload();
+
+    assertRefused(() -> offer(batch("late", 0, 0, 3)), Refusal.OVERLOADED);
+    offer(batch("timely", 0, 0, 10));
+    offer(Batch.of(new BatchId("other", "s", 0), List.of(new Event(0, "m", "r", 1))));
+    for (int seal = 0; seal < 20; seal++) {
+      sessions.age(++oldestOpen);
+    }
+    offer(batch("late", 0, 0, 3));
   }
 
   @Test
@@ -181,6 +217,10 @@ class SessionsTest {
     sessions.checkRoom(batch("new", 0, 0, 10), OPEN);
     age(8);
     sessions.checkRoom(export(random), OPEN);
+  }
+
+  private static Batch firstBatchOf(String source, String session) {
+    return Batch.of(new BatchId(source, session, 0), List.of(ON_TIME));
   }
 
   private static Batch export(Random random) {
