@@ -1,5 +1,8 @@
 package dev.magpie.server.metadata;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Version;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
@@ -9,21 +12,38 @@ import java.util.UUID;
 
 /** What the first node writes down, and nothing ever changes. */
 record Charter(
+    int format,
     String clusterId,
     long firstWindow,
     Layout layout,
-    String counterTree,
+    String counterShape,
     String latencyTree,
     boolean histogramOnly) {
 
+  /** All that the charters of every format have in common. Magpie 0.1 wrote none. */
+  record Head(int format) {}
+
+  static Charter read(byte[] json) throws JoinRefused {
+    int format = Math.max(Version.FIRST_FORMAT, Json.read(json, Head.class).format());
+    JoinRefused.unlessOurFormat("the cluster", format);
+    return Json.read(json, Charter.class);
+  }
+
   static Charter found(ClusterSettings settings, long firstWindow) {
     return new Charter(
+        Version.FORMAT,
         UUID.randomUUID().toString(),
         firstWindow,
         settings.layout(),
         settings.counterTree(),
         settings.latencyTree(),
         settings.histogramOnly());
+  }
+
+  /** Magpie 0.1 knows no formats, but it refuses to join, and prints this, if its tree differs. */
+  @JsonProperty("counter_tree")
+  String barToFirstFormat() {
+    return "in format " + format + ", which this version of Magpie cannot read,";
   }
 
   void admit(ClusterSettings node) throws JoinRefused {
@@ -34,7 +54,7 @@ record Charter(
     compare(faults, "shards", its.shards(), layout.shards());
     compare(faults, "spread", its.spread(), layout.spread());
     compare(faults, "groups", its.groups(), layout.groups());
-    compare(faults, "counter_tree", node.counterTree(), counterTree);
+    compare(faults, "counter_tree", node.counterTree(), counterShape);
     compare(faults, "latency_tree", node.latencyTree(), latencyTree);
     compare(faults, "histogram_only", node.histogramOnly(), histogramOnly);
     if (!faults.isEmpty()) {

@@ -1,5 +1,8 @@
 package dev.magpie.server.metadata;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import dev.magpie.protocol.Version;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -11,9 +14,19 @@ import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
-/** Whose data a data directory holds. */
-public record Identity(String clusterId, String nodeId) {
+/** Whose data a data directory holds, and in which format. */
+public record Identity(String clusterId, String nodeId, int format) {
   private static final String FILE = "identity";
+
+  // The format is joined to the node's id, so that Magpie 0.1 refuses the data as another node's.
+  private static final String FORMAT_MARK = "@format-";
+  private static final Pattern LINE =
+      Pattern.compile("((\\S+) ([^@ ]+)(?:" + FORMAT_MARK + "(\\d{1,9}))?) (\\w+)\n");
+
+  /** Call before anything else in the directory is read or written. */
+  public static void checkFormat(Path dataDir) throws IOException, JoinRefused {
+    JoinRefused.unlessOurFormat(dataDir, of(dataDir).map(Identity::format).orElse(Version.FORMAT));
+  }
 
   /** A damaged file counts as none, or a flipped bit would lock a node out of its own cluster. */
   public static Optional<Identity> of(Path dataDir) throws IOException {
@@ -23,10 +36,12 @@ public record Identity(String clusterId, String nodeId) {
     } catch (NoSuchFileException absent) {
       return Optional.empty();
     }
-    String[] words = line.split(" ", -1);
-    return words.length == 3
-        ? Optional.of(new Identity(words[0], words[1])).filter(read -> read.line().equals(line))
-        : Optional.empty();
+    Matcher parts = LINE.matcher(line);
+    if (!parts.matches() || !checksumOf(parts.group(1)).equals(parts.group(5))) {
+      return Optional.empty();
+    }
+    int format = parts.group(4) == null ? Version.FIRST_FORMAT : Integer.parseInt(parts.group(4));
+    return Optional.of(new Identity(parts.group(2), parts.group(3), format));
   }
 
   void writeTo(Path dataDir) throws IOException {
@@ -37,9 +52,13 @@ public record Identity(String clusterId, String nodeId) {
   }
 
   private String line() {
-    String names = clusterId + " " + nodeId;
+    String names = clusterId + " " + nodeId + FORMAT_MARK + format;
+    return names + " " + checksumOf(names) + "\n";
+  }
+
+  private static String checksumOf(String names) {
     CRC32C checksum = new CRC32C();
     checksum.update(names.getBytes(UTF_8));
-    return names + " " + Long.toHexString(checksum.getValue()) + "\n";
+    return Long.toHexString(checksum.getValue());
   }
 }

@@ -1,5 +1,6 @@
 package dev.magpie.server.metadata;
 
+import dev.magpie.protocol.Version;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
@@ -162,7 +163,7 @@ public final class Metadata implements AutoCloseable {
     if (stored.version() == Documents.ABSENT) {
       throw new JoinRefused(ours + ", but the metadata store holds no cluster");
     }
-    Charter charter = Json.read(stored.bytes(), Charter.class);
+    Charter charter = Charter.read(stored.bytes());
     if (identity.isPresent() && !identity.get().clusterId().equals(charter.clusterId())) {
       throw new JoinRefused(ours + ", but this is cluster " + charter.clusterId());
     }
@@ -242,7 +243,7 @@ public final class Metadata implements AutoCloseable {
   private void stamp() {
     try {
       if (!stamped) {
-        new Identity(clusterId(), config.id()).writeTo(config.dataDir());
+        new Identity(clusterId(), config.id(), Version.FORMAT).writeTo(config.dataDir());
         stamped = true;
       }
     } catch (IOException e) {

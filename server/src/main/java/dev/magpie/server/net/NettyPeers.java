@@ -115,7 +115,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
   @Override
   public <R, Q extends Request<R>> void serve(
       Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
-    services.put(type.getName(), new Service<>(type, handler));
+    services.put(PeerFrames.nameOf(type), new Service<>(type, handler));
   }
 
   @Override
@@ -148,7 +148,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
   }
 
   private <R> void askSelf(Request<R> request, CompletableFuture<R> reply) {
-    Service<?, ?> service = services.get(request.getClass().getName());
+    Service<?, ?> service = services.get(PeerFrames.nameOf(request.getClass()));
     if (service == null) {
       throw new NoAnswer(ownAddress, "it does not serve " + request.getClass().getName());
     }

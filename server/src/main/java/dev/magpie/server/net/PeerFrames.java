@@ -1,5 +1,6 @@
 package dev.magpie.server.net;
 
+import dev.magpie.protocol.Version;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * frame = length:4 HEARTBEAT
  *       | length:4 REQUEST id:8 nameLength:2 name CBOR
  *       | length:4 (REPLY | REFUSED | FAILED) id:8 CBOR
+ * name  = format "/" type
  * </pre>
+ *
+ * Each request names its format, so nodes of different formats do nothing for each other.
  */
 final class PeerFrames {
   static final byte HEARTBEAT = 0;
@@ -40,6 +44,8 @@ final class PeerFrames {
 
   /** A connection takes no further frame while more than this waits to be sent. */
   static final int MAX_QUEUED_BYTES = 32 << 20;
+
+  private static final String OUR_FORMAT = Version.FORMAT + "/";
 
   private static final ObjectMapper CBOR =
       CBORMapper.builder()
@@ -70,12 +76,21 @@ final class PeerFrames {
   }
 
   static ByteBuf request(long id, Peers.Request<?> request) {
-    byte[] name = request.getClass().getName().getBytes(UTF_8);
+    byte[] name = nameOf(request.getClass()).getBytes(UTF_8);
     return finish(begin(REQUEST, id).writeShort(name.length).writeBytes(name), request);
   }
 
   static ByteBuf answer(byte kind, long id, @Nullable Object body) {
     return finish(begin(kind, id), body);
+  }
+
+  /** Without the package, so that moving a class does not change the format. */
+  static String nameOf(Class<?> type) {
+    return OUR_FORMAT + type.getName().substring(type.getPackageName().length() + 1);
+  }
+
+  static boolean isOfOurFormat(String name) {
+    return name.startsWith(OUR_FORMAT);
   }
 
   static String readName(ByteBuf frame) {

@@ -1,5 +1,6 @@
 package dev.magpie.server.net;
 
+import dev.magpie.protocol.Version;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.net.NettyPeers.Service;
 import dev.magpie.server.runtime.Loop;
@@ -23,6 +24,7 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
   private final LongAdder requests;
   private final Map<String, Service<?, ?>> services;
   private long lastHeartbeatNanos = System.nanoTime();
+  private boolean warned;
 
   PeerResponder(LongAdder requests, Map<String, Service<?, ?>> services) {
     this.requests = requests;
@@ -42,6 +44,10 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
     Channel channel = context.channel();
     long id = frame.readLong();
     String name = PeerFrames.readName(frame);
+    if (!PeerFrames.isOfOurFormat(name)) {
+      refuseFormat(channel, id);
+      return;
+    }
     // The name only picks among the served types: it never loads a class.
     Service<?, ?> service = services.get(name);
     if (service == null) {
@@ -56,6 +62,14 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     service.handle(request).whenComplete((reply, failure) -> answer(channel, id, reply, failure));
+  }
+
+  private void refuseFormat(Channel channel, long id) {
+    if (!warned) {
+      warned = true;
+      LOG.warn("Refusing the node at {}: its Magpie has another format than {}", channel.remoteAddress(), Version.FORMAT);
+    }
+    send(channel, PeerFrames.FAILED, id, "it runs Magpie %s, which speaks only format %d".formatted(Version.NUMBER, Version.FORMAT));
   }
 
   private static void answer(

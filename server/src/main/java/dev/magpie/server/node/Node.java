@@ -8,6 +8,7 @@ import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
+import dev.magpie.server.metadata.Identity;
 import dev.magpie.server.metadata.JoinRefused;
 import dev.magpie.server.metadata.Metadata;
 import dev.magpie.server.metadata.voter.Franchise;
@@ -92,7 +93,8 @@ public final class Node implements AutoCloseable {
   }
 
   /** Opens the node's ports, on which it can now say what it is waiting for. */
-  public static Node start(NodeConfig config, InstantSource wall) throws IOException {
+  public static Node start(NodeConfig config, InstantSource wall) throws IOException, JoinRefused {
+    Identity.checkFormat(config.dataDir());
     Context.foldSettings(config.settings()); // Checks the trees' names before they are stored.
     Packing.loadLibrary();
     InnerPorts.guard(config);

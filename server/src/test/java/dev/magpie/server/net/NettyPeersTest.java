@@ -1,5 +1,8 @@
 package dev.magpie.server.net;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import static dev.magpie.server.FreePorts.freePort;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -84,6 +87,32 @@ class NettyPeersTest {
     assertThat(back.note).isNull();
     assertThat(failureOf(asker.ask(address, Echo.of(34 << 20), LONG_MS)))
         .hasMessageContaining("too large");
+  }
+
+  @Test
+  void aRequestIsServedOnlyInOurFormat() throws Exception {
+    start(port).serve(Ping.class, ping -> completedFuture(new Pong()));
+
+    assertThat(answerTo("2/NettyPeersTest$Ping").charAt(0)).isEqualTo((char) PeerFrames.REPLY);
+    assertThat(answerTo("3/NettyPeersTest$Ping")).contains("speaks only format 2");
+    assertThat(answerTo(Ping.class.getName())).contains("speaks only format 2");
+  }
+
+  private String answerTo(String name) throws IOException {
+    try (Socket socket = new Socket(LOOPBACK, port)) {
+      DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+      out.writeInt(12 + name.length());
+      out.writeByte(PeerFrames.REQUEST);
+      out.writeLong(1);
+      out.writeUTF(name);
+      out.writeByte(0xA0); // An empty map in CBOR.
+      DataInputStream in = new DataInputStream(socket.getInputStream());
+      byte[] frame;
+      do {
+        frame = in.readNBytes(in.readInt());
+      } while (frame[0] == PeerFrames.HEARTBEAT);
+      return new String(frame, ISO_8859_1);
+    }
   }
 
   @Test
