@@ -1,21 +1,20 @@
 package dev.magpie.bridge;
 
-import org.jspecify.annotations.Nullable;
-import dev.magpie.protocol.Withdrawal;
-import java.util.Set;
 import dev.magpie.bridge.DeadLetters.Letter;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Withdrawal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,9 +22,9 @@ import org.slf4j.LoggerFactory;
  * Settles a committed plan with the cluster. Thread-safe.
  *
  * <p>Two tries under one name can differ only by lacking records that Kafka has since compacted
- * away. A group saves one try, so a record that is in all tries is saved exactly once, and any other
- * at most once. A record is set aside, or gets another name, only after the cluster has confirmed a
- * withdrawal without it.
+ * away. A group saves one try, so a record that is in all tries is saved exactly once, and any
+ * other at most once. A record is set aside, or gets another name, only after the cluster has
+ * confirmed a withdrawal without it.
  */
 record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters) {
   private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);

@@ -1,14 +1,13 @@
 package dev.magpie.bridge;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Json;
 import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.BitSet;
-import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
@@ -24,7 +23,14 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param refused a bit for each offset of the plan that is set aside for its region, in Base64
  * @param spent likewise for each that an earlier, withdrawn sequence has settled, saved or refused
  */
-record Mark(long offset, long end, String session, long sequence, String refused, String spent, Counts counts) {
+record Mark(
+    long offset,
+    long end,
+    String session,
+    long sequence,
+    String refused,
+    String spent,
+    Counts counts) {
   private static final String PREFIX = "magpie1 ";
 
   /** A plan spans no more, so that its bits fit the 4,096 characters that a broker takes. */

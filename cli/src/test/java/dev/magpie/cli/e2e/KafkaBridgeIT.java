@@ -1,7 +1,5 @@
 package dev.magpie.cli.e2e;
 
-import dev.magpie.protocol.Refusal;
-import java.util.concurrent.atomic.AtomicReference;
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -16,6 +14,7 @@ import dev.magpie.lab.csv.EventCsv.Row;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Secrets;
 import java.io.IOException;
@@ -30,6 +29,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;

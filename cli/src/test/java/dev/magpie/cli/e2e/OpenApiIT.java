@@ -84,7 +84,8 @@ class OpenApiIT {
     String batch = new String(Rig.json(new BatchId("a", "s", 0), events), UTF_8);
     eventually(() -> assertThat(caller.call(200, "POST", "/v1/events", batch)).contains("index"));
     caller.call(400, "POST", "/v1/events", "{}");
-    eventually(() -> assertThat(caller.call(200, "POST", "/v1/withdrawals", batch)).contains("0,1"));
+    eventually(
+        () -> assertThat(caller.call(200, "POST", "/v1/withdrawals", batch)).contains("0,1"));
     caller.call(400, "POST", "/v1/withdrawals", "{}");
     String unnamedSpan = "{\"resourceSpans\":[{\"scopeSpans\":[{\"spans\":[{\"kind\":2}]}]}]}";
     assertThat(caller.call(200, "POST", "/v1/traces", unnamedSpan)).contains("rejectedSpans");

@@ -1,11 +1,11 @@
 package dev.magpie.server.api;
 
-import dev.magpie.protocol.Withdrawal;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.SavedBatch;
+import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.otlp.SpanAttributes;

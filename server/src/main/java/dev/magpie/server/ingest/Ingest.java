@@ -1,11 +1,11 @@
 package dev.magpie.server.ingest;
 
-import dev.magpie.protocol.Withdrawal;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;

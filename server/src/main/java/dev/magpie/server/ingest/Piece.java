@@ -1,11 +1,11 @@
 package dev.magpie.server.ingest;
 
-import java.util.Set;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.Layout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Those events of a batch that belong to one group, under the batch's own name. */
 record Piece(int group, Batch batch) {

@@ -1,11 +1,11 @@
 package dev.magpie.server.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.magpie.protocol.Json;
-import dev.magpie.protocol.Version;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;

@@ -1,10 +1,8 @@
 package dev.magpie.server.metadata;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import dev.magpie.protocol.Version;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.protocol.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -12,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /** Whose data a data directory holds, and in which format. */

@@ -1,7 +1,7 @@
 package dev.magpie.server.metadata;
 
-import dev.magpie.protocol.Version;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Directory;

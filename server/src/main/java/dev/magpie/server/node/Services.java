@@ -1,11 +1,11 @@
 package dev.magpie.server.node;
 
-import dev.magpie.protocol.Withdrawal;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Nodes;
 import dev.magpie.server.cluster.RegionRegistry;

@@ -63,8 +63,8 @@ final class Sessions {
   }
 
   /**
-   * How the batch was dated when it was saved or withdrawn, or null if it is neither. A batch that is named by
-   * its fingerprint needs no receipt, so its dating is not kept.
+   * How the batch was dated when it was saved or withdrawn, or null if it is neither. A batch that
+   * is named by its fingerprint needs no receipt, so its dating is not kept.
    *
    * @throws Refusal if it is too old to tell
    */

@@ -1,6 +1,5 @@
 package dev.magpie.server.api;
 
-import dev.magpie.protocol.Withdrawal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,6 +8,7 @@ import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.otlp.SpanAttributes;

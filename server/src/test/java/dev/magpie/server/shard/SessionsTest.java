@@ -167,7 +167,7 @@ class SessionsTest {
   @Test
   void aSourceWithScatteredLateBatchesLeavesRoomForTheLateBatchesOfOthers() {
     for (int i = 0; i < 9091; i++) {
-      offer(batch("s" + i / 500, i % 500 * 2, 0, 3));
+      offer(batch("s" + i / 500, i % 500 * 2L, 0, 3));
     }
     reload();
 

@@ -1,6 +1,5 @@
 package dev.magpie.server.api.routes;
 
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
@@ -26,6 +25,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,8 @@ public final class Routes {
   /** A status asks every node, and each open dashboard wants one every few seconds. */
   private static final long SURVEY_PAUSE_MS = 200;
 
-  private static final Set<String> INGEST_PATHS = Set.of("/v1/events", "/v1/withdrawals", "/v1/traces");
+  private static final Set<String> INGEST_PATHS =
+      Set.of("/v1/events", "/v1/withdrawals", "/v1/traces");
 
   /** {@code name} is what stood in place of the path's star. */
   private interface Handler {
@@ -181,7 +182,8 @@ public final class Routes {
     return completedFuture(Problems.responseTo(wrongMethod).with("Allow", allow));
   }
 
-  private <T> CompletableFuture<Response> withBatch(Request request, Function<Batch, CompletableFuture<T>> action) {
+  private <T> CompletableFuture<Response> withBatch(
+      Request request, Function<Batch, CompletableFuture<T>> action) {
     CompletableFuture<Batch> batch =
         request.gzipped() || request.body().length > INLINE_BYTES
             ? parsers.run(() -> BatchJson.parse(request.content()))
