@@ -63,6 +63,7 @@ class ReleaseIT {
           [[machines]]
           hosts = ["NET4"]
           roles = ["ingest", "api"]
+          small = true
           """
               .formatted(port)
               .replace("DIR", dir.toString())
@@ -92,8 +93,9 @@ class ReleaseIT {
           "3s");
       assertThat(nodes.get(0).info().arguments().orElseThrow())
           .contains("-Xmx400m")
-          .doesNotContain("-Xms1g");
-      assertThat(nodes.get(3).info().arguments().orElseThrow()).contains("-Xmx512m");
+          .doesNotContain("-Xms256m");
+      assertThat(nodes.get(3).info().arguments().orElseThrow()).contains("-Xmx120m", "-XX:+UseSerialGC");
+
       assertThat(dir.resolve("fleet/hosts")).isDirectoryRecursivelyContaining("glob:**.key");
       try (Stream<Path> shipped = Files.walk(dir.resolve("fleet/hosts"))) {
         assertThat(shipped.map(Path::toString))

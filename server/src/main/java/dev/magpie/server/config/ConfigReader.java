@@ -28,7 +28,7 @@ final class ConfigReader {
     file.only(
         ENDPOINT_KEYS
             + " machine zone roles data_dir listen insecure voters zookeeper security storage cluster"
-            + " otlp standby");
+            + " otlp standby small");
     Table storage = file.table("storage").only("copies max_bytes replace_after bookkeeper");
     Table cluster =
         file.table("cluster")
@@ -48,6 +48,7 @@ final class ConfigReader {
         file.has("roles")
             ? Set.copyOf(file.list("roles", ConfigReader::role))
             : NodeConfig.possibleRoles(self, voters, bookkeeper),
+        file.flag("small"),
         file.parsed("standby", ConfigReader::readiness, Readiness.EARLY),
         folder.resolve(file.text("data_dir")),
         file.text("listen", self.host()),

@@ -26,6 +26,7 @@ final class ConfigWriter {
             .sorted()
             .map(role -> quote(role.name().toLowerCase(Locale.ROOT)))
             .toList());
+    out.bare("small", config.small());
     out.text("data_dir", config.dataDir().toString());
     out.text("listen", config.listen());
     out.bare("insecure", config.insecure());

@@ -19,7 +19,7 @@ import java.util.function.Function;
  * @param configDir where it keeps a folder for each of its nodes
  */
 public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
-  /** {@code javaOptions}, unless empty, take the place of the memory settings of its roles. */
+  /** {@code javaOptions} overrule the launcher's. */
   public record Node(NodeConfig config, List<String> javaOptions) {}
 
   private record Place(Table group, String id, String host, int port, List<String> roles) {}
@@ -33,7 +33,7 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
     Path configDir = folder(file, "config_dir", "/etc/magpie");
     List<Place> places = new ArrayList<>();
     for (Table group : file.tables("machines")) {
-      places.addAll(placesOf(group.only("hosts roles zone nodes port java_options"), file));
+      places.addAll(placesOf(group.only("hosts roles zone nodes port small java_options"), file));
     }
     requireDistinct(places, Place::id, "two nodes would be called ");
     requireDistinct(
@@ -79,6 +79,7 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
     Map<String, Object> keys = new HashMap<>(endpointOf(place));
     keys.put("machine", place.host());
     keys.put("roles", place.roles());
+    keys.put("small", place.group().flag("small"));
     keys.put("voters", voters.stream().map(Inventory::endpointOf).toList());
     keys.put(
         "data_dir", folder(file, "data_dir", "/var/lib/magpie").resolve(place.id()).toString());

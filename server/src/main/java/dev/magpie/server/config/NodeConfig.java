@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that a node is told. docs/configuration.md describes each value.
  *
+ * @param small the launcher, which reads the file too, fits the JVM into 256 MB
  * @param voters sorted by id; empty exactly when {@code zookeeper} names an external ensemble
  * @param zookeeper as {@code host:port,host:port/root}
  * @param bookkeeper the metadata URI of an external BookKeeper
@@ -30,6 +31,7 @@ public record NodeConfig(
     String machine,
     @Nullable String zone,
     Set<Role> roles,
+    boolean small,
     Readiness standby,
     Path dataDir,
     String listen,
@@ -60,6 +62,9 @@ public record NodeConfig(
     require(!machine.isBlank(), "machine must not be empty");
     require(zone == null || !zone.isBlank(), "zone must not be empty");
     require(!roles.isEmpty(), "roles must not be empty");
+    require(
+        !small || !(roles.contains(Role.STORAGE) || roles.contains(Role.VOTER)),
+        "small = true is only for a node without the roles storage and voter");
     require(
         insecure || security != null || isLoopback(listen),
         "listening on "
@@ -96,6 +101,7 @@ public record NodeConfig(
         self.id(),
         null,
         possibleRoles(self, voters, null),
+        false,
         Readiness.EARLY,
         dataDir,
         self.host(),
@@ -120,6 +126,7 @@ public record NodeConfig(
         machine,
         zone,
         roles,
+        small,
         standby,
         dataDir,
         listen,

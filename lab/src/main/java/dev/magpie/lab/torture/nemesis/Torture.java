@@ -151,6 +151,7 @@ public record Torture(
               self.id(),
               null,
               roles,
+              false,
               Readiness.EARLY,
               dataDir,
               self.host(),
