@@ -68,3 +68,13 @@ To repeat the kill and the pause, on loopback:
 
     mvn verify -pl server -am -Dtest=None -Dsurefire.failIfNoSpecifiedTests=false \
       -Dit.test=FailoverIT -Dfailsafe.failIfNoSpecifiedTests=false -Drounds=10
+
+## A false alarm
+
+Three times in the runs with 1,000 nodes, a follower logged "Severe unrecoverable error". Each stack was the same: its thread
+that passes requests to the leader had written to a closed socket. Each time the term was ending, with the leader's links poor, and a
+follower hangs up after 0.5 s of silence. ZooKeeper then stops that term's server, which it was about to do anyway.
+
+To be sure, I broke a follower's socket under writes 30 times, among three voters in one process. That gave the same line 19 times.
+The follower was back within 0.3 s each time, all three had the same digest and every confirmed write, and no thread leaked.
+So only the line was wrong, and `LostLeaderFilter` drops it. The same words from a thread that uses the disk still show.

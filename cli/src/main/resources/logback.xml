@@ -7,6 +7,7 @@
 <configuration>
   <appender name="stderr" class="dev.magpie.cli.logging.FloodSafeAppender">
     <target>System.err</target>
+    <filter class="dev.magpie.cli.logging.LostLeaderFilter"/>
     <encoder class="dev.magpie.cli.logging.LogEncoder">
       <!-- BookKeeper keeps a line's details in the diagnostic context, which %X prints. -->
       <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX",UTC} %-5level %logger{0}: %replace(%msg %X){'\s+$', ''}%n%ex{20}</pattern>

@@ -94,7 +94,8 @@ class ReleaseIT {
       assertThat(nodes.get(0).info().arguments().orElseThrow())
           .contains("-Xmx400m")
           .doesNotContain("-Xms256m");
-      assertThat(nodes.get(3).info().arguments().orElseThrow()).contains("-Xmx120m", "-XX:+UseSerialGC");
+      assertThat(nodes.get(3).info().arguments().orElseThrow())
+          .contains("-Xmx120m", "-XX:+UseSerialGC");
 
       assertThat(dir.resolve("fleet/hosts")).isDirectoryRecursivelyContaining("glob:**.key");
       try (Stream<Path> shipped = Files.walk(dir.resolve("fleet/hosts"))) {

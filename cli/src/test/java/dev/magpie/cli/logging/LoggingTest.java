@@ -11,6 +11,7 @@ import dev.magpie.protocol.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.net.SocketException;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,22 @@ class LoggingTest {
               slog("org.apache.bookkeeper.bookie.Journal").error().attr("file", "a").log("broken");
             });
     assertThat(lines).singleElement().asString().endsWith("Z ERROR Journal: broken file=a");
+  }
+
+  @Test
+  void aLostLeaderIsNoErrorButAVotersDiskIs() {
+    org.slf4j.Logger logger =
+        LoggerFactory.getLogger("org.apache.zookeeper.server.ZooKeeperCriticalThread");
+    String severe = "Severe unrecoverable error, from thread : {}";
+    List<String> lines =
+        stderrOf(
+            "json",
+            () -> {
+              logger.error(severe, "FollowerRequestProcessor:3", new SocketException("closed"));
+              logger.error(severe, "FollowerRequestProcessor:3", new IllegalStateException("bug"));
+              logger.error(severe, "SyncThread:3", new IOException("disk"));
+            });
+    assertThat(lines).hasSize(2).noneMatch(line -> line.contains("SocketException"));
   }
 
   @Test
@@ -96,7 +113,7 @@ class LoggingTest {
     return captured
         .toString(UTF_8)
         .lines()
-        .filter(l -> l.matches(".*[ .](Flood|Client|Journal)[:\"].*"))
+        .filter(l -> l.matches(".*[ .](Flood|Client|Journal|ZooKeeperCriticalThread)[:\"].*"))
         .toList();
   }
 }

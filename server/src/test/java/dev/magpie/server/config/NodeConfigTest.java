@@ -84,6 +84,7 @@ class NodeConfigTest {
           cluster.window = '10'             | cluster.window: '10' is not a duration
           cluster.spread = 7                | spread must divide
           cluster.shards = 0                | shards must lie between
+          small = true                      | only for a node without the roles storage
           port = 70000                      | port 70000 is not in
           peer_port = 7401                  | the ports must differ
           port = = 1                        | not TOML near line 3
