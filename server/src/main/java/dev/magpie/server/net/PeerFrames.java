@@ -1,6 +1,5 @@
 package dev.magpie.server.net;
 
-import dev.magpie.protocol.Version;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.runtime.Peers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;

@@ -1,7 +1,7 @@
 package dev.magpie.server.net;
 
-import dev.magpie.protocol.Version;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.net.NettyPeers.Service;
 import dev.magpie.server.runtime.Loop;
 import io.netty.buffer.ByteBuf;
@@ -67,9 +67,16 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
   private void refuseFormat(Channel channel, long id) {
     if (!warned) {
       warned = true;
-      LOG.warn("Refusing the node at {}: its Magpie has another format than {}", channel.remoteAddress(), Version.FORMAT);
+      LOG.warn(
+          "Refusing the node at {}: its Magpie has another format than {}",
+          channel.remoteAddress(),
+          Version.FORMAT);
     }
-    send(channel, PeerFrames.FAILED, id, "it runs Magpie %s, which speaks only format %d".formatted(Version.NUMBER, Version.FORMAT));
+    send(
+        channel,
+        PeerFrames.FAILED,
+        id,
+        "it runs Magpie %s, which speaks only format %d".formatted(Version.NUMBER, Version.FORMAT));
   }
 
   private static void answer(

@@ -1,6 +1,5 @@
 package dev.magpie.server.node;
 
-import dev.magpie.server.shard.SessionUsage;
 import dev.magpie.protocol.Pem;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
@@ -13,6 +12,7 @@ import dev.magpie.server.metrics.Page;
 import dev.magpie.server.placement.Keeper;
 import dev.magpie.server.placement.LogState;
 import dev.magpie.server.publish.ResultFeed;
+import dev.magpie.server.shard.SessionUsage;
 import dev.magpie.server.storage.bookie.StorageNode;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,9 +1,7 @@
 package dev.magpie.server.net;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import static dev.magpie.server.FreePorts.freePort;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +10,8 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.runtime.NoAnswer;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.ThreadLoop;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

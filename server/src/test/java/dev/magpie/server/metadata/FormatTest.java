@@ -1,4 +1,4 @@
-package dev.magpie.server.cluster.store;
+package dev.magpie.server.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
