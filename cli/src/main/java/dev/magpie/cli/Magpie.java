@@ -25,10 +25,13 @@ import dev.magpie.cli.setup.TokenCommand;
 import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.protocol.Version;
 import java.io.PrintWriter;
+import java.net.URI;
+import java.net.URISyntaxException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 
 /** The entry point. Exit status: 0 done, 1 a check or an operation failed, 2 bad usage or input. */
 @Command(
@@ -90,8 +93,18 @@ public final class Magpie {
             Help.defaultColorScheme(Terminal.OUT.hasColour() ? Help.Ansi.ON : Help.Ansi.OFF))
         // A merchant's name may begin with @.
         .setExpandAtFiles(false)
+        .registerConverter(URI.class, Magpie::url)
         .setParameterExceptionHandler((mistake, args) -> Failures.ofUsage(mistake))
         .setExecutionExceptionHandler(
             (failure, command, parsed) -> Failures.ofRun(failure, command));
+  }
+
+  /** An address without its scheme is a common slip, which the JDK calls an illegal character. */
+  private static URI url(String text) {
+    try {
+      return new URI(text);
+    } catch (URISyntaxException e) {
+      throw new TypeConversionException("'" + text + "' is not a URL like http://127.0.0.1:7401");
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.magpie.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.client.http.Keyring;
 import dev.magpie.protocol.Credentials;
@@ -49,6 +50,12 @@ class HelpTest {
       String arguments = example.replaceFirst(".*?magpie ", "").replaceFirst("( [|>&]|\\)).*", "");
       Magpie.commandLine().parseArgs(arguments.split(" "));
     }
+  }
+
+  @Test
+  void anAddressWithoutItsSchemeIsAnsweredWithAnExample() {
+    assertThatThrownBy(() -> Magpie.commandLine().parseArgs("status", "--url", "10.0.0.1:7401"))
+        .hasMessageEndingWith("'10.0.0.1:7401' is not a URL like http://127.0.0.1:7401");
   }
 
   @Test
