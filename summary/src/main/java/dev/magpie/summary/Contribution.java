@@ -1,11 +1,9 @@
 package dev.magpie.summary;
 
-import dev.magpie.summary.Trace.Traced;
 import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.counter.Recount;
 import dev.magpie.summary.counter.Shortlist;
 import dev.magpie.summary.counter.TopKeys;
-import dev.magpie.summary.tree.MergePlan;
 import dev.magpie.summary.wire.Envelope;
 import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
@@ -27,14 +25,10 @@ public final class Contribution {
   private final FoldSettings settings;
   private final long window;
   private final ShardSet shards;
-  private final CounterSummary counters;
-  private final int counterDepth;
-  private final RegionLatencies latencies;
-  private final int latencyDepth;
-  private final Trace counterTrace;
-  private final Trace latencyTrace;
+  private final Folded<CounterSummary> counters;
+  private final Folded<RegionLatencies> latencies;
 
-  /** One that no merge has touched, as far as its traces tell. */
+  /** One that no merge has touched, as far as its levels tell. */
   Contribution(
       FoldSettings settings,
       long window,
@@ -47,33 +41,27 @@ public final class Contribution {
         settings,
         window,
         shards,
-        new Traced<>(counters, Trace.ofLeaf(counters, Gauges.COUNTERS)),
-        counterDepth,
-        new Traced<>(latencies, Trace.ofLeaf(latencies, Gauges.LATENCY)),
-        latencyDepth);
+        Folded.leaf(counters, counterDepth, Gauge.COUNTERS),
+        Folded.leaf(latencies, latencyDepth, Gauge.LATENCY));
   }
 
   private Contribution(
       FoldSettings settings,
       long window,
       ShardSet shards,
-      Traced<CounterSummary> tracedCounters,
-      int counterDepth,
-      Traced<RegionLatencies> tracedLatencies,
-      int latencyDepth) {
-    this.counters = tracedCounters.summary();
-    this.latencies = tracedLatencies.summary();
-    this.counterTrace = tracedCounters.trace();
-    this.latencyTrace = tracedLatencies.trace();
-    if (counters.total() != latencies.events()) {
+      Folded<CounterSummary> counters,
+      Folded<RegionLatencies> latencies) {
+    long counted = counters.summary().total();
+    long timed = latencies.summary().events();
+    if (counted != timed) {
       throw new IllegalArgumentException(
-          "the counts cover " + counters.total() + " events, the latencies " + latencies.events());
+          "the counts cover " + counted + " events, the latencies " + timed);
     }
     this.settings = settings;
     this.window = window;
     this.shards = shards;
-    this.counterDepth = counterDepth;
-    this.latencyDepth = latencyDepth;
+    this.counters = counters;
+    this.latencies = latencies;
   }
 
   /**
@@ -88,38 +76,28 @@ public final class Contribution {
     List<Contribution> ordered =
         parts.stream().sorted(Comparator.comparingInt(part -> part.shards.first())).toList();
     long[] weights = ordered.stream().mapToLong(Contribution::events).toArray();
-    MergePlan counterPlan = settings.counterShape().plan(weights);
-    MergePlan latencyPlan = settings.latencyShape().plan(weights);
     return new Contribution(
         settings,
         parts.get(0).window,
         shards,
-        Trace.execute(
-            counterPlan,
-            ordered.stream().map(part -> new Traced<>(part.counters, part.counterTrace)).toList(),
+        Folded.of(
+            ordered.stream().map(part -> part.counters).toList(),
+            settings.counterShape().plan(weights),
             (inputs, share) -> CounterSummary.merge(inputs, MERGE_KEEP),
             stage,
-            Gauges.COUNTERS),
-        counterPlan.depth(ordered.stream().mapToInt(part -> part.counterDepth).toArray()),
-        Trace.execute(
-            latencyPlan,
-            ordered.stream().map(part -> new Traced<>(part.latencies, part.latencyTrace)).toList(),
+            Gauge.COUNTERS),
+        Folded.of(
+            ordered.stream().map(part -> part.latencies).toList(),
+            settings.latencyShape().plan(weights),
             (inputs, share) -> RegionLatencies.merge(inputs, stage.slackSpent(share)),
             stage,
-            Gauges.LATENCY),
-        latencyPlan.depth(ordered.stream().mapToInt(part -> part.latencyDepth).toArray()));
+            Gauge.LATENCY));
   }
 
   /** The same with the counts of a second round, which must have asked just these shards. */
   public Contribution narrowed(Shortlist shortlist, Recount recount) {
-    return new Contribution(
-        settings,
-        window,
-        shards,
-        new Traced<>(shortlist.narrow(counters, recount, MERGE_KEEP), counterTrace),
-        counterDepth,
-        new Traced<>(latencies, latencyTrace),
-        latencyDepth);
+    CounterSummary narrower = shortlist.narrow(counters(), recount, MERGE_KEEP);
+    return new Contribution(settings, window, shards, counters.with(narrower), latencies);
   }
 
   public FoldSettings settings() {
@@ -137,28 +115,28 @@ public final class Contribution {
 
   /** The exact number of events. */
   public long events() {
-    return counters.total();
+    return counters().total();
   }
 
   /** The {@code topK} largest merchants, and each region's latency at the given quantiles. */
   public Answer answer(int topK, double... quantiles) {
-    TopKeys top = counters.top(topK);
+    TopKeys top = counters().top(topK);
     return new Answer(
         events(),
         top.entries(),
         top.unlistedUpper(),
-        latencies.answer(quantiles),
-        new Answer.Tree(settings.counterShape().name(), counterDepth),
-        new Answer.Tree(settings.latencyShape().name(), latencyDepth));
+        latencies().answer(quantiles),
+        new Answer.Tree(settings.counterShape().name(), counters.depth()),
+        new Answer.Tree(settings.latencyShape().name(), latencies.depth()));
   }
 
   /** What each level of the counters' tree did, from the shards up. */
   public List<Level> counterLevels() {
-    return counterTrace.levels();
+    return counters.levels();
   }
 
   public List<Level> latencyLevels() {
-    return latencyTrace.levels();
+    return latencies.levels();
   }
 
   public byte[] toBytes() {
@@ -180,11 +158,11 @@ public final class Contribution {
   }
 
   CounterSummary counters() {
-    return counters;
+    return counters.summary();
   }
 
   RegionLatencies latencies() {
-    return latencies;
+    return latencies.summary();
   }
 
   private static ShardSet coveredBy(List<Contribution> parts, FoldSettings settings) {
@@ -209,12 +187,12 @@ public final class Contribution {
     settings.writeTo(out);
     out.writeSignedVarint(window);
     shards.writeTo(out);
-    out.writeVarint(counterDepth);
-    out.writeVarint(latencyDepth);
-    counters.writeTo(out);
-    latencies.writeTo(out);
-    counterTrace.writeTo(out);
-    latencyTrace.writeTo(out);
+    out.writeVarint(counters.depth());
+    out.writeVarint(latencies.depth());
+    counters().writeTo(out);
+    latencies().writeTo(out);
+    Level.writeAll(counters.levels(), out);
+    Level.writeAll(latencies.levels(), out);
   }
 
   private static Contribution readFrom(WireReader in) {
@@ -231,9 +209,7 @@ public final class Contribution {
         settings,
         window,
         shards,
-        new Traced<>(counters, Trace.readFrom(in)),
-        counterDepth,
-        new Traced<>(latencies, Trace.readFrom(in)),
-        latencyDepth);
+        new Folded<>(counters, counterDepth, Level.readAll(in)),
+        new Folded<>(latencies, latencyDepth, Level.readAll(in)));
   }
 }

@@ -1,5 +1,10 @@
 package dev.magpie.summary;
 
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +29,12 @@ public record Level(
     long sizeOut,
     long errorAdded,
     double rankError) {
+  static final Comparator<Level> UPWARDS =
+      Comparator.comparingInt(Level::height).thenComparingInt(Level::number);
+
+  private static final int MIN_BYTES = 11;
+  private static final List<Stage> STAGES = List.of(Stage.values());
+
   /** The same level in two subtrees. */
   Level plus(Level other) {
     return new Level(
@@ -38,5 +49,60 @@ public record Level(
         sizeOut + other.sizeOut,
         errorAdded + other.errorAdded,
         Math.max(rankError, other.rankError));
+  }
+
+  static void writeAll(List<Level> levels, WireWriter out) {
+    out.writeVarint(levels.size());
+    for (Level level : levels) {
+      long[] fields = {
+        level.height(),
+        level.number(),
+        level.merges(),
+        level.inputs(),
+        level.outputs(),
+        level.fanIn(),
+        level.depth(),
+        level.sizeIn(),
+        level.sizeOut(),
+        level.errorAdded(),
+        Double.doubleToLongBits(level.rankError())
+      };
+      for (long field : fields) {
+        out.writeVarint(field);
+      }
+    }
+  }
+
+  static List<Level> readAll(WireReader in) {
+    List<Level> levels = new ArrayList<>();
+    for (int left = in.readCount("the number of levels", MIN_BYTES); left > 0; left--) {
+      int height = in.readInt("a stage", 0, STAGES.size());
+      levels.add(
+          new Level(
+              height == 0 ? null : STAGES.get(height - 1),
+              readCount(in),
+              readCount(in),
+              readCount(in),
+              readCount(in),
+              readCount(in),
+              readCount(in),
+              readSum(in),
+              readSum(in),
+              readSum(in),
+              Double.longBitsToDouble(in.readLong("an error", 0, Double.doubleToLongBits(1)))));
+    }
+    return List.copyOf(levels);
+  }
+
+  private static int readCount(WireReader in) {
+    return in.readInt("a level's count", 0, ShardSet.MAX_SHARDS);
+  }
+
+  private static long readSum(WireReader in) {
+    return in.readLong("a level's sum", 0, Long.MAX_VALUE);
+  }
+
+  private int height() {
+    return stage == null ? 0 : 1 + STAGES.indexOf(stage);
   }
 }

@@ -4,10 +4,10 @@ import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.latency.LatencySummary;
 import java.util.List;
 
-/** What a {@link Trace} notes of each summary type. */
-final class Gauges {
-  static final Trace.Gauge<CounterSummary> COUNTERS =
-      new Trace.Gauge<>() {
+/** How to measure one type of summary for its {@link Level}s. No bound rests on it. */
+interface Gauge<T> {
+  Gauge<CounterSummary> COUNTERS =
+      new Gauge<>() {
         @Override
         public long size(CounterSummary summary) {
           return summary.size();
@@ -19,8 +19,8 @@ final class Gauges {
         }
       };
 
-  static final Trace.Gauge<RegionLatencies> LATENCY =
-      new Trace.Gauge<>() {
+  Gauge<RegionLatencies> LATENCY =
+      new Gauge<>() {
         @Override
         public long size(RegionLatencies summary) {
           return summary.byName().values().stream().mapToLong(LatencySummary::tuples).sum();
@@ -37,5 +37,14 @@ final class Gauges {
         }
       };
 
-  private Gauges() {}
+  long size(T summary);
+
+  /** A leaf has no inputs. */
+  default long errorAdded(List<T> inputs, T output) {
+    return 0;
+  }
+
+  default double rankError(T summary) {
+    return 0;
+  }
 }
