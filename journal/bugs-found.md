@@ -335,3 +335,9 @@ Found by reading: one of the fault recorder's readers excused unreadable JSON, a
 Found by reading. It shared the commands' way to find further nodes, which picks those with the role `api`. Where
 roles are apart, the death of the one named node left it waiting on nodes that take no events. Nothing was lost.
 It now picks by the role `ingest`. In `ClusterApiTest` the old choice failed first.
+
+## An expired result was said never to have existed
+
+Found by reading. To tell 410 from 404, the API guessed that a history of under 29 days had lost nothing. With a shorter
+`results_retention`, an expired window got 404, "before this cluster's first", and the message named a wrong first window.
+It now compares with the real one. `ResultsTest.aResultExpiresUnderAShortRetentionToo` failed first.

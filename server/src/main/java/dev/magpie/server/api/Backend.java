@@ -31,6 +31,9 @@ public interface Backend {
 
   Layout layout();
 
+  /** The cluster's first window, whether or not its result has expired. */
+  long firstWindow();
+
   /** The time of day that the cluster agrees on. */
   long timeMs();
 

@@ -95,6 +95,11 @@ final class Services implements Backend {
   }
 
   @Override
+  public long firstWindow() {
+    return parts().core().context().firstWindow();
+  }
+
+  @Override
   public CompletableFuture<Receipt> save(Batch batch) {
     long beganNanos = System.nanoTime();
     return acks.watch(coreAs(Role.INGEST).ingest().save(batch), beganNanos);

@@ -44,6 +44,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
   volatile CompletableFuture<Published> truth = completedFuture(new Published(0, -1));
   volatile CompletableFuture<Layout> layout = completedFuture(LAYOUT);
   volatile boolean ready = true;
+  private volatile long firstWindow = Long.MAX_VALUE;
   private volatile Published known = new Published(0, -1);
   private volatile Listing listing = new Listing(List.of(), 1024, false);
 
@@ -52,6 +53,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   synchronized void publish(long first, long latest) {
+    firstWindow = Math.min(firstWindow, first);
     known = new Published(first, latest);
     truth = completedFuture(known);
     waiters.stream().filter(w -> w.window <= latest).forEach(w -> w.published.complete(null));
@@ -60,6 +62,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public CompletableFuture<Withdrawal> withdraw(Batch batch) {
     return CompletableFuture.completedFuture(new Withdrawal(List.of()));
+  }
+
+  @Override
+  public long firstWindow() {
+    return firstWindow;
   }
 
   @Override

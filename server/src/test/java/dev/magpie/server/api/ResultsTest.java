@@ -34,6 +34,15 @@ class ResultsTest extends ServedApi {
   }
 
   @Test
+  void aResultExpiresUnderAShortRetentionToo() throws Exception {
+    backend.publish(100, 102);
+    backend.publish(110, 112);
+    problem(410, get("/v1/windows/100"));
+    problem(410, get("/v1/windows/109"));
+    problem(404, get("/v1/windows/99"));
+  }
+
+  @Test
   void aLaggingNodeCatchesUpBeforeItAnswers() throws Exception {
     backend.publish(100, 100);
     backend.truth = completedFuture(new Published(100, 101));

@@ -11,7 +11,6 @@ import dev.magpie.server.api.Backend.Published;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.StreamedBody;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -26,9 +25,6 @@ final class ResultReads {
   static final int PAGE = 8;
 
   private static final int CATCH_UP_SECONDS = 5;
-
-  /** Results are kept for 30 days, so a shorter history has lost none. */
-  private static final long UNTRIMMED_MS = Duration.ofDays(29).toMillis();
 
   private static final DateTimeFormatter HTTP_DATE =
       DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
@@ -70,18 +66,20 @@ final class ResultReads {
                 throw notFound("window " + window + " has not been published yet");
               }
               if (window < published.first()) {
-                throw beforeFirst(window, published);
+                throw beforeOldest(window, published);
               }
               return single(window).thenApply(ResultReads::immutable);
             });
   }
 
-  private Refusal beforeFirst(long window, Published published) {
-    long first = published.first();
-    return (published.latest() - first) * backend.layout().windowMs() < UNTRIMMED_MS
+  private Refusal beforeOldest(long window, Published published) {
+    long first = backend.firstWindow();
+    return window < first
         ? notFound("window " + window + " lies before this cluster's first, " + first)
         : new Refusal(
-            Refusal.EXPIRED, null, "window " + window + " has expired; the oldest is " + first);
+            Refusal.EXPIRED,
+            null,
+            "window " + window + " has expired; the oldest is " + published.first());
   }
 
   CompletableFuture<Response> range(Request.Range range) {
