@@ -39,7 +39,7 @@ class OpenApiTest extends ServedApi {
                                         scopeOf(operation)))));
     assertThat(described)
         .containsExactlyInAnyOrderElementsOf(
-            new Routes(backend, Runnable::run, ROOMY, page -> {}).list());
+            Routes.of(backend, Runnable::run, ROOMY, page -> {}).list());
   }
 
   private static String scopeOf(Operation operation) {

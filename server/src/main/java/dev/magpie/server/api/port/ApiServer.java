@@ -7,6 +7,7 @@ import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Problems;
+import dev.magpie.server.api.http.Router;
 import dev.magpie.server.api.routes.Routes;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.net.EventLoops;
@@ -45,7 +46,7 @@ public final class ApiServer implements AutoCloseable {
   private final Budget unreadAnswers;
   private final Budget strangersAnswers;
   private final ExecutorService workers;
-  private final Routes routes;
+  private final Router router;
   private final ChannelGroup channels;
   // Each set belongs to its loop, which wakes once to tick them all.
   private final Map<EventExecutor, Set<Connection>> connectionsByLoop = new HashMap<>();
@@ -78,7 +79,7 @@ public final class ApiServer implements AutoCloseable {
         Executors.newFixedThreadPool(
             Math.min(4, Runtime.getRuntime().availableProcessors()),
             new DefaultThreadFactory("magpie-api", true));
-    routes = new Routes(backend, workers, limits, this::describe);
+    router = Routes.of(backend, workers, limits, this::describe);
     channels = new DefaultChannelGroup(loops.group().next(), true);
     loops.group().forEach(loop -> connectionsByLoop.put(loop, new HashSet<>()));
     listener = loops.listen(listen, this::accept);
@@ -136,7 +137,7 @@ public final class ApiServer implements AutoCloseable {
       if (Frames.startsOpening(first.getByte(first.readerIndex()))) {
         context.pipeline().addLast(new BinarySession(connection, backend, buffer));
       } else {
-        HttpSession session = new HttpSession(connection, routes, buffer);
+        HttpSession session = new HttpSession(connection, router, buffer);
         context.pipeline().addLast(new RequestDecoder(), session.encoder(), session);
       }
       context.fireChannelRead(first);

@@ -7,8 +7,8 @@ import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Problems;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
+import dev.magpie.server.api.http.Router;
 import dev.magpie.server.api.http.StreamedBody;
-import dev.magpie.server.api.routes.Routes;
 import dev.magpie.server.api.routes.Traces;
 import dev.magpie.server.security.Scope;
 import io.netty.buffer.ByteBuf;
@@ -44,7 +44,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
 
   private final Connection connection;
   private final Channel channel;
-  private final Routes routes;
+  private final Router router;
   private final RequestBuffer body;
   private final Queue<HttpObject> pipelined = new ArrayDeque<>(2);
 
@@ -58,10 +58,10 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   private @Nullable StreamedBody streaming;
   private boolean awaitingReader;
 
-  HttpSession(Connection connection, Routes routes, RequestBuffer body) {
+  HttpSession(Connection connection, Router router, RequestBuffer body) {
     this.connection = connection;
     this.channel = connection.channel();
-    this.routes = routes;
+    this.router = router;
     this.body = body;
   }
 
@@ -114,7 +114,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
     }
     if (part instanceof LastHttpContent) {
       connection.progressed(false);
-      answer(() -> routes.answer(Request.of(head, body.toBytes())));
+      answer(() -> router.answer(Request.of(head, body.toBytes())));
     }
   }
 
@@ -123,7 +123,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
     idle = false;
     lastRequest |= !HttpUtil.isKeepAlive(request);
     // Before any of the body is taken, so that strangers cannot use up the room for bodies.
-    Scope scope = routes.scopeFor(Request.of(request, StreamedBody.END));
+    Scope scope = router.scopeFor(Request.of(request, StreamedBody.END));
     if (scope != null) {
       connection.gate().admit(request.headers(), scope);
     }

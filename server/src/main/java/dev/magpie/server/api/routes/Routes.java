@@ -4,31 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import java.util.function.Function;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.Limits;
-import dev.magpie.server.api.http.Problems;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
+import dev.magpie.server.api.http.Router;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.metrics.Page;
-import dev.magpie.server.security.Scope;
-import java.net.URLDecoder;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** What each HTTP method and path does. */
 public final class Routes {
@@ -38,157 +29,87 @@ public final class Routes {
   /** A status asks every node, and each open dashboard wants one every few seconds. */
   private static final long SURVEY_PAUSE_MS = 200;
 
-  private static final Set<String> INGEST_PATHS =
-      Set.of("/v1/events", "/v1/withdrawals", "/v1/traces");
-
-  /** {@code name} is what stood in place of the path's star. */
-  private interface Handler {
-    CompletableFuture<Response> handle(Request request, String name);
-  }
-
-  private record Route(
-      String method, String template, Pattern path, @Nullable Scope scope, Handler handler) {}
-
   private final Backend backend;
   private final Executor workers;
-  private final Parsers parsers;
-  private final List<Route> routes = new ArrayList<>();
+  private final Router router = new Router();
 
-  public Routes(Backend backend, Executor workers, Limits limits, Consumer<Page> port) {
+  private Routes(Backend backend, Executor workers) {
     this.backend = backend;
     this.workers = workers;
-    parsers = new Parsers(limits);
+  }
+
+  /** {@code port} adds the listener's own figures to a scrape. */
+  public static Router of(Backend backend, Executor workers, Limits limits, Consumer<Page> port) {
+    Routes routes = new Routes(backend, workers);
+    routes.forSenders(new Parsers(limits));
+    routes.forReaders(limits);
+    routes.forOperators(new Scrapes(backend, workers, port));
+    routes.forAnyone();
+    return routes.router;
+  }
+
+  private void forSenders(Parsers parsers) {
+    Traces traces = new Traces(backend, parsers);
+    router.ingest("/v1/events", withBatch(parsers, backend::save));
+    router.ingest("/v1/withdrawals", withBatch(parsers, backend::withdraw));
+    router.ingest(Traces.PATH, (request, none) -> traces.export(request));
+  }
+
+  private void forReaders(Limits limits) {
     ResultReads results = new ResultReads(backend, limits.keepAliveMs());
     RangeReads ranges = new RangeReads(backend, workers);
     Budget replays = new Budget(limits.replays());
-
-    add("POST", "/v1/events", (request, none) -> withBatch(request, backend::save));
-    add("POST", "/v1/withdrawals", (request, none) -> withBatch(request, backend::withdraw));
-    Traces traces = new Traces(backend, parsers);
-    add("POST", Traces.PATH, (request, none) -> traces.export(request));
-    add("GET", "/v1/windows/latest", (request, none) -> ranges.single(request, results::latest));
-    add(
-        "GET",
+    router.read("/v1/windows/latest", (request, none) -> ranges.single(request, results::latest));
+    router.read(
         "/v1/windows/*",
         (request, w) -> ranges.single(request, () -> results.window(Request.window("window", w))));
-    add(
-        "GET",
+    router.read(
         "/v1/windows",
         (request, none) -> results.range(RangeReads.withoutCompleteOnly(request).range()));
-    add(
-        "GET",
-        "/v1/stream",
-        (request, none) -> results.stream(RangeReads.withoutCompleteOnly(request)));
-    add("GET", "/v1/rollup", (request, none) -> ranges.rollup(request));
-    add("GET", "/v1/series", (request, none) -> ranges.series(request));
-    add("GET", "/v1/merchants", ranges::merchant);
-    add("GET", "/v1/merchants/*", ranges::merchant);
-    add(
-        "GET",
-        "/v1/replay",
-        (request, none) -> ReplayBody.open(request, backend, workers, replays));
+    router.read(
+        "/v1/stream", (request, none) -> results.stream(RangeReads.withoutCompleteOnly(request)));
+    router.read("/v1/rollup", (request, none) -> ranges.rollup(request));
+    router.read("/v1/series", (request, none) -> ranges.series(request));
+    router.read("/v1/merchants", ranges::merchant);
+    router.read("/v1/merchants/*", ranges::merchant);
+    router.read(
+        "/v1/replay", (request, none) -> ReplayBody.open(request, backend, workers, replays));
+  }
+
+  private void forOperators(Scrapes scrapes) {
     SharedAnswer status = new SharedAnswer(() -> json(backend.status()), SURVEY_PAUSE_MS, workers);
-    add("GET", "/v1/status", (request, none) -> status.get());
-    Scrapes scrapes = new Scrapes(backend, workers, port);
-    add("GET", "/metrics", (request, none) -> scrapes.answer(request));
-    add("GET", "/v1/regions", (request, none) -> json(backend.regions().list()));
-    add("PUT", "/v1/regions", (request, none) -> replaceRegions(request));
-    add("DELETE", "/v1/regions/*", (request, region) -> retire(region));
-    add("POST", "/v1/nodes/*/give-up", (request, node) -> giveUpOn(node));
-    add("PUT", "/v1/nodes/*/drain", (request, node) -> json(backend.nodes().drain(node)));
-    add("GET", "/v1/nodes/*/drain", (request, node) -> json(backend.nodes().drainStatus(node)));
-    add("DELETE", "/v1/nodes/*/drain", (request, node) -> json(backend.nodes().cancelDrain(node)));
-    add("DELETE", "/v1/nodes/*", (request, node) -> remove(node));
-    add("PUT", "/v1/voters/*", this::replaceVoter);
-    addPublic("/-/healthy", (request, none) -> text("healthy"));
-    addPublic("/-/ready", (request, none) -> ready());
+    String drain = "/v1/nodes/*/drain";
+    router.read("/v1/status", (request, none) -> status.get());
+    router.read("/metrics", (request, none) -> scrapes.answer(request));
+    router.read("/v1/regions", (request, none) -> json(backend.regions().list()));
+    router.admin("PUT", "/v1/regions", (request, none) -> replaceRegions(request));
+    router.admin("DELETE", "/v1/regions/*", (request, region) -> retire(region));
+    router.admin("POST", "/v1/nodes/*/give-up", (request, node) -> giveUpOn(node));
+    router.read(drain, (request, node) -> json(backend.nodes().drainStatus(node)));
+    router.admin("PUT", drain, (request, node) -> json(backend.nodes().drain(node)));
+    router.admin("DELETE", drain, (request, node) -> json(backend.nodes().cancelDrain(node)));
+    router.admin("DELETE", "/v1/nodes/*", (request, node) -> remove(node));
+    router.admin("PUT", "/v1/voters/*", this::replaceVoter);
+  }
+
+  private void forAnyone() {
     Response openApi =
         Response.of(200, Response.JSON, Dashboard.read("/dev/magpie/server/api/openapi.json"));
-    addPublic("/openapi.json", (request, none) -> completedFuture(openApi));
     Dashboard dashboard = new Dashboard();
-    addPublic("/", (request, none) -> completedFuture(dashboard.page(request)));
-    addPublic(
+    router.anyone("/-/healthy", (request, none) -> text("healthy"));
+    router.anyone("/-/ready", (request, none) -> ready());
+    router.anyone("/openapi.json", (request, none) -> completedFuture(openApi));
+    router.anyone("/", (request, none) -> completedFuture(dashboard.page(request)));
+    router.anyone(
         "/assets/*/*", (request, version) -> completedFuture(dashboard.asset(request, version)));
   }
 
-  /** Over plain HTTP, a browser sends Sec-Fetch-Site to loopback only, but Origin to every host. */
-  private static boolean isFromAnotherSite(Request request) {
-    String site = request.headers().get("Sec-Fetch-Site");
-    if (site != null) {
-      return site.equals("cross-site");
-    }
-    String origin = request.headers().get("Origin");
-    return origin != null && !origin.endsWith("://" + request.headers().get("Host"));
-  }
-
-  /** Null for what anyone may ask. Strangers are not even told that a path leads nowhere. */
-  public @Nullable Scope scopeFor(Request request) {
-    String method = methodOf(request);
-    for (Route route : routes) {
-      if (route.method.equals(method) && route.path.matcher(request.path()).matches()) {
-        return route.scope;
-      }
-    }
-    return usualScope(method, request.path());
-  }
-
-  /** Each route as its method, path and scope. */
-  public List<String> list() {
-    return routes.stream()
-        .map(
-            route ->
-                route.method
-                    + " "
-                    + route.template
-                    + " "
-                    + (route.scope == null ? "public" : route.scope.name()))
-        .toList();
-  }
-
-  private static Scope usualScope(String method, String path) {
-    if (method.equals("GET")) {
-      return Scope.READ;
-    }
-    return method.equals("POST") && INGEST_PATHS.contains(path) ? Scope.INGEST : Scope.ADMIN;
-  }
-
-  private static String methodOf(Request request) {
-    return request.method().equals("HEAD") ? "GET" : request.method();
-  }
-
-  /** Throws, or fails its future with, whatever should become a problem document. */
-  public CompletableFuture<Response> answer(Request request) {
-    String method = methodOf(request);
-    if (!method.equals("GET") && isFromAnotherSite(request)) {
-      // Any page that an operator visits can make the browser post to a node.
-      throw new Refusal(
-          Refusal.FORBIDDEN, null, "a page of another site may not change anything here");
-    }
-    Set<String> allowed = new TreeSet<>();
-    for (Route route : routes) {
-      Matcher path = route.path.matcher(request.path());
-      if (path.matches()) {
-        if (route.method.equals(method)) {
-          return route.handler.handle(request, path.groupCount() == 0 ? "" : decode(path.group(1)));
-        }
-        allowed.add(route.method.equals("GET") ? "GET, HEAD" : route.method);
-      }
-    }
-    if (allowed.isEmpty()) {
-      throw new Refusal(Refusal.NOT_FOUND, null, "there is nothing at " + request.path());
-    }
-    String allow = String.join(", ", allowed);
-    Refusal wrongMethod = new Refusal(405, null, request.path() + " takes " + allow);
-    return completedFuture(Problems.responseTo(wrongMethod).with("Allow", allow));
-  }
-
-  private <T> CompletableFuture<Response> withBatch(
-      Request request, Function<Batch, CompletableFuture<T>> action) {
+  private static <T> Router.Handler withBatch(Parsers parsers, Function<Batch, CompletableFuture<T>> action) { return (request, none) -> {
     CompletableFuture<Batch> batch =
         request.gzipped() || request.body().length > INLINE_BYTES
             ? parsers.run(() -> BatchJson.parse(request.content()))
             : completedFuture(BatchJson.parse(request.body()));
-    return json(batch.thenCompose(action));
+    return json(batch.thenCompose(action)); };
   }
 
   private CompletableFuture<Response> replaceRegions(Request request) {
@@ -226,19 +147,6 @@ public final class Routes {
     return text("ready");
   }
 
-  private void add(String method, String path, Handler handler) {
-    routes.add(new Route(method, path, patternOf(path), usualScope(method, path), handler));
-  }
-
-  /** Needs no token, so it must tell nothing of the events or the cluster. */
-  private void addPublic(String path, Handler handler) {
-    routes.add(new Route("GET", path, patternOf(path), null, handler));
-  }
-
-  private static Pattern patternOf(String path) {
-    return Pattern.compile(path.replace(".", "\\.").replace("*", "([^/]+)"));
-  }
-
   private static CompletableFuture<Response> json(CompletableFuture<?> value) {
     return value.thenApply(Response::json);
   }
@@ -246,14 +154,5 @@ public final class Routes {
   private static CompletableFuture<Response> text(String line) {
     return completedFuture(
         Response.of(200, "text/plain; charset=utf-8", (line + "\n").getBytes(UTF_8)));
-  }
-
-  private static String decode(String segment) {
-    try {
-      // Only in a query does a plus stand for a space.
-      return URLDecoder.decode(segment.replace("+", "%2B"), UTF_8);
-    } catch (IllegalArgumentException badEscape) {
-      throw new Refusal(Refusal.INVALID, null, "the path is not percent-encoded");
-    }
   }
 }

@@ -1,0 +1,124 @@
+package dev.magpie.server.api.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.security.Scope;
+import java.net.URLDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a request's handler, and the scope that it needs. The first route that matches wins. */
+public final class Router {
+  /** {@code name} is what stood in place of the path's first star. */
+  public interface Handler {
+    CompletableFuture<Response> handle(Request request, String name);
+  }
+
+  private record Route(
+      String method, String template, Pattern path, @Nullable Scope scope, Handler handler) {}
+
+  private final List<Route> routes = new ArrayList<>();
+
+  public void ingest(String path, Handler handler) {
+    add("POST", path, Scope.INGEST, handler);
+  }
+
+  public void read(String path, Handler handler) {
+    add("GET", path, Scope.READ, handler);
+  }
+
+  public void admin(String method, String path, Handler handler) {
+    add(method, path, Scope.ADMIN, handler);
+  }
+
+  /** Needs no token, so it must tell nothing of the events or the cluster. */
+  public void anyone(String path, Handler handler) {
+    add("GET", path, null, handler);
+  }
+
+  /** Null for what anyone may ask. Strangers are not even told that a path leads nowhere. */
+  public @Nullable Scope scopeFor(Request request) {
+    String method = methodOf(request);
+    for (Route route : routes) {
+      if (route.method.equals(method) && route.path.matcher(request.path()).matches()) {
+        return route.scope;
+      }
+    }
+    return method.equals("GET") ? Scope.READ : Scope.ADMIN;
+  }
+
+  /** Throws, or fails its future with, whatever should become a problem document. */
+  public CompletableFuture<Response> answer(Request request) {
+    String method = methodOf(request);
+    if (!method.equals("GET") && isFromAnotherSite(request)) {
+      // Any page that an operator visits can make the browser post to a node.
+      throw new Refusal(
+          Refusal.FORBIDDEN, null, "a page of another site may not change anything here");
+    }
+    Set<String> allowed = new TreeSet<>();
+    for (Route route : routes) {
+      Matcher path = route.path.matcher(request.path());
+      if (path.matches()) {
+        if (route.method.equals(method)) {
+          return route.handler.handle(request, path.groupCount() == 0 ? "" : decode(path.group(1)));
+        }
+        allowed.add(route.method.equals("GET") ? "GET, HEAD" : route.method);
+      }
+    }
+    if (allowed.isEmpty()) {
+      throw new Refusal(Refusal.NOT_FOUND, null, "there is nothing at " + request.path());
+    }
+    String allow = String.join(", ", allowed);
+    Refusal wrongMethod = new Refusal(405, null, request.path() + " takes " + allow);
+    return completedFuture(Problems.responseTo(wrongMethod).with("Allow", allow));
+  }
+
+  /** Each route as its method, path and scope. */
+  public List<String> list() {
+    return routes.stream()
+        .map(
+            route ->
+                String.join(
+                    " ",
+                    route.method,
+                    route.template,
+                    route.scope == null ? "public" : route.scope.name()))
+        .toList();
+  }
+
+  private void add(String method, String path, @Nullable Scope scope, Handler handler) {
+    Pattern pattern = Pattern.compile(path.replace(".", "\\.").replace("*", "([^/]+)"));
+    routes.add(new Route(method, path, pattern, scope, handler));
+  }
+
+  private static String methodOf(Request request) {
+    return request.method().equals("HEAD") ? "GET" : request.method();
+  }
+
+  /** Over plain HTTP, a browser sends Sec-Fetch-Site to loopback only, but Origin to every host. */
+  private static boolean isFromAnotherSite(Request request) {
+    String site = request.headers().get("Sec-Fetch-Site");
+    if (site != null) {
+      return site.equals("cross-site");
+    }
+    String origin = request.headers().get("Origin");
+    return origin != null && !origin.endsWith("://" + request.headers().get("Host"));
+  }
+
+  private static String decode(String segment) {
+    try {
+      // Only in a query does a plus stand for a space.
+      return URLDecoder.decode(segment.replace("+", "%2B"), UTF_8);
+    } catch (IllegalArgumentException badEscape) {
+      throw new Refusal(Refusal.INVALID, null, "the path is not percent-encoded");
+    }
+  }
+}
