@@ -12,6 +12,7 @@ import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.runtime.Threads;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,7 @@ public final class Metadata implements AutoCloseable {
   private final StoredRegions regions;
   private final Documents documents;
   private final ViewWatcher watcher;
-  private final Thread tender = Store.daemon("metadata-presence", this::tend);
+  private final Thread tender = Threads.daemon("metadata-presence", this::tend);
   private final CompletableFuture<JoinRefused> evicted = new CompletableFuture<>();
 
   private boolean stamped;
@@ -79,7 +80,7 @@ public final class Metadata implements AutoCloseable {
     if (identity.isPresent() && !identity.get().nodeId().equals(config.id())) {
       throw new JoinRefused(config.dataDir() + " holds the data of " + identity.get().nodeId());
     }
-    Store store = new Store(config, voters);
+    Store store = new Store(new StoreSession(config, voters));
     try {
       Charter charter = persist(() -> charter(store, config, identity, firstWindow));
       charter.admit(config.settings());
@@ -88,7 +89,7 @@ public final class Metadata implements AutoCloseable {
       metadata.enter();
       return metadata;
     } catch (JoinRefused | InterruptedException | RuntimeException e) {
-      store.close();
+      store.session().close();
       throw e;
     }
   }
@@ -115,12 +116,12 @@ public final class Metadata implements AutoCloseable {
 
   /** How many requests this node has sent to the store. */
   public long requests() {
-    return store.requests();
+    return store.session().requests();
   }
 
   /** Whether this node is in touch with a server that has a quorum. */
   public boolean connected() {
-    return store.connected();
+    return store.session().connected();
   }
 
   /**
@@ -137,7 +138,7 @@ public final class Metadata implements AutoCloseable {
     tender.interrupt();
     presence.leave();
     watcher.close();
-    store.close();
+    store.session().close();
   }
 
   private static Charter charter(
@@ -183,7 +184,7 @@ public final class Metadata implements AutoCloseable {
       while (!loaded.isDone() || !inView()) {
         Thread.sleep(5);
       }
-      store.paceBy(() -> Crowd.stretch(directory.view()), this::ownsALog);
+      store.session().paceBy(() -> Crowd.stretch(directory.view()), this::ownsALog);
     } catch (InterruptedException stop) {
       tender.interrupt();
       watcher.close();

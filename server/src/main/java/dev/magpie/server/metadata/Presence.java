@@ -31,7 +31,7 @@ final class Presence {
   private static final long ASK_MS = 1000;
   private static final long LOOK_MS = 250;
   // An election among the voters gives a dead session one more term.
-  private static final long ALIVE_NANOS = MILLISECONDS.toNanos(3L * Store.SESSION_MS);
+  private static final long ALIVE_NANOS = MILLISECONDS.toNanos(3L * StoreSession.SESSION_MS);
 
   // A twin that is stopped so soon was a mistake, and replaces nobody.
   private static final long MISTAKE_NANOS = MILLISECONDS.toNanos(60_000);
@@ -73,7 +73,7 @@ final class Presence {
     for (boolean untouched = true; ; untouched = false) {
       long askedNanos = System.nanoTime();
       Document entry = store.read(path).get();
-      Run ours = new Run(token, self.peerAddress(), store.sessionId());
+      Run ours = new Run(token, self.peerAddress(), store.session().sessionId());
       if (entry.version() != Documents.ABSENT) {
         Run holder = Json.read(entry.bytes(), Run.class);
         if (holder.equals(ours)) {
@@ -106,7 +106,9 @@ final class Presence {
 
   /** Call before a clean stop. */
   void leave() {
-    if (hasHeld() && System.nanoTime() - startNanos < MISTAKE_NANOS && store.connected()) {
+    if (hasHeld()
+        && System.nanoTime() - startNanos < MISTAKE_NANOS
+        && store.session().connected()) {
       store
           .write(recordPath(), new byte[0], signed)
           .exceptionally(failure -> false)

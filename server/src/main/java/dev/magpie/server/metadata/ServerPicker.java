@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.security.NodeTls;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.net.InetAddress;
@@ -36,7 +37,7 @@ final class ServerPicker implements HostProvider {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   private static final Executor PROBERS =
-      Executors.newCachedThreadPool(task -> Store.daemon("metadata-probe", task));
+      Executors.newCachedThreadPool(new DefaultThreadFactory("metadata-probe", true));
 
   private enum Health {
     SERVING,

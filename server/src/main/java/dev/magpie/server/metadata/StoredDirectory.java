@@ -48,7 +48,7 @@ final class StoredDirectory implements Directory {
 
   @Override
   public CompletableFuture<Boolean> claim(String log, long epoch) {
-    if (!store.connected()) {
+    if (!store.session().connected()) {
       return Store.outOfReach();
     }
     return store
@@ -64,7 +64,7 @@ final class StoredDirectory implements Directory {
 
   @Override
   public boolean isInReach() {
-    return store.connected();
+    return store.session().connected();
   }
 
   @Override

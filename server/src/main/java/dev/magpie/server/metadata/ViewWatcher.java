@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.runtime.Threads;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,7 @@ final class ViewWatcher implements AutoCloseable {
   private final Store store;
   private final StoredDirectory directory;
   private final Map<String, Consumer<Document>> entries;
-  private final Thread thread = Store.daemon("metadata-view", this::run);
+  private final Thread thread = Threads.daemon("metadata-view", this::run);
   private final Semaphore news = new Semaphore(0);
   private final Set<String> stale = ConcurrentHashMap.newKeySet();
   private final Store.Watch watch;
@@ -62,11 +63,13 @@ final class ViewWatcher implements AutoCloseable {
 
   /** Completes once all has been read. */
   CompletableFuture<Void> start() {
-    store.whenConnected(
-        () -> {
-          reconnected = true;
-          news.release();
-        });
+    store
+        .session()
+        .whenConnected(
+            () -> {
+              reconnected = true;
+              news.release();
+            });
     thread.start();
     return loaded;
   }

@@ -4,13 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import dev.magpie.protocol.Refusal;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import dev.magpie.server.runtime.Threads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,8 +26,7 @@ public final class Tokens implements AutoCloseable {
   private static final long POLL_MS = 500;
 
   private final Path file;
-  private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tokens", true));
+  private final ScheduledExecutorService thread = Threads.scheduler("tokens");
   // Looked up by hash, so the time that it takes says nothing about any token.
   private volatile Map<String, Set<Scope>> scopesByHash;
   private String lastRead;

@@ -11,6 +11,7 @@ import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.log.Mark;
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.fleet.ExternalFleet;
 import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.fleet.Health;
@@ -19,13 +20,11 @@ import dev.magpie.server.storage.fleet.OwnFleet;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -52,8 +51,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private final Health health;
   private final Manifests manifests;
   private final SegmentReader reader;
-  private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log", true));
+  private final ScheduledExecutorService thread = Threads.scheduler("log");
   private final SegmentWriter.Context context;
   private final Map<String, Problem> problems = new ConcurrentHashMap<>();
 

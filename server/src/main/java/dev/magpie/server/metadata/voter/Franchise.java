@@ -11,6 +11,7 @@ import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Identity;
 import dev.magpie.server.metadata.Metadata;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.runtime.Threads;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +48,7 @@ public final class Franchise implements AutoCloseable {
   private final NodeConfig config;
   private final Peers peers;
   private final Seating seating;
-  private final Thread keeper = new Thread(this::keep, "seats");
+  private final Thread keeper = Threads.daemon("seats", this::keep);
   private volatile @Nullable Voter voter;
   private volatile @Nullable Metadata metadata;
   private volatile @Nullable String clusterId;
@@ -61,7 +62,6 @@ public final class Franchise implements AutoCloseable {
     clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
     matchSeat();
     peers.serve(TakeSeat.class, request -> takeSeatOf(request.of()));
-    keeper.setDaemon(true);
     keeper.start();
   }
 

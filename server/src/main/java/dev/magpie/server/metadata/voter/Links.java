@@ -4,10 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.runtime.Peers;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import dev.magpie.server.runtime.Threads;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 
@@ -66,8 +65,7 @@ final class Links implements AutoCloseable {
   private final List<Link> links;
   private final int quorum;
   private final Runnable whileOutclassed;
-  private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("voter-links", true));
+  private final ScheduledExecutorService thread = Threads.scheduler("voter-links");
   private volatile boolean wellConnected;
   private volatile boolean outclassed;
 

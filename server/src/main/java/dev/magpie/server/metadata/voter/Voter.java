@@ -6,6 +6,7 @@ import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Identity;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.runtime.Threads;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -74,7 +75,7 @@ public final class Voter implements AutoCloseable {
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("voter-roster", true));
   private final Witnesses witnesses;
   private final Links links;
-  private final Thread keeper = new Thread(this::keep, "voter");
+  private final Thread keeper = Threads.daemon("voter", this::keep);
   private volatile @Nullable GuardedPeer peer;
   private volatile boolean vouchedFor;
   private volatile String obstacle = "is starting";
@@ -111,7 +112,6 @@ public final class Voter implements AutoCloseable {
                 .witnesses
                 .learn(ask.clusterId(), ask.seats(), false, ask.roster())
                 .thenApply(done -> voter.answer(ask)));
-    voter.keeper.setDaemon(true);
     voter.keeper.start();
     voter.links.start();
     return voter;

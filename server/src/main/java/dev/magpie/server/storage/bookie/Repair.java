@@ -2,6 +2,7 @@ package dev.magpie.server.storage.bookie;
 
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.LedgerLogStore;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Fleet.Site;
@@ -70,7 +71,7 @@ final class Repair implements AutoCloseable {
   private final GuardedBookie bookie;
   private final Disk disk;
   private final Duration replaceAfter;
-  private final Thread thread = new Thread(this::run, "storage-repair");
+  private final Thread thread = Threads.daemon("storage-repair", this::run);
   private final ExecutorService workers =
       Executors.newFixedThreadPool(
           SEGMENTS_AT_ONCE, new DefaultThreadFactory("storage-copy", true));
@@ -100,7 +101,6 @@ final class Repair implements AutoCloseable {
     this.bookie = bookie;
     this.disk = disk;
     this.replaceAfter = replaceAfter;
-    thread.setDaemon(true);
     thread.start();
   }
 

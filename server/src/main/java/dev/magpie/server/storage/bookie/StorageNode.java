@@ -3,6 +3,7 @@ package dev.magpie.server.storage.bookie;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.LedgerLogStore;
 import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.OwnFleet;
@@ -28,7 +29,7 @@ public final class StorageNode implements AutoCloseable {
   private final OwnFleet fleet;
   private final StorageSettings settings;
   private final Disk disk;
-  private final Thread supervisor = new Thread(this::supervise, "storage");
+  private final Thread supervisor = Threads.daemon("storage", this::supervise);
   private final CountDownLatch closing = new CountDownLatch(1);
   private volatile @Nullable Repair repair;
   private volatile String problem = "is starting";
@@ -54,7 +55,6 @@ public final class StorageNode implements AutoCloseable {
       throw new IllegalArgumentException("an external BookKeeper needs no storage nodes");
     }
     StorageNode node = new StorageNode(store, fleet, settings);
-    node.supervisor.setDaemon(true);
     node.supervisor.start();
     return node;
   }

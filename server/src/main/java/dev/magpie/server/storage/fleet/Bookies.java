@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Threads;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -99,8 +99,7 @@ public final class Bookies implements AutoCloseable {
             .threadFactory(new DefaultThreadFactory("log-answers", true))
             .numThreads(socketThreads())
             .build();
-    timeouts =
-        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-timeouts", true));
+    timeouts = Threads.scheduler("log-timeouts");
     client = connect(conf, resolver);
     restorer = connect(conf, resolver);
   }

@@ -6,9 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Segment;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -54,10 +53,8 @@ public final class ExternalFleet implements Fleet {
   private final Set<String> known = ConcurrentHashMap.newKeySet();
   private volatile Set<String> writable = Set.of();
   // BookKeeper's calls may block, and none of ours may.
-  private final ScheduledExecutorService calls =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-external", true));
-  private final ScheduledExecutorService chores =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-chores", true));
+  private final ScheduledExecutorService calls = Threads.scheduler("log-external");
+  private final ScheduledExecutorService chores = Threads.scheduler("log-chores");
   private final Map<String, Manifest> untidy = new ConcurrentHashMap<>();
   // The ledgers of this cluster that are known to exist, by log, and those known to be closed.
   private final Map<Long, String> ours = new ConcurrentHashMap<>();

@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.fleet.Fleet.Report;
 import dev.magpie.server.storage.fleet.Fleet.Site;
 import dev.magpie.server.storage.manifest.Segment;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToIntFunction;
@@ -112,8 +111,7 @@ public final class Health implements AutoCloseable {
   private final Fleet fleet;
   private final Map<String, Node> nodes = new ConcurrentHashMap<>();
   // Its own thread, because a probe is what connects, and so may have to look up a name.
-  private final ScheduledExecutorService prober =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-probes", true));
+  private final ScheduledExecutorService prober = Threads.scheduler("log-probes");
   private volatile List<Site> sites = List.of();
   private volatile boolean zoned;
   private volatile String local = "";
