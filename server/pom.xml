@@ -67,6 +67,12 @@
       <version>1.11.0-alpha</version>
       <scope>test</scope>
     </dependency>
+    <!-- In the version that BookKeeper brings. -->
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+      <version>32.0.1-jre</version>
+    </dependency>
     <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>

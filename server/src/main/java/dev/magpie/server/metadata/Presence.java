@@ -39,12 +39,7 @@ final class Presence {
   /** One run of a node, and the session with which it wrote this. */
   record Run(String token, String peerAddress, long session) {}
 
-  record IsRunning(String token) implements Peers.Request<Running> {
-    @Override
-    public Class<Running> replyType() {
-      return Running.class;
-    }
-  }
+  record IsRunning(String token) implements Peers.Request<Running> {}
 
   record Running(boolean yes) {}
 

@@ -41,12 +41,7 @@ final class Services implements Backend {
   record Joined(Metadata metadata, Storage storage, Core core) {}
 
   /** Asks whether the node at an address is this one, and healthy. */
-  record Checkup(String node) implements Peers.Request<Finding> {
-    @Override
-    public Class<Finding> replyType() {
-      return Finding.class;
-    }
-  }
+  record Checkup(String node) implements Peers.Request<Finding> {}
 
   record Finding(boolean sound) {}
 

@@ -25,12 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks every member how it is doing, and puts the answers together as the cluster's status. */
 final class Survey {
   /** Asks a node for its report, and for those of these others. */
-  record ReportQuery(List<String> others) implements Peers.Request<Reports> {
-    @Override
-    public Class<Reports> replyType() {
-      return Reports.class;
-    }
-  }
+  record ReportQuery(List<String> others) implements Peers.Request<Reports> {}
 
   record Reports(Map<String, Report> byNode) implements Canvass.Answers<Report> {}
 

@@ -21,12 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Archive {
   /** Asks how many blocks are known to be durable. */
-  record CountBlocks() implements Peers.Request<BlockCount> {
-    @Override
-    public Class<BlockCount> replyType() {
-      return BlockCount.class;
-    }
-  }
+  record CountBlocks() implements Peers.Request<BlockCount> {}
 
   record BlockCount(long durable) {}
 

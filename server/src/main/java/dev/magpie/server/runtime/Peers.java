@@ -7,13 +7,27 @@ import java.util.function.Function;
  * Requests between nodes. Any may be lost, late or overtaken, and so may its reply. Thread-safe.
  */
 public interface Peers {
-  /** A record whose reply, also a record, is an {@code R}. */
+  /**
+   * A record whose reply, also a record, is an {@code R}. It travels under its class's name, so
+   * nodes that name it differently do not understand each other.
+   */
   interface Request<R> {
-    Class<R> replyType();
+    /** The class that stands for {@code R} where the record is declared. */
+    @SuppressWarnings("unchecked")
+    default Class<R> replyType() {
+      return (Class<R>) ReplyTypes.OF.get(getClass());
+    }
 
-    /** Whether it or its reply may be large. The others never queue behind such a request. */
     default boolean bulky() {
       return false;
+    }
+  }
+
+  /** It or its reply may be large. The others never queue behind such a request. */
+  interface BulkyRequest<R> extends Request<R> {
+    @Override
+    default boolean bulky() {
+      return true;
     }
   }
 

@@ -23,12 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterClock {
   /** Asks a node what time it is. */
-  public record TimeQuery() implements Peers.Request<Times> {
-    @Override
-    public Class<Times> replyType() {
-      return Times.class;
-    }
-  }
+  public record TimeQuery() implements Peers.Request<Times> {}
 
   /** A node's own clock, and the cluster's time if it knows it. */
   public record Times(long wallMs, @Nullable Long agreedMs) {}

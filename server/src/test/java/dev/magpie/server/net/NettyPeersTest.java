@@ -34,30 +34,15 @@ class NettyPeersTest {
 
   record Parcel(byte[] bytes, List<byte[]> parts, Map<Integer, Long> map, @Nullable String note) {}
 
-  record Echo(Parcel parcel) implements Peers.Request<Parcel> {
+  record Echo(Parcel parcel) implements Peers.BulkyRequest<Parcel> {
     static Echo of(int size) {
       return new Echo(new Parcel(new byte[size], List.of(), Map.of(), null));
-    }
-
-    @Override
-    public Class<Parcel> replyType() {
-      return Parcel.class;
-    }
-
-    @Override
-    public boolean bulky() {
-      return true;
     }
   }
 
   record Pong() {}
 
-  record Ping() implements Peers.Request<Pong> {
-    @Override
-    public Class<Pong> replyType() {
-      return Pong.class;
-    }
-  }
+  record Ping() implements Peers.Request<Pong> {}
 
   private final EventLoops loops = new EventLoops();
   private final List<NettyPeers> started = new ArrayList<>();

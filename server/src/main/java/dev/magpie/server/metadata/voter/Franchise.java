@@ -30,12 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Franchise implements AutoCloseable {
   /** Asks a node to take the seat of another. */
-  public record TakeSeat(String of) implements Peers.Request<Voters> {
-    @Override
-    public Class<Voters> replyType() {
-      return Voters.class;
-    }
-  }
+  public record TakeSeat(String of) implements Peers.Request<Voters> {}
 
   /** {@code caughtUp}: the node that answers has a seat, and serves. */
   public record Voters(List<String> voters, boolean caughtUp) {}

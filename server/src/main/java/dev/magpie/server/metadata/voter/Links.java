@@ -17,12 +17,7 @@ import java.util.function.BooleanSupplier;
  * link. Every takeover then crawls through that link, just when that node's logs must move.
  */
 final class Links implements AutoCloseable {
-  record Probe() implements Peers.Request<Echo> {
-    @Override
-    public Class<Echo> replyType() {
-      return Echo.class;
-    }
-  }
+  record Probe() implements Peers.Request<Echo> {}
 
   /** {@code fit}: the voter is proven, and hears promptly from the rest of a quorum. */
   record Echo(boolean fit) {}

@@ -43,12 +43,7 @@ record Standing(
    * Tells a voter what we know and asks for its standing. {@code vouch}: it is to trust its disk.
    */
   record Ask(@Nullable String clusterId, List<Seat> seats, List<Run> roster, boolean vouch)
-      implements Peers.Request<Standing> {
-    @Override
-    public Class<Standing> replyType() {
-      return Standing.class;
-    }
-  }
+      implements Peers.Request<Standing> {}
 
   /** Whether it is bound to this leader, and has promised nothing later. */
   boolean isIn(Run leader, long epoch) {
