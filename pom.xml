@@ -128,7 +128,7 @@
       </dependency>
       <dependency>
         <groupId>org.apache.curator</groupId>
-        <artifactId>curator-recipes</artifactId>
+        <artifactId>curator-framework</artifactId>
         <version>5.9.0</version>
       </dependency>
       <dependency>

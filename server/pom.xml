@@ -101,7 +101,7 @@
     </dependency>
     <dependency>
       <groupId>org.apache.curator</groupId>
-      <artifactId>curator-recipes</artifactId>
+      <artifactId>curator-framework</artifactId>
     </dependency>
     <!-- The dashboard's charts. api.Dashboard names this version too. -->
     <dependency>

@@ -2,6 +2,7 @@ package dev.magpie.server.otlp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.ByteSink;
@@ -12,8 +13,6 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.otlp.SpanReader.Named;
 import dev.magpie.server.otlp.SpanReader.Span;
 import java.io.IOException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -154,23 +153,15 @@ public final class Export {
       if (events.size() == 0) {
         return;
       }
-      MessageDigest hash = sha256();
-      hash.update(new ByteSink(160).text(source).unsigned(earlierBatches++).toBytes());
-      byte[] digest = hash.digest(identities.toBytes());
+      ByteSink named =
+          new ByteSink(160 + identities.size()).text(source).unsigned(earlierBatches++);
+      byte[] digest = Hashing.sha256().hashBytes(named.raw(identities).toBytes()).asBytes();
       // Under one name, all that have none would crowd into one row of shards.
       String name =
           source.equals(UNNAMED) ? "otlp-" + Byte.toUnsignedInt(digest[Fingerprint.BYTES]) : source;
       batches.add(Batch.parse(events.toBytes(Fingerprint.toId(name, digest), 0)));
       events.clear();
       identities.clear();
-    }
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
     }
   }
 }

@@ -2,6 +2,9 @@ package dev.magpie.server.rollup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
 import dev.magpie.protocol.Durations;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.ResultFeed;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 
 /**
  * The stored summaries of windows and blocks, as one node reads them. All that it caches is
@@ -36,8 +40,7 @@ final class Archive {
   private final Context context;
   private final Loop loop;
   private final ResultFeed feed;
-  private final Recent<Block, RangeSummary> cache =
-      new Recent<>(CACHE_BYTES, RangeSummary::heapBytes);
+  private final Cache<Block, RangeSummary> cache = cacheOf(CACHE_BYTES, RangeSummary::heapBytes);
   private final AtomicLong durableBlocks = new AtomicLong();
 
   Archive(Context context, Loop loop, ResultFeed feed) {
@@ -47,6 +50,17 @@ final class Archive {
     context
         .peers()
         .serve(CountBlocks.class, query -> completedFuture(new BlockCount(durableBlocks.get())));
+  }
+
+  /**
+   * Keeps the values that were used last. In one segment, or each would get a share of the room.
+   */
+  static <K, V> Cache<K, V> cacheOf(long maxBytes, ToLongFunction<V> bytesOf) {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumWeight(maxBytes)
+        .<K, V>weigher((key, value) -> Ints.saturatedCast(bytesOf.applyAsLong(value)))
+        .build();
   }
 
   /** A summary is found through its result, and so cannot outlive it. Thread-safe. */
@@ -61,7 +75,7 @@ final class Archive {
 
   /** Asks the publisher if some of these blocks may be stored without this node knowing. */
   CompletableFuture<Void> lookOutFor(List<Block> blocks) {
-    if (blocks.stream().allMatch(block -> isDurable(block) || cache.get(block) != null)) {
+    if (blocks.stream().allMatch(block -> isDurable(block) || cache.getIfPresent(block) != null)) {
       return completedFuture(null);
     }
     return context
@@ -87,7 +101,7 @@ final class Archive {
   }
 
   private CompletableFuture<Optional<RangeSummary>> find(Block block) {
-    RangeSummary cached = cache.get(block);
+    RangeSummary cached = cache.getIfPresent(block);
     if (cached != null || !isDurable(block)) {
       return completedFuture(Optional.ofNullable(cached));
     }
@@ -132,6 +146,7 @@ final class Archive {
     if (summary.from() != first + block.start() || summary.to() != first + block.end() - 1) {
       throw new IllegalStateException(summary + " are stored in the place of " + block);
     }
-    return cache.put(block, summary);
+    cache.put(block, summary);
+    return summary;
   }
 }

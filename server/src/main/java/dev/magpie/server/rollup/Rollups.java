@@ -2,6 +2,7 @@ package dev.magpie.server.rollup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.cache.Cache;
 import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
@@ -39,8 +40,8 @@ public final class Rollups {
   private final Archive archive;
 
   // These belong to the loop.
-  private final Recent<Question<?>, Answered> answers =
-      new Recent<>(ANSWER_CACHE_BYTES, Answered::bytes);
+  private final Cache<Question<?>, Answered> answers =
+      Archive.cacheOf(ANSWER_CACHE_BYTES, Answered::bytes);
   private final Map<Question<?>, CompletableFuture<Object>> open = new HashMap<>();
   private final Queue<Runnable> waiting = new ArrayDeque<>();
 
@@ -107,7 +108,7 @@ public final class Rollups {
   }
 
   private <A> CompletableFuture<Object> share(Question<A> question) {
-    Answered known = answers.get(question);
+    Answered known = answers.getIfPresent(question);
     if (known != null) {
       return completedFuture(known.answer());
     }

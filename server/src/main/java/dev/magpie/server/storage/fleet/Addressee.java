@@ -2,9 +2,8 @@ package dev.magpie.server.storage.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import org.apache.bookkeeper.proto.BookieProtocol;
 
@@ -19,13 +18,8 @@ public final class Addressee {
   private final byte[] name;
 
   public Addressee(String clusterId, String node) {
-    try {
-      byte[] hash =
-          MessageDigest.getInstance("SHA-256").digest((clusterId + "/" + node).getBytes(UTF_8));
-      name = Arrays.copyOf(hash, NAME_BYTES);
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError(e);
-    }
+    byte[] hash = Hashing.sha256().hashString(clusterId + "/" + node, UTF_8).asBytes();
+    name = Arrays.copyOf(hash, NAME_BYTES);
   }
 
   public static long runIn(byte[] key) {
