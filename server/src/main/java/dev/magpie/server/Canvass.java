@@ -4,6 +4,7 @@ import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Peers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -85,8 +86,7 @@ public final class Canvass<A> {
       }
       replies.add(askThroughFirst(share, 2).thenAccept(answers::putAll));
     }
-    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
-        .thenApply(all -> answers);
+    return Futures.all(replies).thenApply(all -> answers);
   }
 
   /** After this many silent relays, the rest are asked without one. */

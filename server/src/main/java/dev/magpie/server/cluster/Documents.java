@@ -1,5 +1,6 @@
 package dev.magpie.server.cluster;
 
+import dev.magpie.protocol.Json;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,8 +12,18 @@ public interface Documents {
   /** The version of a document that does not exist. */
   int ABSENT = -1;
 
-  /** An absent document has no bytes. */
-  record Document(byte[] bytes, int version) {}
+  record Document(byte[] bytes, int version) {
+    public static final Document NONE = new Document(new byte[0], ABSENT);
+
+    public boolean exists() {
+      return version != ABSENT;
+    }
+
+    /** Reads it as JSON. */
+    public <T> T parse(Class<T> type, T ifAbsent) {
+      return exists() ? Json.read(bytes, type) : ifAbsent;
+    }
+  }
 
   /** May be stale, but is never older than a write that this node has seen succeed or conflict. */
   CompletableFuture<Document> read(String name);

@@ -1,5 +1,7 @@
 package dev.magpie.server.cluster;
 
+import java.util.Locale;
+
 /** A job that a node can hold. */
 public enum Role {
   /** Takes events from clients. */
@@ -11,5 +13,10 @@ public enum Role {
   /** Votes on metadata. */
   VOTER,
   /** Serves results and replays. */
-  API
+  API;
+
+  /** As configurations and operators spell it. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 }

@@ -20,12 +20,7 @@ final class ConfigWriter {
     out.text("machine", config.machine());
     out.text("zone", config.zone());
     out.text("standby", config.standby().name().toLowerCase(Locale.ROOT));
-    out.bare(
-        "roles",
-        config.roles().stream()
-            .sorted()
-            .map(role -> quote(role.name().toLowerCase(Locale.ROOT)))
-            .toList());
+    out.bare("roles", config.roles().stream().sorted().map(role -> quote(role.label())).toList());
     out.bare("small", config.small());
     out.text("data_dir", config.dataDir().toString());
     out.text("listen", config.listen());

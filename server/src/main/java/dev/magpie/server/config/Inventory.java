@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -140,8 +139,7 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
               .count();
       NodeConfig.require(
           hosts >= needed,
-          "the role %s is on %d hosts, and needs %d"
-              .formatted(role.name().toLowerCase(Locale.ROOT), hosts, needed));
+          "the role %s is on %d hosts, and needs %d".formatted(role.label(), hosts, needed));
     }
   }
 }

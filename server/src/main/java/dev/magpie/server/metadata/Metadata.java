@@ -145,7 +145,7 @@ public final class Metadata implements AutoCloseable {
       Store store, NodeConfig config, Optional<Identity> identity, LongSupplier firstWindow)
       throws JoinRefused, ExecutionException, InterruptedException {
     Document stored = store.readLatest(CHARTER).get();
-    if (stored.version() == Documents.ABSENT && identity.isEmpty()) {
+    if (!stored.exists() && identity.isEmpty()) {
       // The charter comes last: whoever finds it can count on the folders.
       for (String folder :
           List.of(
@@ -161,7 +161,7 @@ public final class Metadata implements AutoCloseable {
     }
     String ours =
         config.dataDir() + " belongs to cluster " + identity.map(Identity::clusterId).orElse("");
-    if (stored.version() == Documents.ABSENT) {
+    if (!stored.exists()) {
       throw new JoinRefused(ours + ", but the metadata store holds no cluster");
     }
     Charter charter = Charter.read(stored.bytes());
@@ -231,7 +231,7 @@ public final class Metadata implements AutoCloseable {
   /** For a node that has joined before. */
   private Member ownEntry() throws JoinRefused, ExecutionException, InterruptedException {
     Document stored = store.read(StoredDirectory.MEMBERS + "/" + config.id()).get();
-    if (stored.version() == Documents.ABSENT) {
+    if (!stored.exists()) {
       throw new JoinRefused(
           config.id()
               + " was removed from the cluster; to join as a new node, empty "

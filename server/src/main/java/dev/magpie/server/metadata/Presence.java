@@ -69,7 +69,7 @@ final class Presence {
       long askedNanos = System.nanoTime();
       Document entry = store.read(path).get();
       Run ours = new Run(token, self.peerAddress(), store.session().sessionId());
-      if (entry.version() != Documents.ABSENT) {
+      if (entry.exists()) {
         Run holder = Json.read(entry.bytes(), Run.class);
         if (holder.equals(ours)) {
           if (!hasHeld()) {

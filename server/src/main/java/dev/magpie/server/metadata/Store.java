@@ -113,7 +113,7 @@ final class Store {
   private static Document documentOf(OpResult result) {
     return result instanceof OpResult.GetDataResult found
         ? new Document(found.getData(), found.getStat().getVersion())
-        : new Document(new byte[0], Documents.ABSENT);
+        : Document.NONE;
   }
 
   CompletableFuture<Document> read(String path) {
@@ -128,9 +128,7 @@ final class Store {
                         code,
                         Code.NONODE,
                         () ->
-                            stat == null
-                                ? new Document(new byte[0], Documents.ABSENT)
-                                : new Document(bytes, stat.getVersion())),
+                            stat == null ? Document.NONE : new Document(bytes, stat.getVersion())),
                 null));
   }
 

@@ -80,8 +80,7 @@ final class StoredDirectory implements Directory {
         .readLatest(path)
         .thenCompose(
             stored ->
-                stored.version() != Documents.ABSENT
-                        && Json.read(stored.bytes(), Member.class).equals(self)
+                stored.exists() && Json.read(stored.bytes(), Member.class).equals(self)
                     ? completedFuture(true)
                     : store.overwrite(path, Json.toBytes(self)))
         .thenAccept(written -> {});
@@ -93,10 +92,7 @@ final class StoredDirectory implements Directory {
         .readLatest(GUIDANCE)
         .thenCompose(
             stored -> {
-              Guidance old =
-                  stored.version() == Documents.ABSENT
-                      ? Guidance.NONE
-                      : Json.read(stored.bytes(), Guidance.class);
+              Guidance old = stored.parse(Guidance.class, Guidance.NONE);
               noteGuidance(old, stored.version());
               Guidance next = change.apply(old);
               return next.equals(old)
@@ -122,10 +118,7 @@ final class StoredDirectory implements Directory {
         (name, entry) ->
             members.compute(
                 name,
-                (key, old) ->
-                    entry.version() == Documents.ABSENT
-                        ? null
-                        : Json.read(entry.bytes(), Member.class)));
+                (key, old) -> entry.exists() ? Json.read(entry.bytes(), Member.class) : null));
     publish();
   }
 
@@ -138,7 +131,7 @@ final class StoredDirectory implements Directory {
   synchronized void heardOfOwners(Map<String, Document> entries) {
     entries.forEach(
         (log, entry) -> {
-          if (entry.version() != Documents.ABSENT) {
+          if (entry.exists()) {
             mergeOwner(log, new Ownership(new String(entry.bytes(), UTF_8), entry.version() + 1L));
           }
         });

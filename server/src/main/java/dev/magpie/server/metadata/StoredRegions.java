@@ -216,8 +216,6 @@ final class StoredRegions implements RegionRegistry {
   }
 
   private static Regions parse(Document stored) {
-    return stored.version() == Documents.ABSENT
-        ? new Regions(List.of(), null, false)
-        : Json.read(stored.bytes(), Regions.class);
+    return stored.parse(Regions.class, new Regions(List.of(), null, false));
   }
 }

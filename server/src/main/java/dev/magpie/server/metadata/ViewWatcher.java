@@ -6,7 +6,6 @@ import static dev.magpie.server.metadata.StoredDirectory.PRESENT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.cluster.Crowd;
-import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
 import dev.magpie.server.runtime.Threads;
 import java.util.HashSet;
@@ -168,7 +167,7 @@ final class ViewWatcher implements AutoCloseable {
     for (Map.Entry<String, Consumer<Document>> entry : entries.entrySet()) {
       if (paths.contains(entry.getKey())) {
         Document stored = store.read(entry.getKey()).get();
-        if (stored.version() != Documents.ABSENT) {
+        if (stored.exists()) {
           entry.getValue().accept(stored);
         }
       }

@@ -28,7 +28,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -263,8 +262,7 @@ final class Services implements Backend {
 
   private Core coreAs(Role role) {
     if (!config.has(role)) {
-      throw Refusal.unavailable(
-          config.id() + " does not have the role " + role.name().toLowerCase(Locale.ROOT));
+      throw Refusal.unavailable(config.id() + " does not have the role " + role.label());
     }
     return parts().core();
   }

@@ -13,7 +13,6 @@ import dev.magpie.server.runtime.Peers;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -166,7 +165,7 @@ final class Survey {
         node.zone(),
         Stream.of(Role.values())
             .filter(role -> role == Role.VOTER ? seating.isVoter(node.id()) : node.has(role))
-            .map(role -> role.name().toLowerCase(Locale.ROOT))
+            .map(Role::label)
             .toList(),
         reports.containsKey(node.id()),
         view.guidance().isDraining(node.id()),

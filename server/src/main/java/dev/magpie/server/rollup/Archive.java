@@ -9,6 +9,7 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.publish.Shelf;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Retry;
@@ -89,10 +90,8 @@ final class Archive {
    * is. All their windows must be published.
    */
   CompletableFuture<List<Optional<RangeSummary>>> find(List<Block> blocks) {
-    List<CompletableFuture<Optional<RangeSummary>>> reads =
-        blocks.stream().map(this::find).toList();
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-        .thenApplyAsync(all -> reads.stream().map(CompletableFuture::join).toList(), loop);
+    return Futures.valuesOf(blocks.stream().map(this::find).toList())
+        .thenApplyAsync(found -> found, loop);
   }
 
   /** The one way in which a block is made, by the publisher and by readers alike. */

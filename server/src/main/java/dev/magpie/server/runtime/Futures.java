@@ -2,6 +2,7 @@ package dev.magpie.server.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -17,8 +18,14 @@ public final class Futures {
         () -> {}, CompletableFuture.delayedExecutor(millis, MILLISECONDS, Runnable::run));
   }
 
-  public static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> futures) {
+  /** Completes when all have, and then fails if any did. */
+  public static CompletableFuture<Void> all(Collection<? extends CompletableFuture<?>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** The same, with their values in order. */
+  public static <T> CompletableFuture<List<T>> valuesOf(List<CompletableFuture<T>> futures) {
+    return all(futures).thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
   }
 
   public static String messageOf(Throwable failure) {

@@ -10,6 +10,7 @@ import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.StreamedBody;
+import dev.magpie.server.runtime.Futures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -84,10 +85,10 @@ final class ReplayBody implements StreamedBody {
   }
 
   private CompletableFuture<Response> readFrom(List<CompletableFuture<Backend.Replay>> opening) {
-    return CompletableFuture.allOf(opening.toArray(CompletableFuture<?>[]::new))
+    return Futures.valuesOf(opening)
         .thenApply(
             opened -> {
-              opening.forEach(group -> groups.add(group.join()));
+              groups.addAll(opened);
               return Response.streamed(format.contentType(), this);
             });
   }

@@ -12,6 +12,7 @@ import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
+import dev.magpie.server.runtime.Futures;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
@@ -40,10 +41,7 @@ public record Traces(Backend backend, Parsers parsers) {
   }
 
   private CompletableFuture<Void> saveAll(Export export) {
-    return CompletableFuture.allOf(
-        export.takeBatches().stream()
-            .map(batch -> save(batch, export))
-            .toArray(CompletableFuture<?>[]::new));
+    return Futures.all(export.takeBatches().stream().map(batch -> save(batch, export)).toList());
   }
 
   private CompletableFuture<?> save(Batch batch, Export export) {

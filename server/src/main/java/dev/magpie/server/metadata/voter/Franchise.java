@@ -10,6 +10,7 @@ import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Identity;
 import dev.magpie.server.metadata.Metadata;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Threads;
 import java.io.IOException;
@@ -191,7 +192,7 @@ public final class Franchise implements AutoCloseable {
                 .filter(Standing::proven)
                 .isPresent();
     Directory directory = member.directory();
-    return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
+    return Futures.all(answers.values())
         .thenCompose(
             heard ->
                 directory.amend(

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Identity;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Threads;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -135,7 +136,7 @@ public final class Voter implements AutoCloseable {
                             Witnesses.ASK_MS)
                         .<@Nullable String>handle((its, silent) -> its == null ? null : voter.id()))
             .toList();
-    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+    return Futures.all(asked)
         .thenApply(
             all -> asked.stream().map(CompletableFuture::join).filter(Objects::nonNull).toList());
   }

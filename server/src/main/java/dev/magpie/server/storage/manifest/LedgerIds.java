@@ -44,9 +44,7 @@ public final class LedgerIds {
     }
 
     static Counter parse(Document document) {
-      return document.version() == Documents.ABSENT
-          ? FIRST
-          : Json.read(document.bytes(), Counter.class);
+      return document.parse(Counter.class, FIRST);
     }
   }
 

@@ -54,8 +54,6 @@ public final class WriteOffs {
   }
 
   private static Listing parse(Document document) {
-    return document.version() == Documents.ABSENT
-        ? Listing.NONE
-        : Json.read(document.bytes(), Listing.class);
+    return document.parse(Listing.class, Listing.NONE);
   }
 }
