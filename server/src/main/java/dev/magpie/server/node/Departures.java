@@ -10,7 +10,7 @@ import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.config.NodeConfig;
-import dev.magpie.server.metadata.voter.Franchise;
+import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.placement.Drains;
 import dev.magpie.server.storage.LedgerLogStore;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Drains and removes nodes. It keeps nothing, so each call may go to another node. */
-record Departures(Context context, LedgerLogStore logs, Franchise franchise, NodeConfig config)
+record Departures(Context context, LedgerLogStore logs, SeatKeeper seatKeeper, NodeConfig config)
     implements Nodes {
   private static final long HANDOVER_MS = 5000;
 
@@ -55,7 +55,7 @@ record Departures(Context context, LedgerLogStore logs, Franchise franchise, Nod
     String address = Drains.memberOf(directory().view(), heir).peerAddress();
     return context
         .peers()
-        .ask(address, new Franchise.TakeSeat(leaver), HANDOVER_MS)
+        .ask(address, new SeatKeeper.TakeSeat(leaver), HANDOVER_MS)
         .thenApply(
             now -> {
               if (!now.caughtUp()) {
@@ -77,7 +77,7 @@ record Departures(Context context, LedgerLogStore logs, Franchise franchise, Nod
 
   private CompletableFuture<DrainStatus> statusOf(String node, Guidance guidance) {
     ClusterView view = directory().view();
-    boolean voter = franchise.isVoter(Drains.memberOf(view, node).id(), guidance);
+    boolean voter = seatKeeper.isVoter(Drains.memberOf(view, node).id(), guidance);
     int owned =
         (int) view.owners().values().stream().filter(log -> log.owner().equals(node)).count();
     boolean draining = guidance.isDraining(node);

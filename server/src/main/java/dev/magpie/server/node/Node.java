@@ -11,7 +11,7 @@ import dev.magpie.server.config.SecurityFiles;
 import dev.magpie.server.metadata.Identity;
 import dev.magpie.server.metadata.JoinRefused;
 import dev.magpie.server.metadata.Metadata;
-import dev.magpie.server.metadata.voter.Franchise;
+import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.net.NettyPeers;
@@ -57,7 +57,7 @@ public final class Node implements AutoCloseable {
   private final Loop control;
   private final NettyPeers peers;
   private final Seating seating;
-  private final Franchise franchise;
+  private final SeatKeeper seatKeeper;
   private final ClusterClock clock;
   private final Services services;
   private final ApiServer api;
@@ -80,8 +80,8 @@ public final class Node implements AutoCloseable {
       lockDataDir();
       seating = new Seating(config);
       clock = new ClusterClock(control, peers, wall, this::timeReferences, this::stretch);
-      franchise = own(new Franchise(config, peers, seating));
-      services = new Services(config, peers, franchise);
+      seatKeeper = own(new SeatKeeper(config, peers, seating));
+      services = new Services(config, peers, seatKeeper);
       ApiSecurity security = files == null ? null : own(ApiSecurity.open(files));
       api =
           new ApiServer(
@@ -116,7 +116,7 @@ public final class Node implements AutoCloseable {
     services.waitFor("the metadata store");
     Metadata member = own(Metadata.join(config, peers, seating::holders, this::currentWindow));
     metadata = member;
-    franchise.joined(member);
+    seatKeeper.joined(member);
     Storage storage = own(Storage.open(config, member));
     services.waitFor("the voters to agree on the time");
     clock.whenAgreed().get();

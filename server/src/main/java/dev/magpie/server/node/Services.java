@@ -13,7 +13,7 @@ import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Metadata;
-import dev.magpie.server.metadata.voter.Franchise;
+import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metadata.voter.Voter;
 import dev.magpie.server.metrics.Acks;
 import dev.magpie.server.metrics.Page;
@@ -49,17 +49,17 @@ final class Services implements Backend {
 
   private final NodeConfig config;
   private final NettyPeers peers;
-  private final Franchise franchise;
+  private final SeatKeeper seatKeeper;
   private final Vitals vitals;
   private final Acks acks = new Acks();
   private final CompletableFuture<Joined> joined = new CompletableFuture<>();
   private volatile String obstacle = "is starting";
 
-  Services(NodeConfig config, NettyPeers peers, Franchise franchise) throws IOException {
+  Services(NodeConfig config, NettyPeers peers, SeatKeeper seatKeeper) throws IOException {
     this.config = config;
     this.peers = peers;
-    this.franchise = franchise;
-    this.vitals = new Vitals(config, franchise);
+    this.seatKeeper = seatKeeper;
+    this.vitals = new Vitals(config, seatKeeper);
   }
 
   void waitFor(String what) {
@@ -170,14 +170,14 @@ final class Services implements Backend {
 
   @Override
   public Nodes nodes() {
-    return new Departures(parts().core().context(), parts().storage().logs(), franchise, config);
+    return new Departures(parts().core().context(), parts().storage().logs(), seatKeeper, config);
   }
 
   @Override
   public CompletableFuture<Void> giveUpOn(String node) {
     // The voters go first, since writing the node off needs a quorum.
     return refuseIfSound(node)
-        .thenCompose(unsound -> Voter.overrule(franchise.seating().holders(), peers))
+        .thenCompose(unsound -> Voter.overrule(seatKeeper.seating().holders(), peers))
         .thenCompose(reached -> joined.copy().orTimeout(GIVE_UP_TIMEOUT_S, TimeUnit.SECONDS))
         .thenCompose(
             member ->
@@ -191,7 +191,7 @@ final class Services implements Backend {
     Joined parts = partsIfJoined();
     Stream<String> address =
         parts == null
-            ? franchise.seating().holders().stream()
+            ? seatKeeper.seating().holders().stream()
                 .filter(other -> other.id().equals(node))
                 .map(Endpoint::peerAddress)
             : Stream.of(Drains.memberOf(parts.metadata().directory().view(), node).peerAddress());
@@ -226,7 +226,7 @@ final class Services implements Backend {
   @Override
   public CompletableFuture<ClusterStatus> status() {
     if (joined.isDone()) {
-      return Survey.take(parts().core(), franchise.seating(), config.copies(), isWell());
+      return Survey.take(parts().core(), seatKeeper.seating(), config.copies(), isWell());
     }
     List<String> waitingFor = new ArrayList<>(voterWaitsFor());
     waitingFor.add(config.id() + " " + obstacle);
@@ -253,7 +253,7 @@ final class Services implements Backend {
   }
 
   private List<String> voterWaitsFor() {
-    return franchise.waitingFor();
+    return seatKeeper.waitingFor();
   }
 
   private ResultFeed feed() {

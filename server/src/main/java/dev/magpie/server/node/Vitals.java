@@ -7,7 +7,7 @@ import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
-import dev.magpie.server.metadata.voter.Franchise;
+import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.placement.Keeper;
 import dev.magpie.server.placement.LogState;
@@ -28,13 +28,13 @@ final class Vitals {
   private static final int NOTABLE_SESSIONS = 100;
 
   private final NodeConfig config;
-  private final Franchise franchise;
+  private final SeatKeeper seatKeeper;
   // Read at the start, like the certificates in use: a renewed file is no help until a restart.
   private final Map<String, Long> expiriesMs = new HashMap<>();
 
-  Vitals(NodeConfig config, Franchise franchise) throws IOException {
+  Vitals(NodeConfig config, SeatKeeper seatKeeper) throws IOException {
     this.config = config;
-    this.franchise = franchise;
+    this.seatKeeper = seatKeeper;
     SecurityFiles files = config.security();
     if (files != null) {
       // Of several authorities, all but the last are on their way out.
@@ -71,10 +71,10 @@ final class Vitals {
                 "certificate",
                 which));
     page.gauge(
-        "voter_seats", "The voters that the cluster has.", franchise.seating().holders().size());
-    if (franchise.seating().isVoter(config.id())) {
+        "voter_seats", "The voters that the cluster has.", seatKeeper.seating().holders().size());
+    if (seatKeeper.seating().isVoter(config.id())) {
       page.flag(
-          "voter_serving", "Whether it is part of a quorum.", franchise.waitingFor().isEmpty());
+          "voter_serving", "Whether it is part of a quorum.", seatKeeper.waitingFor().isEmpty());
     }
     if (parts != null) {
       writeView(page, parts.core().context());

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
-import dev.magpie.server.metadata.voter.Franchise;
+import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.net.NettyPeers;
@@ -36,7 +36,7 @@ class SeatsTest {
     final NodeConfig config;
     final EventLoops loops = new EventLoops();
     final NettyPeers peers;
-    final Franchise franchise;
+    final SeatKeeper seatKeeper;
     @Nullable Metadata metadata;
     boolean closed;
 
@@ -47,19 +47,19 @@ class SeatsTest {
               loops,
               new InetSocketAddress(config.listen(), config.ports().peer()),
               config.self().peerAddress());
-      franchise = new Franchise(config, peers, new Seating(config));
+      seatKeeper = new SeatKeeper(config, peers, new Seating(config));
       rig.closeLater(this);
     }
 
     Node join() throws Exception {
-      metadata = Metadata.join(config, peers, franchise.seating()::holders, () -> 0);
-      franchise.joined(metadata);
-      await(config.id() + " serves", () -> franchise.waitingFor().isEmpty());
+      metadata = Metadata.join(config, peers, seatKeeper.seating()::holders, () -> 0);
+      seatKeeper.joined(metadata);
+      await(config.id() + " serves", () -> seatKeeper.waitingFor().isEmpty());
       return this;
     }
 
-    Franchise.Voters askToReplace(String leaver) {
-      return peers.ask(config.self().peerAddress(), new Franchise.TakeSeat(leaver), 10_000).join();
+    SeatKeeper.Voters askToReplace(String leaver) {
+      return peers.ask(config.self().peerAddress(), new SeatKeeper.TakeSeat(leaver), 10_000).join();
     }
 
     void replace(String leaver) throws Exception {
@@ -89,7 +89,7 @@ class SeatsTest {
       if (!closed) {
         closed = true;
         Optional.ofNullable(metadata).ifPresent(Metadata::close);
-        franchise.close();
+        seatKeeper.close();
         peers.close();
         loops.close();
       }
@@ -155,7 +155,7 @@ class SeatsTest {
     Files.deleteIfExists(rig.dataDir(1).resolve("voters"));
 
     Node old = new Node(founders.get(0).config).join();
-    assertThat(old.franchise.seating().isVoter("v0")).isFalse();
+    assertThat(old.seatKeeper.seating().isVoter("v0")).isFalse();
     new Node(founders.get(1).config).join();
     founders.get(2).close();
     old.write();
@@ -172,7 +172,7 @@ class SeatsTest {
 
     new Node(configOf(voters.get(0), voters)).join().write();
     restarted.join();
-    await("the bystander knows", () -> bystander.franchise.seating().holders().equals(voters));
+    await("the bystander knows", () -> bystander.seatKeeper.seating().holders().equals(voters));
     founders.get(2).close();
     bystander.write();
   }
@@ -184,7 +184,7 @@ class SeatsTest {
     heir.close();
     founders.get(0).write();
 
-    await("v2 has heard", () -> !founders.get(2).franchise.seating().isVoter("v2"));
+    await("v2 has heard", () -> !founders.get(2).seatKeeper.seating().isVoter("v2"));
     founders.get(2).replace("x");
     founders.get(0).close();
     founders.get(1).write();
@@ -198,7 +198,7 @@ class SeatsTest {
 
     assertThatThrownBy(() -> heir.askToReplace("v0")).hasMessageContaining("caught up: v1");
     assertThatThrownBy(() -> founders.get(2).askToReplace("v1")).hasMessageContaining("already");
-    assertThat(heir.franchise.seating().holders()).isEqualTo(rig.voters);
+    assertThat(heir.seatKeeper.seating().holders()).isEqualTo(rig.voters);
   }
 
   private Node other(String id) throws Exception {

@@ -16,14 +16,14 @@ import java.util.Optional;
  * is any quorum plus one, since it stays a quorum without the bad one.
  *
  * <p>A voter's earlier process may still be alive, and believe that it is proven. So only the
- * latest {@link Run} of a voter is heard, and a run follows only a leader that knows it for the
- * latest.
+ * latest {@link VoterRun} of a voter is heard, and a run follows only a leader that knows it for
+ * the latest.
  */
 final class Guard {
   /** How long an opposed leader still hopes for enough backers among the rest. */
   private static final long OPPOSED_MS = 500;
 
-  private final Witnesses witnesses;
+  private final OtherVoters otherVoters;
   private final long limitMs;
   private volatile boolean proven;
 
@@ -34,10 +34,10 @@ final class Guard {
     }
   }
 
-  Guard(Witnesses witnesses, long limitMs) {
-    this.witnesses = witnesses;
+  Guard(OtherVoters otherVoters, long limitMs) {
+    this.otherVoters = otherVoters;
     this.limitMs = limitMs;
-    this.proven = witnesses.none();
+    this.proven = otherVoters.none();
   }
 
   boolean proven() {
@@ -53,9 +53,9 @@ final class Guard {
    * then nobody may record the epoch as current, for that alone would win it the next election.
    */
   void awaitBackers(Term term) throws IOException, InterruptedException {
-    Map<String, Standing> heard = witnesses.hear(OPPOSED_MS, now -> isSound(backers(now, term)));
+    Map<String, Standing> heard = otherVoters.hear(OPPOSED_MS, now -> isSound(backers(now, term)));
     if (!isSound(backers(heard, term)) && !isOpposed(heard, term)) {
-      heard = witnesses.hear(limitMs, now -> isSound(backers(now, term)) || isOpposed(now, term));
+      heard = otherVoters.hear(limitMs, now -> isSound(backers(now, term)) || isOpposed(now, term));
     }
     Map<String, Standing> backers = backers(heard, term);
     if (!isSound(backers)) {
@@ -64,7 +64,7 @@ final class Guard {
     // One may have promised and come back with an old disk before the last one promised. It could
     // then have joined another leader, unseen by all. So each must still stand by its word.
     Map<String, Standing> again =
-        witnesses.hear(limitMs, now -> isSound(stillBacking(now, backers, term)));
+        otherVoters.hear(limitMs, now -> isSound(stillBacking(now, backers, term)));
     if (!isSound(stillBacking(again, backers, term))) {
       throw new IOException("a voter has withdrawn");
     }
@@ -78,41 +78,42 @@ final class Guard {
    * <p>An unproven voter may have forgotten helping to depose this very leader, so a quorum of the
    * others must also say that they have not.
    */
-  Run awaitCompany(Run own, long leader, long epoch) throws IOException, InterruptedException {
+  VoterRun awaitCompany(VoterRun own, long leader, long epoch)
+      throws IOException, InterruptedException {
     Map<String, Standing> heard =
-        witnesses.hear(
+        otherVoters.hear(
             limitMs,
-            now -> company(now, leader, epoch).isPresent() || witnesses.roster().isReplaced(own));
+            now -> company(now, leader, epoch).isPresent() || otherVoters.roster().isReplaced(own));
     requireLatest(own);
     return company(heard, leader, epoch)
         .orElseThrow(() -> new IOException("too few voters follow this leader"));
   }
 
-  private Optional<Run> company(Map<String, Standing> heard, long leader, long epoch) {
-    Run run = witnesses.roster().latest(leader);
+  private Optional<VoterRun> company(Map<String, Standing> heard, long leader, long epoch) {
+    VoterRun run = otherVoters.roster().latest(leader);
     List<Standing> bound =
         heard.values().stream()
             .filter(other -> run != null && isLatest(other) && other.isIn(run, epoch))
             .toList();
-    return proven || bound.size() >= witnesses.quorum()
+    return proven || bound.size() >= otherVoters.quorum()
         ? bound.stream().map(Standing::run).filter(its -> Objects.equals(its, run)).findAny()
         : Optional.empty();
   }
 
-  private void requireLatest(Run own) throws IOException {
-    if (witnesses.roster().isReplaced(own)) {
+  private void requireLatest(VoterRun own) throws IOException {
+    if (otherVoters.roster().isReplaced(own)) {
       throw new IOException("another process has started as this voter");
     }
   }
 
   private boolean isLatest(Standing other) {
-    return other.run() != null && !witnesses.roster().isReplaced(other.run());
+    return other.run() != null && !otherVoters.roster().isReplaced(other.run());
   }
 
   /** Whether these and this voter are a quorum even if any unproven one of them is left out. */
   private boolean isSound(Map<String, Standing> others) {
     long provenOnes = others.values().stream().filter(Standing::proven).count() + (proven ? 1 : 0);
-    return provenOnes >= witnesses.quorum() || others.size() >= witnesses.quorum();
+    return provenOnes >= otherVoters.quorum() || others.size() >= otherVoters.quorum();
   }
 
   private static boolean isOpposed(Map<String, Standing> heard, Term term) {

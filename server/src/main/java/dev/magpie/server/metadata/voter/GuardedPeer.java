@@ -46,37 +46,41 @@ final class GuardedPeer extends QuorumPeer {
   // The others must first notice that their leader has gone.
   private static final long LEAVE_TO_OTHERS_MS = 2000;
 
-  private final Witnesses witnesses;
-  private final Links links;
+  private final OtherVoters otherVoters;
+  private final LeaderFitness fitness;
   private final Guard guard;
   private final Consumer<IOException> diskFailed;
-  private volatile @Nullable Run run;
+  private volatile @Nullable VoterRun run;
   private volatile @Nullable Term term;
   private volatile long promisedEpoch;
-  private @Nullable Run followed;
+  private @Nullable VoterRun followed;
   private boolean standAside;
   private Map<Long, Endpoint> addressed;
 
-  GuardedPeer(NodeConfig config, Witnesses witnesses, Links links, Consumer<IOException> diskFailed)
+  GuardedPeer(
+      NodeConfig config,
+      OtherVoters otherVoters,
+      LeaderFitness fitness,
+      Consumer<IOException> diskFailed)
       throws IOException {
-    this.witnesses = witnesses;
-    this.links = links;
-    this.addressed = witnesses.others();
-    this.guard = new Guard(witnesses, SETTLE_MS);
+    this.otherVoters = otherVoters;
+    this.fitness = fitness;
+    this.addressed = otherVoters.bySeat();
+    this.guard = new Guard(otherVoters, SETTLE_MS);
     this.diskFailed = diskFailed;
     boolean everywhere = bound(config, 0).getAddress().isAnyLocalAddress();
     Map<Long, QuorumServer> servers = new HashMap<>();
-    witnesses
-        .others()
+    otherVoters
+        .bySeat()
         .forEach(
             (number, voter) -> servers.put(number, serverAt(number, voter.host(), voter.ports())));
     servers.put(
-        witnesses.number(),
+        otherVoters.number(),
         serverAt(
-            witnesses.number(),
+            otherVoters.number(),
             everywhere ? config.self().host() : config.listen(),
             config.ports()));
-    setMyid(witnesses.number());
+    setMyid(otherVoters.number());
     setQuorumVerifier(new QuorumMaj(servers), false);
     setQuorumListenOnAllIPs(everywhere);
     setElectionType(3);
@@ -101,7 +105,7 @@ final class GuardedPeer extends QuorumPeer {
 
   /** Call once enough others have been heard, and tell them before {@link #open}. */
   void beginRun() throws IOException {
-    run = witnesses.roster().begin(getMyId());
+    run = otherVoters.roster().begin(getMyId());
   }
 
   /**
@@ -109,7 +113,7 @@ final class GuardedPeer extends QuorumPeer {
    * is, and a restart would leave this voter unproven just when another is.
    */
   void followSeats() {
-    Map<Long, Endpoint> now = witnesses.others();
+    Map<Long, Endpoint> now = otherVoters.bySeat();
     now.forEach(
         (number, voter) -> {
           if (!voter.equals(addressed.get(number))) {
@@ -124,8 +128,8 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   boolean isReplaced() {
-    Run own = run;
-    return own != null && witnesses.roster().isReplaced(own);
+    VoterRun own = run;
+    return own != null && otherVoters.roster().isReplaced(own);
   }
 
   /** If this voter leads, it sends that one nothing more until it has connected again. */
@@ -169,10 +173,10 @@ final class GuardedPeer extends QuorumPeer {
   Standing standing(@Nullable String clusterId) {
     return new Standing(
         getMyId(),
-        witnesses.seating().seats(),
+        otherVoters.seating().seats(),
         clusterId,
         run,
-        witnesses.roster().runs(),
+        otherVoters.roster().runs(),
         true,
         guard.proven(),
         promisedEpoch,
@@ -183,7 +187,7 @@ final class GuardedPeer extends QuorumPeer {
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
     long leaderId = getCurrentVote().getId();
-    Run promisedTo = leaderId == getMyId() ? run : witnesses.roster().latest(leaderId);
+    VoterRun promisedTo = leaderId == getMyId() ? run : otherVoters.roster().latest(leaderId);
     Term promise = promisedTo == null ? null : new Term(promisedTo, epoch, position());
     try {
       super.setAcceptedEpoch(epoch);
@@ -229,7 +233,7 @@ final class GuardedPeer extends QuorumPeer {
   private void caughtUp() throws IOException {
     guard.prove();
     if (getPeerState() == ServerState.FOLLOWING) {
-      Run leaderRun = Objects.requireNonNull(followed);
+      VoterRun leaderRun = Objects.requireNonNull(followed);
       Term promised = term;
       if (promised == null
           || !promised.leader().equals(leaderRun)
@@ -245,7 +249,7 @@ final class GuardedPeer extends QuorumPeer {
   /** Without a pause, the same two could elect the same leader before the one ahead is heard. */
   @Override
   protected Election makeLEStrategy() {
-    long pauseMs = links.isOutclassed() ? LEAVE_TO_OTHERS_MS : standAside ? STAND_ASIDE_MS : 0;
+    long pauseMs = fitness.isOutclassed() ? LEAVE_TO_OTHERS_MS : standAside ? STAND_ASIDE_MS : 0;
     if (pauseMs > 0) {
       standAside = false;
       try {
@@ -305,7 +309,7 @@ final class GuardedPeer extends QuorumPeer {
     @Override
     public long getEpochToPropose(long voter, long accepted)
         throws IOException, InterruptedException {
-      long epoch = super.getEpochToPropose(voter, witnesses.highestEpoch(accepted));
+      long epoch = super.getEpochToPropose(voter, otherVoters.highestEpoch(accepted));
       if (accepted > epoch && serving()) {
         server.shutdown();
       }

@@ -18,10 +18,10 @@ final class Roster {
   private final LongConsumer hangUpOn;
 
   /** Holds a run before we hang up on its forerunner, or that one could slip in again. */
-  private volatile List<Run> known;
+  private volatile List<VoterRun> known;
 
   /** Those of {@link #known} that are on disk, and on whose forerunners we have hung up. */
-  private volatile List<Run> settled;
+  private volatile List<VoterRun> settled;
 
   /** {@code hangUpOn} ends the replication to whichever process has that voter's number. */
   Roster(Path dataDir, Executor disk, LongConsumer hangUpOn) throws IOException {
@@ -29,33 +29,34 @@ final class Roster {
     this.disk = disk;
     this.hangUpOn = hangUpOn;
     // A damaged file counts as none. A voter hears the others before it takes part.
-    known = ListFile.read(file, Run[].class);
+    known = ListFile.read(file, VoterRun[].class);
     settled = known;
   }
 
-  List<Run> runs() {
+  List<VoterRun> runs() {
     return known;
   }
 
-  @Nullable Run latest(long voter) {
+  @Nullable VoterRun latest(long voter) {
     return known.stream().filter(run -> run.voter() == voter).findAny().orElse(null);
   }
 
-  boolean isReplaced(Run run) {
+  boolean isReplaced(VoterRun run) {
     return known.stream().anyMatch(other -> other.replaces(run));
   }
 
   /** Starts a run that replaces all that we know of this voter. */
-  synchronized Run begin(long voter) throws IOException {
-    Run last = latest(voter);
-    Run run =
-        new Run(voter, last == null ? 1 : last.count() + 1, ThreadLocalRandom.current().nextLong());
+  synchronized VoterRun begin(long voter) throws IOException {
+    VoterRun last = latest(voter);
+    VoterRun run =
+        new VoterRun(
+            voter, last == null ? 1 : last.count() + 1, ThreadLocalRandom.current().nextLong());
     settle(List.of(run));
     return run;
   }
 
   /** Completes when no run that these replace can count with us, even after a restart. */
-  CompletableFuture<Void> learn(List<Run> heard) {
+  CompletableFuture<Void> learn(List<VoterRun> heard) {
     if (heard.stream().noneMatch(run -> isNews(run, settled))) {
       return CompletableFuture.completedFuture(null);
     }
@@ -70,15 +71,15 @@ final class Roster {
         disk);
   }
 
-  private synchronized void settle(List<Run> heard) throws IOException {
-    List<Run> merged = new ArrayList<>(known);
-    for (Run run : heard) {
+  private synchronized void settle(List<VoterRun> heard) throws IOException {
+    List<VoterRun> merged = new ArrayList<>(known);
+    for (VoterRun run : heard) {
       if (isNews(run, merged)) {
         merged.removeIf(run::replaces);
         merged.add(run);
       }
     }
-    List<Run> before = known;
+    List<VoterRun> before = known;
     known = List.copyOf(merged);
     merged.stream().filter(run -> isNews(run, before)).forEach(run -> hangUpOn.accept(run.voter()));
     if (!known.equals(settled)) {
@@ -87,7 +88,7 @@ final class Roster {
     }
   }
 
-  private static boolean isNews(Run run, List<Run> runs) {
+  private static boolean isNews(VoterRun run, List<VoterRun> runs) {
     return runs.stream().noneMatch(other -> other.equals(run) || other.replaces(run));
   }
 }

@@ -22,8 +22,8 @@ record Standing(
     long number,
     List<Seat> seats,
     @Nullable String clusterId,
-    @Nullable Run run,
-    List<Run> roster,
+    @Nullable VoterRun run,
+    List<VoterRun> roster,
     boolean loaded,
     boolean proven,
     long acceptedEpoch,
@@ -37,16 +37,16 @@ record Standing(
   }
 
   /** A voter's promise to one run of one leader, and where the voter stood when it gave it. */
-  record Term(Run leader, long epoch, Position from) {}
+  record Term(VoterRun leader, long epoch, Position from) {}
 
   /**
    * Tells a voter what we know and asks for its standing. {@code vouch}: it is to trust its disk.
    */
-  record Ask(@Nullable String clusterId, List<Seat> seats, List<Run> roster, boolean vouch)
+  record Ask(@Nullable String clusterId, List<Seat> seats, List<VoterRun> roster, boolean vouch)
       implements Peers.Request<Standing> {}
 
   /** Whether it is bound to this leader, and has promised nothing later. */
-  boolean isIn(Run leader, long epoch) {
+  boolean isIn(VoterRun leader, long epoch) {
     return term != null
         && term.leader().equals(leader)
         && term.epoch() == epoch

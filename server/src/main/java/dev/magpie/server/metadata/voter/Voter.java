@@ -74,9 +74,9 @@ public final class Voter implements AutoCloseable {
   private final @Nullable String clusterId;
   private final ExecutorService disk =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("voter-roster", true));
-  private final Witnesses witnesses;
-  private final Links links;
-  private final Thread keeper = Threads.daemon("voter", this::keep);
+  private final OtherVoters otherVoters;
+  private final LeaderFitness fitness;
+  private final Thread thread = Threads.daemon("voter", this::keep);
   private volatile @Nullable GuardedPeer peer;
   private volatile boolean vouchedFor;
   private volatile String obstacle = "is starting";
@@ -93,8 +93,8 @@ public final class Voter implements AutoCloseable {
     dir = config.dataDir().resolve(place.handover() == 0 ? "voter" : "voter-" + place.handover());
     clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
     Roster roster = new Roster(config.dataDir(), disk, this::hangUpOn);
-    witnesses = new Witnesses(seating, place.number(), peers, clusterId, roster);
-    links = new Links(witnesses, peers, this::isProven, this::resign);
+    otherVoters = new OtherVoters(seating, place.number(), peers, clusterId, roster);
+    fitness = new LeaderFitness(otherVoters, peers, this::isProven, this::resign);
   }
 
   /** Takes the seat that the configuration or the disk gives this node. Returns at once. */
@@ -110,11 +110,11 @@ public final class Voter implements AutoCloseable {
         Standing.Ask.class,
         ask ->
             voter
-                .witnesses
+                .otherVoters
                 .learn(ask.clusterId(), ask.seats(), false, ask.roster())
                 .thenApply(done -> voter.answer(ask)));
-    voter.keeper.start();
-    voter.links.start();
+    voter.thread.start();
+    voter.fitness.start();
     return voter;
   }
 
@@ -133,7 +133,7 @@ public final class Voter implements AutoCloseable {
                         .ask(
                             voter.peerAddress(),
                             new Standing.Ask(null, List.of(), List.of(), true),
-                            Witnesses.ASK_MS)
+                            OtherVoters.ASK_MS)
                         .<@Nullable String>handle((its, silent) -> its == null ? null : voter.id()))
             .toList();
     return Futures.all(asked)
@@ -157,10 +157,10 @@ public final class Voter implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    links.close();
-    keeper.interrupt();
+    fitness.close();
+    thread.interrupt();
     try {
-      keeper.join(2 * STOP_MS);
+      thread.join(2 * STOP_MS);
       disk.shutdown();
       disk.awaitTermination(STOP_MS, MILLISECONDS);
     } catch (InterruptedException e) {
@@ -170,7 +170,7 @@ public final class Voter implements AutoCloseable {
 
   /** Whether the seat is still this node's. */
   boolean isSeated() {
-    return place.equals(witnesses.seating().place());
+    return place.equals(otherVoters.seating().place());
   }
 
   private boolean isProven() {
@@ -204,10 +204,10 @@ public final class Voter implements AutoCloseable {
     return now == null
         ? new Standing(
             place.number(),
-            witnesses.seating().seats(),
+            otherVoters.seating().seats(),
             clusterId,
             null,
-            witnesses.roster().runs(),
+            otherVoters.roster().runs(),
             false,
             false,
             0,
@@ -240,7 +240,7 @@ public final class Voter implements AutoCloseable {
     BlockingQueue<IOException> failures = new LinkedBlockingQueue<>();
     FAILURES.set(failures);
     Database.checkRoom(dir);
-    GuardedPeer fresh = new GuardedPeer(config, witnesses, links, failures::add);
+    GuardedPeer fresh = new GuardedPeer(config, otherVoters, fitness, failures::add);
     Database database = new Database(dir, failures::add);
     load(fresh, database);
     try {
@@ -254,7 +254,7 @@ public final class Voter implements AutoCloseable {
       if (!isSeated()) {
         throw new IOException("its seat has passed to another node");
       }
-      lastHeard.values().forEach(other -> witnesses.seating().claimAddress(other.seats()));
+      lastHeard.values().forEach(other -> otherVoters.seating().claimAddress(other.seats()));
       fresh.beginRun();
       // They must know our run before they promise us anything.
       awaitEnough(fresh);
@@ -322,14 +322,15 @@ public final class Voter implements AutoCloseable {
   /** Whether enough voters are up for this one to take part. If not, notes which it waits for. */
   private boolean hearsEnough(GuardedPeer running) throws InterruptedException {
     boolean proven = running.guard().proven();
-    int needed = witnesses.quorum() - (proven ? 1 : 0);
-    Map<String, Standing> heard = witnesses.hear(ROUND_MS, now -> now.size() >= needed);
+    int needed = otherVoters.quorum() - (proven ? 1 : 0);
+    Map<String, Standing> heard = otherVoters.hear(ROUND_MS, now -> now.size() >= needed);
     lastHeard = heard;
     if (heard.size() >= needed) {
       obstacle = "is electing a leader";
       return true;
     }
-    String others = (needed - heard.size()) + " more of the voters " + witnesses.missingFrom(heard);
+    String others =
+        (needed - heard.size()) + " more of the voters " + otherVoters.missingFrom(heard);
     waitBecause(
         proven
             ? "has no quorum, and waits for " + others
@@ -350,16 +351,16 @@ public final class Voter implements AutoCloseable {
       Thread.sleep(ROUND_MS);
       return;
     }
-    int needed = vouchedFor ? 1 : witnesses.quorum();
-    Map<String, Standing> heard = witnesses.hear(ROUND_MS, now -> now.size() >= needed);
+    int needed = vouchedFor ? 1 : otherVoters.quorum();
+    Map<String, Standing> heard = otherVoters.hear(ROUND_MS, now -> now.size() >= needed);
     if (heard.size() >= needed) {
       Path aside = Database.setAside(dir);
       LOG.warn("Moved this voter's damaged files to {} ({})", aside, damaged.getMessage());
     } else {
       String hope =
-          witnesses.none()
+          otherVoters.none()
               ? "there is no other copy"
-              : "waits for a copy from the voters " + witnesses.missingFrom(heard);
+              : "waits for a copy from the voters " + otherVoters.missingFrom(heard);
       waitBecause("cannot use " + dir + " (" + damaged.getMessage() + "), and " + hope);
     }
   }

@@ -3,6 +3,6 @@
  * docs/metadata.md gives the argument.
  *
  * <p>Begin with {@link Voter}, which runs a {@link GuardedPeer} under the rules of {@link Guard}.
- * {@link Franchise} starts and stops it as seats pass between nodes.
+ * {@link SeatKeeper} starts and stops it as seats pass between nodes.
  */
 package dev.magpie.server.metadata.voter;

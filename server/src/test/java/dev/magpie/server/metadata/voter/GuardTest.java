@@ -98,7 +98,7 @@ class GuardTest {
     answers.put(2, () -> in(run(2), OURS, true));
     guard.awaitBackers(OURS);
 
-    roster().learn(List.of(new Run(2, 2, 0))).get();
+    roster().learn(List.of(new VoterRun(2, 2, 0))).get();
     Guard afterARestart = guard(3);
     afterARestart.prove();
     assertThatIOException().isThrownBy(() -> afterARestart.awaitBackers(OURS));
@@ -108,7 +108,7 @@ class GuardTest {
   void aReplacedProcessNeitherLeadsNorFollows() throws Exception {
     Guard guard = guard(3);
     guard.prove();
-    List<Run> roster = List.of(new Run(1, 2, 0), run(2));
+    List<VoterRun> roster = List.of(new VoterRun(1, 2, 0), run(2));
     answers.put(2, () -> new Standing(2, List.of(), null, run(2), roster, true, true, 7, OURS));
     assertThatIOException()
         .isThrownBy(() -> guard.awaitBackers(OURS))
@@ -127,7 +127,7 @@ class GuardTest {
     answers.put(3, () -> in(run(3), OURS, true));
 
     assertThatIOException()
-        .isThrownBy(() -> guard.awaitBackers(new Term(new Run(1, 2, 0), 7, HERE)));
+        .isThrownBy(() -> guard.awaitBackers(new Term(new VoterRun(1, 2, 0), 7, HERE)));
   }
 
   @Test
@@ -150,15 +150,15 @@ class GuardTest {
     assertThatIOException().isThrownBy(() -> guard(3).awaitBackers(OURS));
   }
 
-  private static Run run(long voter) {
-    return new Run(voter, 1, 0);
+  private static VoterRun run(long voter) {
+    return new VoterRun(voter, 1, 0);
   }
 
   private Roster roster() throws IOException {
     return new Roster(dir, Runnable::run, voter -> {});
   }
 
-  private static Standing in(Run run, Term term, boolean proven) {
+  private static Standing in(VoterRun run, Term term, boolean proven) {
     return new Standing(
         run.voter(), List.of(), null, run, List.of(run), true, proven, term.epoch(), term);
   }
@@ -169,7 +169,7 @@ class GuardTest {
       toml.append("[[voters]]\nid = 'v%d'\nhost = '127.0.0.%d'\n".formatted(voter, voter));
     }
     NodeConfig config = NodeConfig.parse(toml.toString(), Path.of("."));
-    return new Guard(new Witnesses(new Seating(config), 1, new Script(), null, roster()), 500);
+    return new Guard(new OtherVoters(new Seating(config), 1, new Script(), null, roster()), 500);
   }
 
   private final class Script implements Peers {

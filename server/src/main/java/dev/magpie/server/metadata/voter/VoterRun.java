@@ -10,11 +10,11 @@ import java.util.Comparator;
  * @param count one more than that of any earlier run that this one heard of
  * @param lot random; orders two runs that began without hearing of each other
  */
-record Run(long voter, long count, long lot) {
-  private static final Comparator<Run> AGE =
-      Comparator.comparingLong(Run::count).thenComparingLong(Run::lot);
+record VoterRun(long voter, long count, long lot) {
+  private static final Comparator<VoterRun> AGE =
+      Comparator.comparingLong(VoterRun::count).thenComparingLong(VoterRun::lot);
 
-  boolean replaces(Run other) {
+  boolean replaces(VoterRun other) {
     return voter == other.voter && AGE.compare(this, other) > 0;
   }
 }

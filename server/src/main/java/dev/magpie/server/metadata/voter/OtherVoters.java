@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The other voters, as one voter hears them. */
-final class Witnesses {
+final class OtherVoters {
   static final long ASK_MS = 2000;
   private static final long FIRST_PAUSE_MS = 5;
   private static final long MAX_PAUSE_MS = 100;
@@ -31,7 +31,8 @@ final class Witnesses {
   private final Roster roster;
   private final AtomicLong highestEpoch = new AtomicLong();
 
-  Witnesses(Seating seating, long number, Peers peers, @Nullable String clusterId, Roster roster) {
+  OtherVoters(
+      Seating seating, long number, Peers peers, @Nullable String clusterId, Roster roster) {
     this.seating = seating;
     this.number = number;
     this.peers = peers;
@@ -49,7 +50,7 @@ final class Witnesses {
   }
 
   /** By the numbers of their seats. */
-  Map<Long, Endpoint> others() {
+  Map<Long, Endpoint> bySeat() {
     Map<Long, Endpoint> voters = new TreeMap<>();
     seating.holders().forEach(voter -> voters.put(voters.size() + 1L, voter));
     voters.remove(number);
@@ -75,7 +76,7 @@ final class Witnesses {
 
   /** The ids of those that are not among these. */
   String missingFrom(Map<String, Standing> heard) {
-    return others().values().stream()
+    return bySeat().values().stream()
         .map(Endpoint::id)
         .filter(id -> !heard.containsKey(id))
         .collect(Collectors.joining(", "));
@@ -90,7 +91,7 @@ final class Witnesses {
       throws InterruptedException {
     long start = System.nanoTime();
     // Taken once, or the old and the new holder of a seat could both be counted.
-    Map<Long, Endpoint> others = others();
+    Map<Long, Endpoint> others = bySeat();
     Map<String, Standing> heard = new ConcurrentHashMap<>();
     Map<Endpoint, CompletableFuture<Void>> asking = new HashMap<>();
     Semaphore news = new Semaphore(0);
@@ -112,7 +113,7 @@ final class Witnesses {
 
   /** Takes in what another node knows, and says whether it is of our cluster and our seats. */
   CompletableFuture<Boolean> learn(
-      @Nullable String itsClusterId, List<Seat> seats, boolean inForce, List<Run> runs) {
+      @Nullable String itsClusterId, List<Seat> seats, boolean inForce, List<VoterRun> runs) {
     return !isStranger(clusterId, itsClusterId) && seating.learn(seats, inForce)
         ? roster.learn(runs).thenApply(done -> true)
         : CompletableFuture.completedFuture(false);

@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
  * <p>ZooKeeper elects the voter with the longest history, which is the last leader, however bad its
  * link. Every takeover then crawls through that link, just when that node's logs must move.
  */
-final class Links implements AutoCloseable {
+final class LeaderFitness implements AutoCloseable {
   record Probe() implements Peers.Request<Echo> {}
 
   /** {@code fit}: the voter is proven, and hears promptly from the rest of a quorum. */
@@ -48,14 +48,14 @@ final class Links implements AutoCloseable {
       if (done) {
         probe =
             peers.ask(
-                requireNonNull(witnesses.others().get(seat)).peerAddress(),
+                requireNonNull(otherVoters.bySeat().get(seat)).peerAddress(),
                 new Probe(),
-                Witnesses.ASK_MS);
+                OtherVoters.ASK_MS);
       }
     }
   }
 
-  private final Witnesses witnesses;
+  private final OtherVoters otherVoters;
   private final Peers peers;
   private final List<Link> links;
   private final int quorum;
@@ -64,12 +64,13 @@ final class Links implements AutoCloseable {
   private volatile boolean wellConnected;
   private volatile boolean outclassed;
 
-  Links(Witnesses witnesses, Peers peers, BooleanSupplier proven, Runnable whileOutclassed) {
+  LeaderFitness(
+      OtherVoters otherVoters, Peers peers, BooleanSupplier proven, Runnable whileOutclassed) {
     this.peers = peers;
     this.whileOutclassed = whileOutclassed;
-    this.witnesses = witnesses;
-    links = witnesses.others().keySet().stream().map(Link::new).toList();
-    quorum = witnesses.quorum();
+    this.otherVoters = otherVoters;
+    links = otherVoters.bySeat().keySet().stream().map(Link::new).toList();
+    quorum = otherVoters.quorum();
     peers.serve(
         Probe.class,
         probe ->

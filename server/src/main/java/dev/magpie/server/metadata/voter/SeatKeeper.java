@@ -29,14 +29,14 @@ import org.slf4j.LoggerFactory;
  * Keeps this node's {@link Seating} up to date, and runs a {@link Voter} while the node has a seat.
  * Every node has one, since any may be given a seat. docs/metadata.md has the argument.
  */
-public final class Franchise implements AutoCloseable {
+public final class SeatKeeper implements AutoCloseable {
   /** Asks a node to take the seat of another. */
   public record TakeSeat(String of) implements Peers.Request<Voters> {}
 
   /** {@code caughtUp}: the node that answers has a seat, and serves. */
   public record Voters(List<String> voters, boolean caughtUp) {}
 
-  private static final Logger LOG = LoggerFactory.getLogger(Franchise.class);
+  private static final Logger LOG = LoggerFactory.getLogger(SeatKeeper.class);
   private static final long TICK_MS = 100;
   private static final int TICKS_BETWEEN_SEARCHES = 10;
   private static final long ASK_MS = 1000;
@@ -44,21 +44,21 @@ public final class Franchise implements AutoCloseable {
   private final NodeConfig config;
   private final Peers peers;
   private final Seating seating;
-  private final Thread keeper = Threads.daemon("seats", this::keep);
+  private final Thread thread = Threads.daemon("seats", this::keep);
   private volatile @Nullable Voter voter;
   private volatile @Nullable Metadata metadata;
   private volatile @Nullable String clusterId;
   private CompletableFuture<?> telling = completedFuture(null);
 
   /** Returns at once. */
-  public Franchise(NodeConfig config, Peers peers, Seating seating) throws IOException {
+  public SeatKeeper(NodeConfig config, Peers peers, Seating seating) throws IOException {
     this.config = config;
     this.peers = peers;
     this.seating = seating;
     clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
     matchSeat();
     peers.serve(TakeSeat.class, request -> takeSeatOf(request.of()));
-    keeper.start();
+    thread.start();
   }
 
   public void joined(Metadata member) {
@@ -84,9 +84,9 @@ public final class Franchise implements AutoCloseable {
 
   @Override
   public void close() {
-    keeper.interrupt();
+    thread.interrupt();
     try {
-      keeper.join();
+      thread.join();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -171,7 +171,7 @@ public final class Franchise implements AutoCloseable {
             answer ->
                 answer.filter(
                     its ->
-                        !Witnesses.isStranger(clusterId, its.clusterId())
+                        !OtherVoters.isStranger(clusterId, its.clusterId())
                             && seating.learn(its.seats(), its.proven())));
   }
 
