@@ -24,13 +24,13 @@ final class ConfigReader {
 
   private ConfigReader() {}
 
-  static NodeConfig read(Table file, Path folder) {
+  static NodeConfig read(TomlTable file, Path folder) {
     file.only(
         ENDPOINT_KEYS
             + " machine zone roles data_dir listen insecure voters zookeeper security storage cluster"
             + " otlp standby small");
-    Table storage = file.table("storage").only("copies max_bytes replace_after bookkeeper");
-    Table cluster =
+    TomlTable storage = file.table("storage").only("copies max_bytes replace_after bookkeeper");
+    TomlTable cluster =
         file.table("cluster")
             .only(
                 "window shards spread groups counter_tree latency_tree histogram_only"
@@ -68,7 +68,7 @@ final class ConfigReader {
         file.has("security") ? security(file.table("security"), folder) : null);
   }
 
-  private static SecurityFiles security(Table table, Path folder) {
+  private static SecurityFiles security(TomlTable table, Path folder) {
     table.only("ca certificate key tokens api_certificate api_key");
     Function<String, Path> path = key -> folder.resolve(table.text(key)).normalize();
     String api = table.has("api_certificate") || table.has("api_key") ? "api_" : "";
@@ -82,7 +82,7 @@ final class ConfigReader {
   }
 
   /** A voter need not repeat what the list says of it. */
-  private static Endpoint self(Table file, List<Endpoint> voters) {
+  private static Endpoint self(TomlTable file, List<Endpoint> voters) {
     String id = file.text("id");
     Endpoint fallback =
         voters.stream()
@@ -92,13 +92,13 @@ final class ConfigReader {
     return new Endpoint(id, file.text("host", fallback.host()), ports(file, fallback.ports()));
   }
 
-  private static Endpoint voter(Table entry) {
+  private static Endpoint voter(TomlTable entry) {
     entry.only(ENDPOINT_KEYS);
     return new Endpoint(
         entry.text("id"), entry.text("host"), ports(entry, Ports.from(Ports.DEFAULT)));
   }
 
-  private static Ports ports(Table table, Ports fallback) {
+  private static Ports ports(TomlTable table, Ports fallback) {
     int port = table.number("port", fallback.client());
     // Not Ports.from(port): near the top of the range, a default that is not used may be invalid.
     int shift = port - fallback.client();
@@ -111,7 +111,7 @@ final class ConfigReader {
         table.number("election_port", fallback.election() + shift));
   }
 
-  private static ClusterSettings settings(Table cluster) {
+  private static ClusterSettings settings(TomlTable cluster) {
     int shards = cluster.number("shards", 256);
     long windowMs = cluster.parsed("window", Durations::parseMs, 10_000L);
     Layout usual = Layout.of(windowMs, shards, Layout.defaultSpread(shards));
@@ -130,7 +130,7 @@ final class ConfigReader {
         cluster.parsed("retention", Durations::parseLimitMs, 3_600_000L));
   }
 
-  private static SpanAttributes spanAttributes(Table otlp) {
+  private static SpanAttributes spanAttributes(TomlTable otlp) {
     otlp.only("merchant_attribute region_attribute source_attribute");
     return new SpanAttributes(
         otlp.text("merchant_attribute", SpanAttributes.DEFAULT.merchant()),

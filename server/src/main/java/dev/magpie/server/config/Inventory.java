@@ -21,17 +21,18 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
   /** {@code javaOptions} overrule the launcher's. */
   public record Node(NodeConfig config, List<String> javaOptions) {}
 
-  private record Place(Table group, String id, String host, int port, List<String> roles) {}
+  private record Place(TomlTable group, String id, String host, int port, List<String> roles) {}
 
   // The default ports of a node lie 100 apart.
   private static final int MAX_NODES_ON_A_HOST = 100;
   private static final String SHARED = "insecure zookeeper storage cluster otlp";
 
   public static Inventory parse(String toml) {
-    Table file = Table.parse(toml).only("machines port install_dir config_dir data_dir " + SHARED);
+    TomlTable file =
+        TomlTable.parse(toml).only("machines port install_dir config_dir data_dir " + SHARED);
     Path configDir = folder(file, "config_dir", "/etc/magpie");
     List<Place> places = new ArrayList<>();
-    for (Table group : file.tables("machines")) {
+    for (TomlTable group : file.tables("machines")) {
       places.addAll(placesOf(group.only("hosts roles zone nodes port small java_options"), file));
     }
     requireDistinct(places, Place::id, "two nodes would be called ");
@@ -46,7 +47,7 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
     return inventory;
   }
 
-  private static List<Place> placesOf(Table group, Table file) {
+  private static List<Place> placesOf(TomlTable group, TomlTable file) {
     int nodes = group.number("nodes", 1);
     NodeConfig.require(
         nodes >= 1 && nodes <= MAX_NODES_ON_A_HOST,
@@ -72,7 +73,7 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
     return places;
   }
 
-  private static Node nodeAt(Place place, List<Place> all, Table file, Path configDir) {
+  private static Node nodeAt(Place place, List<Place> all, TomlTable file, Path configDir) {
     List<Place> voters = all.stream().filter(other -> other.roles().contains("voter")).toList();
     requireDistinct(voters, Place::host, "two voters would share the host ");
     Map<String, Object> keys = new HashMap<>(endpointOf(place));
@@ -111,7 +112,7 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
   }
 
   /** It goes into a shell script and a unit as it is. */
-  private static Path folder(Table file, String key, String usual) {
+  private static Path folder(TomlTable file, String key, String usual) {
     String path = file.text(key, usual);
     NodeConfig.require(
         path.matches("(/[\\w.-]+)+"),

@@ -155,7 +155,7 @@ public record NodeConfig(
   }
 
   public static NodeConfig parse(String toml, Path folder) {
-    return ConfigReader.read(Table.parse(toml), folder);
+    return ConfigReader.read(TomlTable.parse(toml), folder);
   }
 
   /** Spells out every value, so that a later change of a default does not change this node. */

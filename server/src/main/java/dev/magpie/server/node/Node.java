@@ -59,7 +59,7 @@ public final class Node implements AutoCloseable {
   private final Seating seating;
   private final SeatKeeper seatKeeper;
   private final ClusterClock clock;
-  private final Services services;
+  private final NodeBackend backend;
   private final ApiServer api;
   private volatile @Nullable Metadata metadata;
   private volatile boolean founding;
@@ -81,11 +81,11 @@ public final class Node implements AutoCloseable {
       seating = new Seating(config);
       clock = new ClusterClock(control, peers, wall, this::timeReferences, this::stretch);
       seatKeeper = own(new SeatKeeper(config, peers, seating));
-      services = new Services(config, peers, seatKeeper);
+      backend = new NodeBackend(config, peers, seatKeeper);
       ApiSecurity security = files == null ? null : own(ApiSecurity.open(files));
       api =
           new ApiServer(
-              own(EventLoops.forClients()), listenOn(config.ports().client()), services, security);
+              own(EventLoops.forClients()), listenOn(config.ports().client()), backend, security);
     } catch (IOException | RuntimeException e) {
       closeResources();
       throw e;
@@ -113,12 +113,12 @@ public final class Node implements AutoCloseable {
    *     only way, short of a failure, in which this returns
    */
   public void serve() throws JoinRefused, IOException, InterruptedException, ExecutionException {
-    services.waitFor("the metadata store");
+    backend.waitFor("the metadata store");
     Metadata member = own(Metadata.join(config, peers, seating::holders, this::currentWindow));
     metadata = member;
     seatKeeper.joined(member);
     Storage storage = own(Storage.open(config, member));
-    services.waitFor("the voters to agree on the time");
+    backend.waitFor("the voters to agree on the time");
     clock.whenAgreed().get();
 
     int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
@@ -146,7 +146,7 @@ public final class Node implements AutoCloseable {
             config.standby(),
             config.resultsRetentionMs(),
             new OwnProcessors(compute));
-    services.begin(new Services.Joined(member, storage, core));
+    backend.begin(new NodeBackend.Joined(member, storage, core));
     LOG.info("{} has joined, and listens at {}", config.id(), config.url());
     throw member.evicted().get();
   }
@@ -154,7 +154,7 @@ public final class Node implements AutoCloseable {
   /** Hands this node's logs to others if it can, and stops. */
   @Override
   public void close() {
-    Services.Joined parts = services.partsIfJoined();
+    NodeBackend.Joined parts = backend.partsIfJoined();
     Keeper keeper = parts == null ? null : parts.core().keeper();
     if (parts != null && !parts.metadata().evicted().isDone()) {
       parts

@@ -28,7 +28,7 @@ record MerchantQuestion(Span span, String merchant, long leastStep)
   }
 
   @Override
-  public CompletableFuture<MerchantHistory> answer(Context context, Reading reading) {
+  public CompletableFuture<MerchantHistory> answer(Context context, ArchiveWalk walk) {
     Layout layout = context.layout();
     long first = context.firstWindow();
     int level = span.levelOfPoints(first, leastStep);
@@ -37,8 +37,7 @@ record MerchantQuestion(Span span, String merchant, long leastStep)
     int column = layout.columnOf(name, 0, name.length);
     Map<Long, Point> points = new TreeMap<>();
     List<RangeSummary.Gap> gaps = new ArrayList<>();
-    return reading
-        .forEach(
+    return walk.forEach(
             span.blocks(first, level),
             part -> {
               RangeSummary.extend(gaps, part.gaps());

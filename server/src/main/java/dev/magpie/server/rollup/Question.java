@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 interface Question<A> {
   Class<A> answerType();
 
-  CompletableFuture<A> answer(Context context, Reading reading);
+  CompletableFuture<A> answer(Context context, ArchiveWalk walk);
 
   /** About what the answer holds on the heap. */
   long bytesOf(A answer);

@@ -18,11 +18,10 @@ record RangeQuestion(Span span) implements Question<Rollup> {
   }
 
   @Override
-  public CompletableFuture<Rollup> answer(Context context, Reading reading) {
-    Pile pile = new Pile(context.foldSettings());
-    return reading
-        .forEach(span.blocks(context.firstWindow(), Block.MAX_LEVEL), pile::add)
-        .thenApply(done -> rollupOf(context, pile));
+  public CompletableFuture<Rollup> answer(Context context, ArchiveWalk walk) {
+    RangeMerger merger = new RangeMerger(context.foldSettings());
+    return walk.forEach(span.blocks(context.firstWindow(), Block.MAX_LEVEL), merger::add)
+        .thenApply(done -> rollupOf(context, merger));
   }
 
   @Override
@@ -30,10 +29,10 @@ record RangeQuestion(Span span) implements Question<Rollup> {
     return 20_000 + 400L * rollup.regions().size() + Span.bytesOf(rollup.missing());
   }
 
-  private Rollup rollupOf(Context context, Pile pile) {
-    boolean empty = pile.isEmpty();
+  private Rollup rollupOf(Context context, RangeMerger merger) {
+    boolean empty = merger.isEmpty();
     RangeSummary root =
-        empty ? RangeSummary.unknown(context.foldSettings(), span.from()) : pile.fold();
+        empty ? RangeSummary.unknown(context.foldSettings(), span.from()) : merger.fold();
     List<Rollup.Missing> missing = span.missing(empty ? List.of() : root.gaps());
     TopKeys top = root.top(WindowResult.TOP);
     Layout layout = context.layout();

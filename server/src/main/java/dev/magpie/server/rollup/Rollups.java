@@ -120,9 +120,9 @@ public final class Rollups {
       throw Refusal.overloaded("this node is busy with other ranges");
     }
     CompletableFuture<Object> outcome = new CompletableFuture<>();
-    Reading reading = new Reading(archive, loop);
+    ArchiveWalk walk = new ArchiveWalk(archive, loop);
     open.put(question, outcome);
-    waiting.add(() -> run(question, reading, outcome));
+    waiting.add(() -> run(question, walk, outcome));
     startNext();
     return outcome;
   }
@@ -133,9 +133,9 @@ public final class Rollups {
     }
   }
 
-  private <A> void run(Question<A> question, Reading reading, CompletableFuture<Object> outcome) {
+  private <A> void run(Question<A> question, ArchiveWalk walk, CompletableFuture<Object> outcome) {
     loop.after(
-        completedFuture(reading).thenCompose(begun -> question.answer(context, begun)),
+        completedFuture(walk).thenCompose(begun -> question.answer(context, begun)),
         answer -> {
           answers.put(question, new Answered(answer, question.bytesOf(answer)));
           finish(question);

@@ -22,23 +22,22 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
   }
 
   @Override
-  public CompletableFuture<Series> answer(Context context, Reading reading) {
+  public CompletableFuture<Series> answer(Context context, ArchiveWalk walk) {
     Layout layout = context.layout();
     long first = context.firstWindow();
     int level = span.levelOfPoints(first, leastStep);
     long step = Block.lengthAt(level);
     List<Series.Point> points = new ArrayList<>();
     List<RangeSummary.Gap> gaps = new ArrayList<>();
-    Pile pile = new Pile(context.foldSettings());
-    return reading
-        .forEach(
+    RangeMerger merger = new RangeMerger(context.foldSettings());
+    return walk.forEach(
             span.blocks(first, level),
             part -> {
               RangeSummary.extend(gaps, part.gaps());
-              pile.add(part);
+              merger.add(part);
               long next = part.to() + 1;
               if ((next - first) % step == 0 || next == span.keptEnd()) {
-                points.add(pointOf(layout, pile.fold()));
+                points.add(pointOf(layout, merger.fold()));
               }
               if (regionsIn(points) > MAX_REGIONS) {
                 throw Refusal.invalid("step", "is too small for so many regions");

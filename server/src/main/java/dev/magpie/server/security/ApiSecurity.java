@@ -24,17 +24,17 @@ public record ApiSecurity(SslContext tls, Tokens tokens) implements AutoCloseabl
           "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384");
 
   public static ApiSecurity open(SecurityFiles files) throws IOException {
-    Identity shown = Identity.read(files.apiCertificate(), files.apiKey());
+    Credentials shown = Credentials.read(files.apiCertificate(), files.apiKey());
     if (!shown.chain().get(0).equals(Pem.certificates(files.certificate()).get(0))) {
       requireNoNode(shown, files);
     }
     SslContextBuilder server = shown.asServer();
-    SslContext tls = Identity.resumable(server.protocols("TLSv1.3", "TLSv1.2").ciphers(CIPHERS));
+    SslContext tls = Credentials.resumable(server.protocols("TLSv1.3", "TLSv1.2").ciphers(CIPHERS));
     return new ApiSecurity(tls, new Tokens(files.tokens()));
   }
 
   /** Its key is often shared with balancers, and its authority signs for other servers too. */
-  private static void requireNoNode(Identity shown, SecurityFiles files) throws IOException {
+  private static void requireNoNode(Credentials shown, SecurityFiles files) throws IOException {
     X509TrustManager nodes = (X509TrustManager) Pem.trust(files.ca()).getTrustManagers()[0];
     try {
       nodes.checkServerTrusted(shown.chain().toArray(X509Certificate[]::new), "UNKNOWN");

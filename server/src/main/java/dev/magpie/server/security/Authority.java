@@ -48,7 +48,7 @@ final class Authority {
 
   Authority(Path certificateFile, Path keyFile) throws IOException {
     certificate = Pem.certificates(certificateFile).get(0);
-    key = Keys.read(keyFile);
+    key = PrivateKeys.read(keyFile);
   }
 
   static void create(Path certificateFile, Path keyFile)

@@ -42,11 +42,11 @@ public final class NodeTls {
   private long nextWarningNanos = System.nanoTime();
 
   public NodeTls(SecurityFiles files) throws IOException {
-    Identity self = Identity.read(files.certificate(), files.key());
+    Credentials self = Credentials.read(files.certificate(), files.key());
     TrustManagerFactory trust = Pem.trust(files.ca());
     requireNode(self, trust, files);
     server =
-        Identity.resumable(
+        Credentials.resumable(
             self.asServer().trustManager(trust).clientAuth(ClientAuth.REQUIRE).protocols(PROTOCOL));
     SslContextBuilder caller =
         SslContextBuilder.forClient()
@@ -54,7 +54,7 @@ public final class NodeTls {
             .trustManager(trust)
             .endpointIdentificationAlgorithm(null)
             .protocols(PROTOCOL);
-    client = caller.sslProvider(Identity.ENGINE).build();
+    client = caller.sslProvider(Credentials.ENGINE).build();
     forSockets = ((JdkSslContext) caller.sslProvider(SslProvider.JDK).build()).context();
   }
 
@@ -92,7 +92,8 @@ public final class NodeTls {
   }
 
   /** Or the node would start, and every other would hang up on it without saying why. */
-  private static void requireNode(Identity self, TrustManagerFactory trust, SecurityFiles files) {
+  private static void requireNode(
+      Credentials self, TrustManagerFactory trust, SecurityFiles files) {
     X509TrustManager judge = (X509TrustManager) trust.getTrustManagers()[0];
     X509Certificate[] chain = self.chain().toArray(X509Certificate[]::new);
     try {

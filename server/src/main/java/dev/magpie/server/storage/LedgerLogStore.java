@@ -52,7 +52,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private final Manifests manifests;
   private final SegmentReader reader;
   private final ScheduledExecutorService thread = Threads.scheduler("log");
-  private final SegmentWriter.Context context;
+  private final SegmentWriter.Shared shared;
   private final Map<String, Problem> problems = new ConcurrentHashMap<>();
 
   private LedgerLogStore(Fleet fleet, Documents documents, LogSettings settings) {
@@ -60,10 +60,10 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     this.health = new Health(fleet);
     this.manifests = new Manifests(documents);
     this.reader = new SegmentReader(fleet, health);
-    Ledgers ledgers = new Ledgers(fleet, health, settings, thread);
-    this.context =
-        new SegmentWriter.Context(
-            settings, manifests, ledgers, fleet, thread, ConcurrentHashMap.newKeySet());
+    LedgerOpener opener = new LedgerOpener(fleet, health, settings, thread);
+    this.shared =
+        new SegmentWriter.Shared(
+            settings, manifests, opener, fleet, thread, ConcurrentHashMap.newKeySet());
   }
 
   /** Keeps the logs on the cluster's own storage nodes. */
@@ -191,7 +191,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
 
   @Override
   public void close() {
-    context.writers().forEach(SegmentWriter::close);
+    shared.writers().forEach(SegmentWriter::close);
     thread.shutdown();
     health.close();
     fleet.close();
@@ -252,7 +252,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     Segment open = old.open();
     CompletableFuture<Long> end = open == null ? completedFuture(0L) : fleet.recover(open);
     BiPredicate<Manifest, List<String>> admission = fleet.admission();
-    CompletableFuture<LedgerWriter> opened = context.ledgers().open(log);
+    CompletableFuture<LedgerWriter> opened = shared.opener().open(log);
     return end.thenCompose(
         first ->
             opened.thenCompose(
@@ -276,7 +276,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
       return null;
     }
     fleet.changed(log, manifest);
-    return new SegmentWriter(context, log, old.openLedger(), segment, ledger);
+    return new SegmentWriter(shared, log, old.openLedger(), segment, ledger);
   }
 
   private CompletableFuture<List<byte[]>> read(Manifest manifest, long from, long to) {

@@ -33,7 +33,7 @@ final class LedgerWriter {
   /** One member's copy. Invariant: it has synced all entries below {@code synced <= next}. */
   private static final class Copy {
     final String node;
-    final Health.Node health;
+    final Health.State health;
     final Set<Long> syncedOutOfOrder = new HashSet<>();
     long synced;
     long next;
@@ -42,7 +42,7 @@ final class LedgerWriter {
     boolean failed;
     boolean dropped;
 
-    Copy(String node, Health.Node health) {
+    Copy(String node, Health.State health) {
       this.node = node;
       this.health = health;
     }

@@ -43,10 +43,10 @@ final class SegmentWriter implements LogWriter {
   private static final int TICKS_BETWEEN_ROLLS = 4;
 
   /** What all writers of a store share. */
-  record Context(
+  record Shared(
       LogSettings settings,
       Manifests manifests,
-      Ledgers ledgers,
+      LedgerOpener opener,
       Fleet fleet,
       ScheduledExecutorService thread,
       Set<SegmentWriter> writers) {}
@@ -59,7 +59,7 @@ final class SegmentWriter implements LogWriter {
     }
   }
 
-  private final Context context;
+  private final Shared shared;
   private final String log;
   private final long takenLedger;
   private final long start;
@@ -79,22 +79,21 @@ final class SegmentWriter implements LogWriter {
   private volatile int copies;
   private volatile Mark mark;
 
-  SegmentWriter(
-      Context context, String log, long takenLedger, Segment segment, LedgerWriter ledger) {
-    this.context = context;
+  SegmentWriter(Shared shared, String log, long takenLedger, Segment segment, LedgerWriter ledger) {
+    this.shared = shared;
     this.log = log;
     this.takenLedger = takenLedger;
     this.start = segment.first();
     this.reported = start;
-    this.maxAge = context.settings().segmentAge().apply(log);
+    this.maxAge = shared.settings().segmentAge().apply(log);
     this.current = new Open(segment, ledger);
     this.mark = new Mark(segment.ledger(), start, segment.ledger());
     this.hasRoom = ledger.hasRoom();
     this.copies = ledger.reachedMembers();
     this.ticker =
-        context.thread().scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, MILLISECONDS);
+        shared.thread().scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, MILLISECONDS);
     ledger.onChange(this::report);
-    context.writers().add(this);
+    shared.writers().add(this);
   }
 
   @Override
@@ -106,7 +105,7 @@ final class SegmentWriter implements LogWriter {
   public CompletableFuture<Void> append(byte[] entry) {
     Append append = new Append(entry, new CompletableFuture<>());
     try {
-      context.thread().execute(() -> add(append));
+      shared.thread().execute(() -> add(append));
     } catch (RejectedExecutionException e) {
       return LogException.failed("the log store is closed");
     }
@@ -136,7 +135,7 @@ final class SegmentWriter implements LogWriter {
   @Override
   public void close() {
     try {
-      context.thread().execute(() -> fail("was closed"));
+      shared.thread().execute(() -> fail("was closed"));
     } catch (RejectedExecutionException e) {
       LOG.debug("The store has closed the writer of {} already", log);
     }
@@ -166,7 +165,7 @@ final class SegmentWriter implements LogWriter {
       return;
     }
     long end = Math.min(current.durableEnd(), next == null ? Long.MAX_VALUE : next.durableEnd());
-    context.manifests().settle(log, end);
+    shared.manifests().settle(log, end);
     for (; reported < end; reported++) {
       pending.remove().durable().complete(null);
       ticksWithoutProgress = 0;
@@ -189,16 +188,16 @@ final class SegmentWriter implements LogWriter {
       fail("is waiting for storage node " + String.join(" or ", ledger.laggards()));
     } else if (!rolling
         && ++ticksSinceRoll >= TICKS_BETWEEN_ROLLS
-        && (ledger.isDue(context.settings().segmentBytes(), maxAge)
-            || context.ledgers().canImprove(ledger))) {
+        && (ledger.isDue(shared.settings().segmentBytes(), maxAge)
+            || shared.opener().canImprove(ledger))) {
       rolling = true;
       ticksSinceRoll = 0;
-      BiPredicate<Manifest, List<String>> admission = context.fleet().admission();
-      context
-          .ledgers()
+      BiPredicate<Manifest, List<String>> admission = shared.fleet().admission();
+      shared
+          .opener()
           .open(log)
           .whenCompleteAsync(
-              (fresh, problem) -> opened(fresh, admission, problem), context.thread());
+              (fresh, problem) -> opened(fresh, admission, problem), shared.thread());
     }
   }
 
@@ -231,7 +230,7 @@ final class SegmentWriter implements LogWriter {
     if (failure != null) {
       return;
     }
-    context
+    shared
         .manifests()
         .update(
             log,
@@ -242,7 +241,7 @@ final class SegmentWriter implements LogWriter {
         .whenCompleteAsync(
             (manifest, problem) -> {
               if (manifest == null) {
-                context
+                shared
                     .thread()
                     .schedule(() -> record(old, successor, admits, true), TICK_MS, MILLISECONDS);
               } else if (manifest.openLedger() == old.ledger() && !inDoubt) {
@@ -258,10 +257,10 @@ final class SegmentWriter implements LogWriter {
                 next = null;
                 rolling = false;
                 report();
-                context.fleet().changed(log, manifest);
+                shared.fleet().changed(log, manifest);
               }
             },
-            context.thread());
+            shared.thread());
   }
 
   private void fail(String what) {
@@ -271,7 +270,7 @@ final class SegmentWriter implements LogWriter {
     LogException problem = new LogException("the writer of log " + log + " " + what);
     failure = problem;
     ticker.cancel(false);
-    context.writers().remove(this);
+    shared.writers().remove(this);
     while (!pending.isEmpty()) {
       pending.remove().durable().completeExceptionally(problem);
     }

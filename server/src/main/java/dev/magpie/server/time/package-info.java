@@ -1,2 +1,2 @@
-/** A time of day that one wrong clock cannot move. */
+/** A time of day that one wrong clock cannot move: {@link ClusterClock}. */
 package dev.magpie.server.time;

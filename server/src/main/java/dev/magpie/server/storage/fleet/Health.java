@@ -50,7 +50,7 @@ public final class Health implements AutoCloseable {
   private static final long SLOW_FOR_MS = 10_000;
 
   /** One bookie's state. */
-  public static final class Node {
+  public static final class State {
     private volatile @Nullable Report report;
     private volatile boolean probing;
     private volatile boolean leaving;
@@ -109,7 +109,7 @@ public final class Health implements AutoCloseable {
   }
 
   private final Fleet fleet;
-  private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+  private final Map<String, State> nodes = new ConcurrentHashMap<>();
   // Its own thread, because a probe is what connects, and so may have to look up a name.
   private final ScheduledExecutorService prober = Threads.scheduler("log-probes");
   private volatile List<Site> sites = List.of();
@@ -127,8 +127,8 @@ public final class Health implements AutoCloseable {
     return sites;
   }
 
-  public Node of(String node) {
-    return nodes.computeIfAbsent(node, unused -> new Node());
+  public State of(String node) {
+    return nodes.computeIfAbsent(node, unused -> new State());
   }
 
   /** Has the bookie probed at the full rate for the next few seconds. */
@@ -246,7 +246,7 @@ public final class Health implements AutoCloseable {
       long pauseMs = crowd.map(Set::size).orElse(0) > Crowd.LARGE ? RARE_PROBE_MS : 0;
       List<String> idle = new ArrayList<>();
       for (Site site : all) {
-        Node node = of(site.node());
+        State node = of(site.node());
         node.leaving = site.leaving();
         node.draining = site.draining();
         if (site.local()) {
@@ -267,7 +267,7 @@ public final class Health implements AutoCloseable {
   private void probeInTurns(List<String> idle) {
     turn = Math.floorMod(turn + IDLE_PROBES_AT_ONCE, Math.max(1, idle.size()));
     for (int i = 0; i < idle.size(); i++) {
-      Node node = of(idle.get(i));
+      State node = of(idle.get(i));
       if (Futures.millisSince(node.metAt) < IN_USE_MS
           || Math.floorMod(i - turn, idle.size()) < IDLE_PROBES_AT_ONCE) {
         probe(idle.get(i), node);
@@ -281,7 +281,7 @@ public final class Health implements AutoCloseable {
   private void presume(List<String> idle, Set<String> present) {
     List<String> worthAProbe = new ArrayList<>();
     for (String name : idle) {
-      Node node = of(name);
+      State node = of(name);
       if (node.probing) {
         continue;
       }
@@ -312,7 +312,7 @@ public final class Health implements AutoCloseable {
     }
   }
 
-  private void probe(String name, Node node) {
+  private void probe(String name, State node) {
     if (node.probing) {
       return;
     }

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every member how it is doing, and puts the answers together as the cluster's status. */
-final class Survey {
+final class StatusSurvey {
   /** Asks a node for its report, and for those of these others. */
   record ReportQuery(List<String> others) implements Peers.Request<Reports> {}
 
@@ -49,7 +49,7 @@ final class Survey {
   private final Map<String, List<String>> troubledLogs = new TreeMap<>();
   private final Set<String> troublesAsReported = new HashSet<>();
 
-  private Survey(Context context, Seating seating, Map<String, Report> reports) {
+  private StatusSurvey(Context context, Seating seating, Map<String, Report> reports) {
     this.reports = reports;
     this.seating = seating;
     this.context = context;
@@ -63,7 +63,7 @@ final class Survey {
         .ask(List.copyOf(context.directory().view().members().keySet()))
         .thenApply(
             reports ->
-                new Survey(context, seating, reports)
+                new StatusSurvey(context, seating, reports)
                     .status(core.feed().latest(), copies, selfReady));
   }
 

@@ -15,7 +15,7 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.function.Function;
 
 /** Starts ledgers on the best members. */
-final class Ledgers {
+final class LedgerOpener {
   private static final long OPEN_MS = 3000;
   private static final long TICK_MS = 50;
 
@@ -25,7 +25,7 @@ final class Ledgers {
   private final Function<String, Optional<String>> heir;
   private final ScheduledExecutorService thread;
 
-  Ledgers(Fleet fleet, Health health, LogSettings settings, ScheduledExecutorService thread) {
+  LedgerOpener(Fleet fleet, Health health, LogSettings settings, ScheduledExecutorService thread) {
     this.fleet = fleet;
     this.health = health;
     this.copies = settings.copies();
@@ -52,10 +52,10 @@ final class Ledgers {
     if (ledger.fitMembers() == copies) {
       return health.canSpread(ledger.members());
     }
-    List<Health.Node> best = health.choose(copies).stream().map(health::of).toList();
+    List<Health.State> best = health.choose(copies).stream().map(health::of).toList();
     return ledger.hasRestartedMember()
         || ledger.liveMembers() < Segment.quorumOf(copies)
-        || best.stream().filter(Health.Node::isFit).count() > ledger.fitMembers();
+        || best.stream().filter(Health.State::isFit).count() > ledger.fitMembers();
   }
 
   private CompletableFuture<LedgerWriter> await(LedgerWriter ledger) {

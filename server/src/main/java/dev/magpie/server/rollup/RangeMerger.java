@@ -6,14 +6,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Collects consecutive ranges for one fold, in bounded memory. Not thread-safe. */
-final class Pile {
+final class RangeMerger {
   /** Parts beyond this are folded before more are taken. A day of 16 regions has 10 MB. */
   private static final long MAX_BYTES = 32 << 20;
 
   private final FoldSettings settings;
   private final List<RangeSummary> parts = new ArrayList<>();
 
-  Pile(FoldSettings settings) {
+  RangeMerger(FoldSettings settings) {
     this.settings = settings;
   }
 
@@ -28,7 +28,7 @@ final class Pile {
     return parts.isEmpty();
   }
 
-  /** Leaves the pile empty. */
+  /** Leaves it empty. */
   RangeSummary fold() {
     RangeSummary all = RangeSummary.fold(parts, settings);
     parts.clear();

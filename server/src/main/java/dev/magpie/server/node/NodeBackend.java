@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a node does for its clients. Until it has joined, that is only to say what it waits for. */
-final class Services implements Backend {
+final class NodeBackend implements Backend {
   /** The parts that exist once the node has joined. */
   record Joined(Metadata metadata, Storage storage, Core core) {}
 
@@ -50,16 +50,16 @@ final class Services implements Backend {
   private final NodeConfig config;
   private final NettyPeers peers;
   private final SeatKeeper seatKeeper;
-  private final Vitals vitals;
+  private final NodeMetrics metrics;
   private final Acks acks = new Acks();
   private final CompletableFuture<Joined> joined = new CompletableFuture<>();
   private volatile String obstacle = "is starting";
 
-  Services(NodeConfig config, NettyPeers peers, SeatKeeper seatKeeper) throws IOException {
+  NodeBackend(NodeConfig config, NettyPeers peers, SeatKeeper seatKeeper) throws IOException {
     this.config = config;
     this.peers = peers;
     this.seatKeeper = seatKeeper;
-    this.vitals = new Vitals(config, seatKeeper);
+    this.metrics = new NodeMetrics(config, seatKeeper);
   }
 
   void waitFor(String what) {
@@ -76,7 +76,7 @@ final class Services implements Backend {
                     checkup.node().equals(config.id())
                         && isWell()
                         && parts.storage().shortSegments() == 0)));
-    Survey.serve(parts.core().context(), () -> report(parts));
+    StatusSurvey.serve(parts.core().context(), () -> report(parts));
   }
 
   @Nullable Joined partsIfJoined() {
@@ -111,7 +111,7 @@ final class Services implements Backend {
 
   @Override
   public void describe(Page page) {
-    vitals.writeTo(page, partsIfJoined(), isWell());
+    metrics.writeTo(page, partsIfJoined(), isWell());
     if (config.has(Role.INGEST)) {
       acks.writeTo(page);
     }
@@ -226,7 +226,7 @@ final class Services implements Backend {
   @Override
   public CompletableFuture<ClusterStatus> status() {
     if (joined.isDone()) {
-      return Survey.take(parts().core(), seatKeeper.seating(), config.copies(), isWell());
+      return StatusSurvey.take(parts().core(), seatKeeper.seating(), config.copies(), isWell());
     }
     List<String> waitingFor = new ArrayList<>(voterWaitsFor());
     waitingFor.add(config.id() + " " + obstacle);
@@ -235,14 +235,14 @@ final class Services implements Backend {
             config.id(), false, waitingFor, null, null, null, 0, List.of(), List.of()));
   }
 
-  private Survey.Report report(Joined parts) {
+  private StatusSurvey.Report report(Joined parts) {
     List<String> waitingFor = new ArrayList<>(voterWaitsFor());
     if (!parts.metadata().connected()) {
       waitingFor.add("cannot reach the metadata store");
     }
     waitingFor.addAll(parts.storage().waitingFor());
     Keeper keeper = parts.core().keeper();
-    return new Survey.Report(
+    return new StatusSurvey.Report(
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
         parts.storage().storedBytes(),
         new ClusterStatus.Traffic(

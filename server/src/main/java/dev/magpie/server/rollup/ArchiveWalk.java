@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * One question's way through the archive. It reads eight summaries at a time, and gives up when it
  * has read too many or taken too long. Belongs to the archive's loop.
  */
-final class Reading {
+final class ArchiveWalk {
   /** Over twice what any question needs while the blocks are stored. */
   private static final int MAX_READS = 1024;
 
@@ -26,7 +26,7 @@ final class Reading {
   private final long deadlineMs;
   private int reads;
 
-  Reading(Archive archive, Loop loop) {
+  ArchiveWalk(Archive archive, Loop loop) {
     this.archive = archive;
     this.loop = loop;
     this.deadlineMs = loop.nowMs() + MAX_MS;

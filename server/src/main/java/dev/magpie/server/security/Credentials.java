@@ -24,28 +24,29 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A certificate, with those that lead from it to an authority, and its key. */
-record Identity(List<X509Certificate> chain, PrivateKey key) {
+record Credentials(List<X509Certificate> chain, PrivateKey key) {
   /** BoringSSL where its library loads, and else the JDK's own. */
   static final SslProvider ENGINE = OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
 
-  private static final Logger LOG = LoggerFactory.getLogger(Identity.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
   private static final Duration NOTICE = Duration.ofDays(30);
 
   /** Refuses now what would otherwise fail in every handshake, with a far less clear message. */
-  static Identity read(Path certificateFile, Path keyFile) throws IOException {
-    Identity identity = new Identity(Pem.certificates(certificateFile), Keys.read(keyFile));
-    if (!identity.keyFits()) {
+  static Credentials read(Path certificateFile, Path keyFile) throws IOException {
+    Credentials credentials =
+        new Credentials(Pem.certificates(certificateFile), PrivateKeys.read(keyFile));
+    if (!credentials.keyFits()) {
       throw new IllegalArgumentException(
           keyFile + " is not the ECDSA or RSA key of " + certificateFile);
     }
-    Instant end = identity.end();
+    Instant end = credentials.end();
     if (end.isBefore(Instant.now())) {
       // Not bad input: a service manager should try again, as the clock may be what is wrong.
       throw new IOException(
           certificateFile + " expired at " + end + ", if this machine's clock is right");
     }
     warnDailyNearTheEnd(certificateFile, end);
-    return identity;
+    return credentials;
   }
 
   private static void warnDailyNearTheEnd(Path file, Instant end) {

@@ -11,8 +11,8 @@ import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 
 /** Reads private keys. */
-final class Keys {
-  private Keys() {}
+final class PrivateKeys {
+  private PrivateKeys() {}
 
   /** Takes any PEM form that has no password. */
   static PrivateKey read(Path file) throws IOException {

@@ -14,18 +14,18 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A TOML table whose complaints name the key at fault. */
-final class Table {
+final class TomlTable {
   private final String prefix;
   private final JsonNode values;
 
-  private Table(String prefix, JsonNode values) {
+  private TomlTable(String prefix, JsonNode values) {
     this.prefix = prefix;
     this.values = values;
   }
 
-  static Table parse(String toml) {
+  static TomlTable parse(String toml) {
     try {
-      return new Table("", new TomlMapper().readTree(toml));
+      return new TomlTable("", new TomlMapper().readTree(toml));
     } catch (JsonProcessingException bad) {
       JsonLocation at = bad.getLocation();
       String line = at == null ? "" : " near line " + at.getLineNr();
@@ -34,7 +34,7 @@ final class Table {
   }
 
   /** Refuses any key but these, which are separated by spaces. */
-  Table only(String keys) {
+  TomlTable only(String keys) {
     List<String> known = List.of(keys.split(" "));
     for (var property : values.properties()) {
       NodeConfig.require(
@@ -49,10 +49,10 @@ final class Table {
   }
 
   /** A copy with only those of these keys that it has, and then with these values. */
-  Table select(String keys, Map<String, ?> more) {
+  TomlTable select(String keys, Map<String, ?> more) {
     ObjectNode copy = values.<ObjectNode>deepCopy().retain(keys.split(" "));
     more.forEach((key, value) -> copy.set(key, Json.MAPPER.valueToTree(value)));
-    return new Table(prefix, copy);
+    return new TomlTable(prefix, copy);
   }
 
   boolean has(String key) {
@@ -92,15 +92,15 @@ final class Table {
     return items;
   }
 
-  Table table(String key) {
-    return new Table(prefix + key + ".", value(key, JsonNode::isObject, "a table"));
+  TomlTable table(String key) {
+    return new TomlTable(prefix + key + ".", value(key, JsonNode::isObject, "a table"));
   }
 
-  List<Table> tables(String key) {
-    List<Table> tables = new ArrayList<>();
+  List<TomlTable> tables(String key) {
+    List<TomlTable> tables = new ArrayList<>();
     for (JsonNode item : value(key, JsonNode::isArray, "a list of tables")) {
       NodeConfig.require(item.isObject(), prefix + key + " must be a list of tables");
-      tables.add(new Table(prefix + key + "[" + tables.size() + "].", item));
+      tables.add(new TomlTable(prefix + key + "[" + tables.size() + "].", item));
     }
     return tables;
   }

@@ -23,7 +23,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** This node's health as metrics, all from memory. */
-final class Vitals {
+final class NodeMetrics {
   /** A source with fewer is not named, or each ordinary restart could begin a new series. */
   private static final int NOTABLE_SESSIONS = 100;
 
@@ -32,7 +32,7 @@ final class Vitals {
   // Read at the start, like the certificates in use: a renewed file is no help until a restart.
   private final Map<String, Long> expiriesMs = new HashMap<>();
 
-  Vitals(NodeConfig config, SeatKeeper seatKeeper) throws IOException {
+  NodeMetrics(NodeConfig config, SeatKeeper seatKeeper) throws IOException {
     this.config = config;
     this.seatKeeper = seatKeeper;
     SecurityFiles files = config.security();
@@ -50,7 +50,7 @@ final class Vitals {
         .toList();
   }
 
-  void writeTo(Page page, Services.@Nullable Joined parts, boolean well) {
+  void writeTo(Page page, NodeBackend.@Nullable Joined parts, boolean well) {
     page.gauge(
         "node_info",
         "Who this node is.",
