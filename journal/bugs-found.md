@@ -181,7 +181,7 @@ shifts the dice. None lost or doubled an event, or broke a bound.
   partial after 10 s, or complete after 12 s. Fencing a log took up to 10 s, and ended when the link was mended.
 - **Cause:** that node led ZooKeeper, so every claim and takeover went through its link. When the followers gave up
   on it they elected it again, twice in 11 s, because it had the longest history.
-- **Fix:** voters probe each other (`Links`). One whose links are poor, while a quorum of proven others have good ones,
+- **Fix:** voters probe each other (`LeaderFitness`). One whose links are poor, while a quorum of proven others have good ones,
   resigns and stays out of the election. Safety is untouched: it only ends a term and waits.
 - **Test:** `PoorLinkTest`; `magpie torture --faults slow-link,lossy-link`.
 

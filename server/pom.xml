@@ -103,7 +103,7 @@
       <groupId>org.apache.curator</groupId>
       <artifactId>curator-framework</artifactId>
     </dependency>
-    <!-- The dashboard's charts. api.Dashboard names this version too. -->
+    <!-- The dashboard's charts. api.routes.Dashboard names this version too. -->
     <dependency>
       <groupId>org.webjars.npm</groupId>
       <artifactId>uplot</artifactId>
