@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
-import java.util.function.Function;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** What each HTTP method and path does. */
 public final class Routes {
@@ -104,12 +104,15 @@ public final class Routes {
         "/assets/*/*", (request, version) -> completedFuture(dashboard.asset(request, version)));
   }
 
-  private static <T> Router.Handler withBatch(Parsers parsers, Function<Batch, CompletableFuture<T>> action) { return (request, none) -> {
-    CompletableFuture<Batch> batch =
-        request.gzipped() || request.body().length > INLINE_BYTES
-            ? parsers.run(() -> BatchJson.parse(request.content()))
-            : completedFuture(BatchJson.parse(request.body()));
-    return json(batch.thenCompose(action)); };
+  private static <T> Router.Handler withBatch(
+      Parsers parsers, Function<Batch, CompletableFuture<T>> action) {
+    return (request, none) -> {
+      CompletableFuture<Batch> batch =
+          request.gzipped() || request.body().length > INLINE_BYTES
+              ? parsers.run(() -> BatchJson.parse(request.content()))
+              : completedFuture(BatchJson.parse(request.body()));
+      return json(batch.thenCompose(action));
+    };
   }
 
   private CompletableFuture<Response> replaceRegions(Request request) {

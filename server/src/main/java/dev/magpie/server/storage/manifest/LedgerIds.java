@@ -10,7 +10,6 @@ import dev.magpie.server.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -37,11 +36,6 @@ public final class LedgerIds {
    */
   public record Counter(long next, List<String> logs, Map<String, Long> runs) {
     static final Counter FIRST = new Counter(1, List.of(), Map.of());
-
-    public Counter {
-      // Version 0.1.0 stored no runs.
-      runs = Objects.requireNonNullElse(runs, Map.of());
-    }
 
     static Counter parse(Document document) {
       return document.parse(Counter.class, FIRST);
