@@ -17,9 +17,18 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>LICENSE</include>
-        <include>README.md</include>
+        <include>*.md</include>
+        <include>*/*.md</include>
         <include>docs/**</include>
         <include>monitoring/**</include>
+      </includes>
+      <fileMode>0644</fileMode>
+    </fileSet>
+    <fileSet>
+      <directory>target/third-party</directory>
+      <outputDirectory>third-party</outputDirectory>
+      <includes>
+        <include>**/*</include>
       </includes>
       <fileMode>0644</fileMode>
     </fileSet>
