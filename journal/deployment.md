@@ -27,3 +27,23 @@ other. The voters must be named: a default of "the first three" would change the
 - The unit has not been started by a real systemd, nor the last part of `install.sh` run, which makes
   the user. Instead a node with every role ran under `strace`, through a doubling and a halving, and made no
   system call outside the unit's filter.
+
+## Small nodes
+
+A node without storage ran in 256 MB only with seven flags picked by hand. Choosing them by role would slow the dedicated ingest and shard
+nodes of a large cluster, which need their cores and the optimising compiler. So it is one setting, `small = true`. The checkout's launcher
+now hands over to the archive's, where before the two chose different heaps.
+
+The most that each node had resident (`VmHWM`), run from the archive with TLS: three storage nodes, and `magpie load --rate 300k
+--sources 400 --duration 70s`, a kill of one shard node, and `magpie verify`. It is one run each, on one shared and overloaded machine.
+
+| MiB | Eight shard nodes, with 16 groups | Two ingest nodes | An api node that served the replay |
+|---|---|---|---|
+| By role | 886 to 1,239 | 600 and 607 | 917 |
+| `small = true` | 235 to 243 | 169 | 242 |
+
+## The archive
+
+`scripts/release` builds from an export of the commit, so stray files cannot get in, and dates every entry by the commit. Two clones with
+different paths, umasks, time zones and cores gave the same sum. The list of licences comes from the libraries' own POMs, and the build
+fails if one names none.
