@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All of a node's protocol logic, wired up and running. It does no I/O of its own. */
@@ -102,6 +103,11 @@ public final class Core {
 
   public Replays replays() {
     return replays;
+  }
+
+  /** How many events this node's groups have let in. */
+  long events() {
+    return IntStream.range(0, context.layout().groups()).mapToLong(groups::eventsOf).sum();
   }
 
   /** Absent on a node that owns no shards. */

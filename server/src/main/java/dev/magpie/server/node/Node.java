@@ -146,6 +146,7 @@ public final class Node implements AutoCloseable {
             config.standby(),
             config.resultsRetentionMs(),
             new OwnProcessors(compute));
+    WarmUp.giveWayTo(core::events);
     backend.begin(new NodeBackend.Joined(member, storage, core));
     LOG.info("{} has joined, and listens at {}", config.id(), config.url());
     throw member.evicted().get();

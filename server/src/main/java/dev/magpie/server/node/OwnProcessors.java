@@ -20,24 +20,29 @@ final class OwnProcessors implements Processors {
   private static final String ALLOWED = "Cpus_allowed_list:";
 
   /** Time that a hypervisor took is in neither, so a full virtual machine counts as full. */
-  record Ticks(long used, long idle) {
-    static final Ticks NONE = new Ticks(0, 0);
+  record Ticks(long used, long idle, boolean pinned) {
+    static final Ticks NONE = new Ticks(0, 0, false);
 
     /** From the lines of /proc/stat, for a list of processors such as {@code 0-3,8}. */
     static Ticks of(List<String> stat, String allowed) {
       long used = 0;
       long idle = 0;
+      boolean pinned = false;
       for (String line : stat) {
         String[] field = line.split(" ", 9);
-        if (field[0].matches("cpu\\d+")
-            && lists(allowed, Integer.parseInt(field[0].substring(3)))) {
+        if (!field[0].matches("cpu\\d+")) {
+          continue;
+        }
+        if (!lists(allowed, Integer.parseInt(field[0].substring(3)))) {
+          pinned = true;
+        } else {
           long[] ticks = Arrays.stream(field, 1, 8).mapToLong(Long::parseLong).toArray();
           long waiting = ticks[3] + ticks[4];
           idle += waiting;
           used += Arrays.stream(ticks).sum() - waiting;
         }
       }
-      return new Ticks(used, idle);
+      return new Ticks(used, idle, pinned);
     }
 
     double busySince(Ticks earlier) {
@@ -69,9 +74,9 @@ final class OwnProcessors implements Processors {
   public double busy() {
     Ticks earlier = last;
     last = readTicks();
-    double pinned = last.busySince(earlier);
-    double whole = system.getCpuLoad();
-    return Math.min(1, whole > pinned ? whole : pinned);
+    double counted = last.busySince(earlier);
+    double reported = last.pinned() ? 0 : system.getCpuLoad();
+    return Math.min(1, reported > counted ? reported : counted);
   }
 
   @Override

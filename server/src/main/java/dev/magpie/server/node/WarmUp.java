@@ -7,6 +7,7 @@ import dev.magpie.server.publish.Results;
 import dev.magpie.server.shard.Rehearsal;
 import dev.magpie.server.shard.WindowPart;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,14 +21,22 @@ final class WarmUp {
   /** A node with less is not meant for a load at which cold code matters. */
   private static final long MIN_HEAP_BYTES = 600L << 20;
 
+  /** Traffic like this warms the same code, and needs the processor. */
+  private static final long ENOUGH_REAL_EVENTS = 200_000;
+
   private static final AtomicBoolean BEGUN = new AtomicBoolean();
 
   private static volatile boolean underWay;
+  private static volatile LongSupplier realEvents = () -> 0;
 
   private WarmUp() {}
 
   static boolean isUnderWay() {
     return underWay;
+  }
+
+  static void giveWayTo(LongSupplier events) {
+    realEvents = events;
   }
 
   static void beginIfUseful(NodeConfig config) {
@@ -45,7 +54,7 @@ final class WarmUp {
   private static void run() {
     long beganNanos = System.nanoTime();
     try {
-      WindowPart root = Rehearsal.run();
+      WindowPart root = Rehearsal.run(() -> realEvents.getAsLong() > ENOUGH_REAL_EVENTS);
       Json.toBytes(Results.of(Rehearsal.LAYOUT, root.summaries(), root.redated()));
     } finally {
       underWay = false;

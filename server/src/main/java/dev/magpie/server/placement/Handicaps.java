@@ -107,10 +107,11 @@ final class Handicaps {
           Integer weight = owned.get(node);
           if (now != null && weight != null) {
             double cost = now / weight;
-            double before = lastCosts.getOrDefault(node, 0.0);
             costs.put(node, cost);
-            double least = now >= URGENT ? cost : Math.min(cost, before);
-            shares.add(new Share(node, least, Math.max(cost, before), logs));
+            double least = now >= URGENT ? cost : Math.min(cost, lastCosts.getOrDefault(node, 0.0));
+            // A machine that has stood still looks idle, so one round never makes it a taker.
+            double most = Math.max(cost, lastCosts.getOrDefault(node, 1.0));
+            shares.add(new Share(node, least, most, logs));
           }
         });
     lastCosts = costs;

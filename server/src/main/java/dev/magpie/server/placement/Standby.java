@@ -294,7 +294,7 @@ final class Standby {
     if (!fit || !isCalm()) {
       return null;
     }
-    if (failsToSeal(ward) && isWilling(ward.undemandedMs)) {
+    if (failsToSeal(ward) && isWilling(ward.undemandedMs + RELUCTANCE_MS)) {
       return "it does not seal";
     }
     if (!hasTurn || !answers) {

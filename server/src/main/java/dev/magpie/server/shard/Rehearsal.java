@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -45,11 +46,15 @@ public final class Rehearsal {
   private final BatchBuilder builder = new BatchBuilder();
   private final List<ShardTable> tables = new ArrayList<>();
 
-  private Rehearsal() {}
+  private final BooleanSupplier needless;
 
-  /** Returns the root of the made-up window. */
-  public static WindowPart run() {
-    Rehearsal rehearsal = new Rehearsal();
+  private Rehearsal(BooleanSupplier needless) {
+    this.needless = needless;
+  }
+
+  /** Returns the root of the made-up window. Makes up no more events once that is needless. */
+  public static WindowPart run(BooleanSupplier needless) {
+    Rehearsal rehearsal = new Rehearsal(needless);
     List<WindowPart> parts =
         IntStream.range(0, LAYOUT.groups()).mapToObj(rehearsal::playGroup).toList();
     WindowPart root = WindowPart.fold(parts, FOLD, Stage.ROOT);
@@ -86,6 +91,9 @@ public final class Rehearsal {
       }
       Entry entry = new Entry(Entry.Kind.BATCHES, OPEN, WINDOW + 1, 0, Columns.encode(batches));
       recorder.add(Entry.parse(entry.toBytes()).columns(), OPEN);
+      if (needless.getAsBoolean()) {
+        break;
+      }
     }
     for (int fold = 1; fold < FOLDS; fold++) {
       sent(recorder.seal());

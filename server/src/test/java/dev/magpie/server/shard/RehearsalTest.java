@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class RehearsalTest {
   @Test
   void foldsEveryShardAndMeetsLateEvents() {
-    WindowPart root = Rehearsal.run();
+    WindowPart root = Rehearsal.run(() -> false);
     assertThat(root.summaries().shards().missing(Rehearsal.LAYOUT.shards())).isEmpty();
     assertThat(root.redated()).isPositive();
   }

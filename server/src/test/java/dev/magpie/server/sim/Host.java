@@ -25,6 +25,8 @@ final class Host {
   double busyPerLog;
   long cpuDelayMs;
   long logDelayMs;
+  // Its writers get no more than one entry through in this time.
+  long entryMs;
   long clockErrorMs;
   @Nullable Life life;
 

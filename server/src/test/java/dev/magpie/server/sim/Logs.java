@@ -180,6 +180,7 @@ final class Logs {
     private long toldBelow;
     private boolean fenced;
     private boolean failed;
+    private long busyUntilMs;
     private boolean torn;
 
     Writer(Log log, Life life) {
@@ -204,7 +205,14 @@ final class Logs {
       CompletableFuture<Void> told = new CompletableFuture<>();
       untold.add(told);
       onOneCopy.add(entry);
-      whenReached(life, scheduler.upTo(2 * PATIENCE_MS), this::copyNext, this::failSoon);
+      Runnable send =
+          () -> whenReached(life, scheduler.upTo(2 * PATIENCE_MS), this::copyNext, this::failSoon);
+      if (life.host.entryMs == 0) {
+        send.run();
+      } else {
+        busyUntilMs = Math.max(busyUntilMs, scheduler.nowMs()) + life.host.entryMs;
+        scheduler.after(busyUntilMs - scheduler.nowMs(), send);
+      }
       return told;
     }
 

@@ -1,0 +1,72 @@
+package dev.magpie.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.server.placement.Tenure;
+import dev.magpie.server.runtime.Loop;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+
+class InboxTest {
+  private static final Batch BATCH =
+      Batch.of(
+          new BatchId("api", "session", 0),
+          Collections.nCopies(500, new Event(0, "s".repeat(128), "eu", 1)));
+
+  private long nowMs;
+  private final Loop loop =
+      new Loop() {
+        @Override
+        public long nowMs() {
+          return nowMs;
+        }
+
+        @Override
+        public void schedule(long delayMs, Runnable task) {}
+
+        @Override
+        public void execute(Runnable task) {}
+      };
+  private final Inbox inbox = new Inbox(new Tenure("group-0", 1, loop), () -> {});
+
+  @Test
+  void admitsHalfASecondOfASlowGroupsWorkAndAllAgainWhenItIsFast() {
+    int most = flood(40);
+    for (int round = 0; round < 5; round++) {
+      flood(40);
+    }
+    assertThat(most).isGreaterThan(240);
+    assertThat(flood(0)).isBetween(19, 26);
+    for (int round = 0; round < 20; round++) {
+      flood(10_000);
+    }
+    assertThat(flood(0)).isEqualTo(most);
+  }
+
+  @Test
+  void aReplayIsNotTakenForSlowness() {
+    int most = fill();
+    nowMs += 5000;
+    inbox.answered(inbox.takeAll(), nowMs - 100);
+    assertThat(fill()).isEqualTo(most);
+  }
+
+  /** Fills the inbox, and answers at this many batches a second; 0 is at once. */
+  private int flood(int perSecond) {
+    int admitted = fill();
+    nowMs += perSecond == 0 ? 0 : 1000L * admitted / perSecond;
+    inbox.answered(inbox.takeAll(), 0);
+    return admitted;
+  }
+
+  private int fill() {
+    int admitted = 0;
+    while (!inbox.post(BATCH).isCompletedExceptionally()) {
+      admitted++;
+    }
+    return admitted;
+  }
+}

@@ -1,0 +1,106 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.Scenario.FRESH_MS;
+import static dev.magpie.server.sim.Scenario.PROMPT_MS;
+import static dev.magpie.server.sim.Scenario.assertCompleteFor;
+import static dev.magpie.server.sim.Scenario.settled;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import java.util.Collections;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Machines that are full or slow: which logs move, and which stay. */
+class OverloadScenariosTest {
+  private static final int SEEDS = 6;
+  private static final String SHOP = "s".repeat(128);
+
+  @RepeatedTest(SEEDS)
+  void fullMachinesBearWithAStruggleButNotForEver(RepetitionInfo repetition) {
+    Simulation world = fullCluster(repetition);
+    Host host = world.hosts.get(0);
+    host.logDelayMs = 1500;
+    long claims = world.metadata.claims();
+    host.slowLogs.lastFor(3500);
+    assertCompleteFor(world, 15_000, 5000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+
+    host.slowLogs.lastFor(20_000);
+    assertCompleteFor(world, 15_000, 8000);
+    assertThat(world.logsServedBy(host)).isZero();
+  }
+
+  @RepeatedTest(SEEDS)
+  void fullMachinesReplaceADeadOneAsQuicklyAsEver(RepetitionInfo repetition) {
+    Simulation world = fullCluster(repetition);
+    world.hosts.get(repetition.getCurrentRepetition() % 3).crash();
+    assertCompleteFor(world, 10_000, 2000);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aSlowNodeGetsNoLogBackUntilItIsFast(RepetitionInfo repetition) {
+    Simulation world = settled(repetition.getCurrentRepetition(), Plan.of(3, 1000, 8000));
+    Host host = world.hosts.get(repetition.getCurrentRepetition() % 3);
+    host.cpuDelayMs = 5;
+    host.slowCpu.lastFor(60_000);
+    host.paused.lastFor(3000);
+    world.scheduler.runFor(4000);
+    long claims = world.metadata.claims();
+    assertCompleteFor(world, 55_000, FRESH_MS);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+    world.await("it has its share again", 15_000, world::isBalanced);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGroupThatCannotKeepUpMovesOnlyToAMachineWithRoom(boolean full) {
+    // No window closes, so nothing but the group's own refusals can tell of its trouble.
+    Simulation world = new Simulation(new Scheduler(1, line -> {}), Plan.of(3, 3_600_000, 8000));
+    world.hosts.forEach(host -> host.busyPerLog = full ? 0.5 : 0.1);
+    world.hosts.forEach(world::start);
+    world.scheduler.runFor(8000);
+    Layout layout = world.plan.layout();
+    String log = Context.groupLog(layout.groupOf(layout.shardOf("api", SHOP)));
+    Host owner = world.ownerOf(log);
+    owner.entryMs = 160;
+    long claims = world.metadata.claims();
+    for (int sequence = 0; sequence < 100 && world.ownerOf(log).equals(owner); sequence++) {
+      BatchId id = new BatchId("api", "flood", sequence);
+      Event event = new Event(world.scheduler.timeOfDayMs(), SHOP, "eu", 1);
+      Batch batch = Batch.of(id, world.model.send(id, Collections.nCopies(1500, event)).events());
+      requireNonNull(owner.core()).ingest().save(batch);
+      world.scheduler.runFor(100);
+    }
+    assertThat(world.metadata.claims() - claims).isEqualTo(full ? 0 : 1);
+  }
+
+  @Test
+  void machinesThatDifferThreefoldAreBalancedInTwoRoundsAndThenStayPut() {
+    Layout layout = new Layout(10_000, 47, 47, 47);
+    ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 60_000);
+    Simulation world = settled(2, new Plan(8, 8, settings, 600_000));
+    world.hosts.forEach(host -> host.busyPerLog = host.index < 2 ? 0.21 : 0.07);
+    assertCompleteFor(world, 26_000, FRESH_MS);
+    assertThat(world.hosts).allMatch(host -> host.busyPerLog * world.logsServedBy(host) < 0.65);
+    long claims = world.metadata.claims();
+    assertCompleteFor(world, 40_000, PROMPT_MS);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  private static Simulation fullCluster(RepetitionInfo repetition) {
+    Simulation world = settled(repetition.getCurrentRepetition(), Plan.of(3, 1000, 8000));
+    world.hosts.forEach(host -> host.busyPerLog = 0.3);
+    world.scheduler.runFor(20_000);
+    return world;
+  }
+}
