@@ -14,7 +14,7 @@ scrape_configs:
     #tls_config: {ca_file: ca.pem}
     #authorization: {credentials_file: read.token}
     static_configs:
-      - targets: ["127.0.0.1:7401", "127.0.0.1:7407", "127.0.0.1:7413"]
+      - targets: ["127.0.0.1:7401", "127.0.0.1:7402", "127.0.0.1:7403"]
         labels: {cluster: main}
 
   # Two or three nodes with the role api, for the answer. It is the same on all of them.
@@ -24,5 +24,5 @@ scrape_configs:
     #tls_config: {ca_file: ca.pem}
     #authorization: {credentials_file: read.token}
     static_configs:
-      - targets: ["127.0.0.1:7401", "127.0.0.1:7407", "127.0.0.1:7413"]
+      - targets: ["127.0.0.1:7401", "127.0.0.1:7402", "127.0.0.1:7403"]
         labels: {cluster: main}

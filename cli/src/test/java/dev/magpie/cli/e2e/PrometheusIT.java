@@ -15,6 +15,7 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.protocol.WindowResult.Merchant;
 import dev.magpie.protocol.WindowResult.Percentile;
 import dev.magpie.server.Context;
+import dev.magpie.server.config.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,15 @@ class PrometheusIT {
     Set<String> alerts = find("(?<=- alert: )\\w+", Prometheus.SHIPPED.resolve("alerts.yml"));
     assertThat(find("(?<=- alertname: )\\w+", tests)).isEqualTo(alerts);
     assertThat(find("(?<=### )Magpie\\w+", Path.of("../docs/operations.md"))).isEqualTo(alerts);
+  }
+
+  @Test
+  void theShippedTargetsAreThoseOfALocalCluster() throws Exception {
+    Set<String> ports =
+        find("(?<=127\\.0\\.0\\.1:)\\d+", Prometheus.SHIPPED.resolve("prometheus.yml"));
+    assertThat(ports)
+        .map(Integer::valueOf)
+        .containsExactly(Ports.DEFAULT, Ports.DEFAULT + 1, Ports.DEFAULT + 2);
   }
 
   @Test
