@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Crowd;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,20 @@ class CrowdScenariosTest {
     assertThat(world.hosts)
         .filteredOn(host -> !lost.contains(host))
         .allMatch(host -> Objects.requireNonNull(host.core()).feed().latest() >= latest);
+  }
+
+  @Test
+  void piecesThatWaitForTheSlowBeatAreSavedThroughATakeover() {
+    Simulation world = settled(11, planOf(Crowd.LARGE + 2, new Layout(2000, 4, 4, 4)));
+    for (int i = 0; i < 16; i++) {
+      world.addSource(20, 0);
+    }
+    assertCompleteFor(world, 2000, PROMPT_MS);
+    Host owner = world.ownerOf(Context.groupLog(0));
+    owner.crash();
+    assertCompleteFor(world, 6000, FRESH_MS);
+    world.start(owner);
+    world.demandRecovery();
   }
 
   @Test
