@@ -75,7 +75,7 @@ public final class ShardRecorder {
       throw new IllegalArgumentException("a latency must be in [0, 2^40): " + latencyMicros);
     }
     counters.add(merchant, offset, length);
-    region.latencies.add(latencyMicros);
+    region.addLatency(latencyMicros);
   }
 
   /**
