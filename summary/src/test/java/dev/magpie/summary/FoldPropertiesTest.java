@@ -13,11 +13,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** For more or other seeds: {@code -Dmagpie.seeds=N -Dmagpie.firstSeed=S}. */
 class FoldPropertiesTest {
   static LongStream seeds() {
-    long first = Long.getLong("magpie.firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("magpie.seeds", 100));
+    return Seeds.usually(100);
   }
 
   @ParameterizedTest

@@ -21,13 +21,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** For more or other seeds: {@code -Dmagpie.seeds=N -Dmagpie.firstSeed=S}. */
 class RangeSummaryTest {
   private static final FoldSettings SETTINGS = FoldSettings.of(2, 2);
 
   static LongStream seeds() {
-    long first = Long.getLong("magpie.firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("magpie.seeds", 30));
+    return Seeds.usually(30);
   }
 
   /** Each window has another hostile stream, so merchants and latencies change abruptly. */

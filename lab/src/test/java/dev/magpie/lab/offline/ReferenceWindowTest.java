@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A whole window of the reference load at default settings. Another seed: -Dmagpie.seed=S. */
+/** A whole window of the reference load at default settings. Another seed: -Dseed=S. */
 @Tag("full-size")
 class ReferenceWindowTest {
   private static final int EVENTS = 30_000_000;
@@ -27,7 +27,7 @@ class ReferenceWindowTest {
 
   @Test
   void countsAreExactPercentilesTightAndShardsSmall() {
-    Traffic traffic = new Traffic(Mix.REFERENCE, Long.getLong("magpie.seed", 2027));
+    Traffic traffic = new Traffic(Mix.REFERENCE, Long.getLong("seed", 2027));
     int[] rows =
         IntStream.range(0, traffic.mix().sources())
             .map(source -> LAYOUT.rowStartOf(traffic.sourceName(source)))

@@ -10,12 +10,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * The accuracy targets, at full size and with the default settings. Other seeds: -Dcounter.seed.
- */
+/** The accuracy targets, at full size and with the default settings. Other seeds: -Dseed. */
 @Tag("full-size")
 class CounterAccuracyTest {
-  private static final long SEED = Long.getLong("counter.seed", 1);
+  private static final long SEED = Long.getLong("seed", 1);
 
   record Outcome(TopKeys top, long hundredth, long widest, int largestLeafBytes) {}
 

@@ -3,6 +3,7 @@ package dev.magpie.summary.counter;
 import static dev.magpie.summary.counter.Fixtures.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.summary.Seeds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Draws a stream, a placement, capacities and a tree from each seed, and checks every node of the
- * tree against exact counts. More: {@code -Dcounter.seeds=20000 -Dcounter.firstSeed=1000}.
+ * tree against exact counts.
  */
 class CounterPropertiesTest {
   /** A summary, the truth about its streams, and the divisor of its worst-case bound. */
@@ -43,8 +44,7 @@ class CounterPropertiesTest {
   }
 
   static LongStream seeds() {
-    long first = Long.getLong("counter.firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("counter.seeds", 400));
+    return Seeds.usually(400);
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package dev.magpie.summary.latency;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.summary.Seeds;
 import dev.magpie.summary.latency.LatencySettings.Parts;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,9 +20,8 @@ class BoundsPropertyTest {
     1, 2, 99, 100, 1_024, 1_025, 4_096, 4_097, 8_193, 140_000
   };
 
-  /** A longer hunt: {@code -Dlatency.seeds=20000}. */
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("latency.seeds", 150));
+    return Seeds.usually(150).mapToInt(Math::toIntExact);
   }
 
   @ParameterizedTest
