@@ -1,19 +1,16 @@
 package dev.magpie.bridge;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.toSet;
 
 import dev.magpie.client.http.ClusterApi;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -43,7 +40,7 @@ public final class KafkaBridge {
   /** What the whole group has committed so far. It does not join the group. */
   public Counts counts() {
     try (Consumer<byte[], byte[]> consumer = newConsumer()) {
-      return countsOf(consumer, settings.topic(), FIRST_PATIENCE);
+      return Membership.countsOf(consumer, settings.topic(), FIRST_PATIENCE);
     } catch (TimeoutException silent) {
       throw new IllegalStateException(
           "no answer from Kafka at " + settings.properties().get("bootstrap.servers"), silent);
@@ -95,20 +92,6 @@ public final class KafkaBridge {
       member.step(false);
     }
     reporter.report(member.counts());
-  }
-
-  static Counts countsOf(Consumer<?, ?> consumer, String topic, Duration patience) {
-    Set<TopicPartition> partitions =
-        consumer.partitionsFor(topic, patience).stream()
-            .map(info -> new TopicPartition(topic, info.partition()))
-            .collect(toSet());
-    if (partitions.isEmpty()) {
-      throw new IllegalArgumentException("Kafka has no topic named " + topic);
-    }
-    return consumer.committed(partitions, patience).values().stream()
-        .filter(Objects::nonNull)
-        .map(committed -> Mark.of(committed).counts())
-        .reduce(Counts.NONE, Counts::plus);
   }
 
   private Consumer<byte[], byte[]> newConsumer() {

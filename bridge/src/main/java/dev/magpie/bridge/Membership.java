@@ -1,6 +1,7 @@
 package dev.magpie.bridge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -96,7 +98,22 @@ final class Membership implements AutoCloseable {
 
   /** What the whole group has committed. */
   Counts counts() {
-    return KafkaBridge.countsOf(consumer, settings.topic(), PATIENCE);
+    return countsOf(consumer, settings.topic(), PATIENCE);
+  }
+
+  /** The consumer need not be a member. */
+  static Counts countsOf(Consumer<?, ?> consumer, String topic, Duration patience) {
+    Set<TopicPartition> partitions =
+        consumer.partitionsFor(topic, patience).stream()
+            .map(info -> new TopicPartition(topic, info.partition()))
+            .collect(toSet());
+    if (partitions.isEmpty()) {
+      throw new IllegalArgumentException("Kafka has no topic named " + topic);
+    }
+    return consumer.committed(partitions, patience).values().stream()
+        .filter(Objects::nonNull)
+        .map(committed -> Mark.of(committed).counts())
+        .reduce(Counts.NONE, Counts::plus);
   }
 
   private void openLanes() {
