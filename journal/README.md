@@ -1,0 +1,92 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+An entry tells of the code of its day. [The documents](../docs) tell of today's.
+
+Read these first:
+
+1. [key-and-groups](key-and-groups.md) and [late-events](late-events.md): which shard and window an event belongs to.
+2. [latency-summary](latency-summary.md) and [shape-policy](shape-policy.md): the bounds and the trees.
+3. [old-disk-storage](old-disk-storage.md): why the storage is not stock BookKeeper.
+4. [takeover](takeover.md), then [standbys](standbys.md): what happens when a machine dies.
+
+† marks an entry that a later one has partly overturned.
+
+## Summaries and trees
+
+| Entry | Question | Decided |
+|---|---|---|
+| [counter-table](counter-table.md) | How are merchants counted in bounded memory? | Space-Saving with 6,144 entries, and small floor cells that absorb floods. |
+| [latency-summary](latency-summary.md) | Which summary bounds a percentile on any data? | None alone: GK and a histogram, intersected. |
+| [gk-or-histogram](gk-or-histogram.md) | Is GK worth its cost beside the histogram? | Yes; the histogram alone is a setting. |
+| [shape-policy](shape-policy.md) † | Which tree for which summary? | `kary:16` for counts, a chain for latency. † [A cluster](trees-on-a-cluster.md) gains far less from it. |
+| [trees-on-a-cluster](trees-on-a-cluster.md) | Does the shape still matter in a cluster's stages? | Little. Flat is as good, and the policy stays for its bound on memory. |
+| [second-round](second-round.md) | What if flat traffic leaves the top 100 uncertain? | Ask the shards again: first for bounds without names, then for a few names. |
+| [rollup](rollup.md) | How is an hour or a day answered? | Keep each window's root, and fold aligned blocks of 8. |
+
+## Events, keys and retries
+
+| Entry | Question | Decided |
+|---|---|---|
+| [key-and-groups](key-and-groups.md) † | What is the key, and what shares a log? | The merchant salted by the source; 16 shards to a log. † A log for each node is [hardly cheaper](logs-and-groups.md). |
+| [spread](spread.md) | Spread 1, 16 or 256? | 16: as cheap as 256, and tighter. |
+| [logs-and-groups](logs-and-groups.md) | A log for each shard, for each node, or 16? | 16: no dearer than 4, and quicker to take over. |
+| [late-events](late-events.md) | Where does a late event go? | Into the oldest open window, and its receipt says so. |
+| [session-quota](session-quota.md) | Can one sender fill the table of sessions? | Not under one name: a source may hold a tenth of what is free. |
+| [otlp-retries](otlp-retries.md) | How is a retried trace export known? | By 80 bits of its hash, for six minutes. |
+| [kafka-bridge](kafka-bridge.md) | How is Kafka fed in exactly once? | Commit a batch's name and offsets first; withdraw it before setting records aside. |
+
+## Storage and metadata
+
+| Entry | Question | Decided |
+|---|---|---|
+| [choice-of-log](choice-of-log.md) | BookKeeper or Kafka? | BookKeeper's bookies, with our own writer. |
+| [old-disk-storage](old-disk-storage.md) | What if a storage node returns with an old disk? | Believe its "no" only for ledgers made since it started. |
+| [old-disk-voters](old-disk-voters.md) | What if a voter does? | An election needs one more promise while a voter is unproven. |
+| [changing-voters](changing-voters.md) | How is a voter replaced? | Seats are fixed, and their holders change. |
+| [metadata-failover](metadata-failover.md) | How soon is ZooKeeper back? | In about a second, after five waits were cut. |
+
+## Failures and placement
+
+| Entry | Question | Decided |
+|---|---|---|
+| [takeover](takeover.md) † | Who takes a log over, and when? | A standby, after 0.6 s of silence that a witness confirms. † It now [replays before it claims](standbys.md). |
+| [standbys](standbys.md) | When does a standby replay? | At 0.3 s of silence, before it has the log. |
+| [late-parts](late-parts.md) | What if an owner is slow but alive? | The publisher asks its standby for the part. |
+| [client-failover](client-failover.md) | When does the client leave a node? | After 600 ms without a receipt, and only once another has greeted. |
+| [weighted-placement](weighted-placement.md) | How are uneven groups placed? | By weights that one node writes, seldom. |
+| [slow-machines](slow-machines.md) | Why did 40 machines carry so little? | The slowest set the limit, so busy machines get a handicap. |
+| [draining](draining.md) | When may a node's disk be erased? | When no manifest lists it, and each heeds the numbered drain. |
+
+## Cost and scale
+
+| Entry | Question | Decided |
+|---|---|---|
+| [baseline](baseline.md) | What did version 0.1 cost? | 4.8 server cores for the reference load. Later runs are held against it. |
+| [sockets](sockets.md) | How do greedy callers and silent peers do no harm? | Charge bytes as they arrive; two links to each node. |
+| [cost](cost.md) † | How are bytes and wake-ups saved? | Zstandard, a 20 ms beat, and sockets in rounds. † Entries are now [by columns](columns.md), on [one slower beat](beat-and-warm-up.md). |
+| [columns](columns.md) † | How is the work for each event cut? | An entry holds its events by field, and each merchant once. † Older data is now [refused](upgrading.md). |
+| [beat-and-warm-up](beat-and-warm-up.md) | And the work for each entry, and of cold code? | One beat for the cluster, and a rehearsal at the start. |
+| [cost-results](cost-results.md) | What did those two give? | A third less server CPU, and a third fewer bytes. |
+| [crowds](crowds.md) | What may a node do among a thousand? | Use trees worked out from the view, and pause longer as the cluster grows. |
+| [wake-ups](wake-ups.md) | Why were a thousand nodes slow? | They woke too often. Beyond 128 members the beat is 50 ms. |
+| [peer](peer.md) | What is a fair rival? | Flink on Kafka with three copies, tuned in its favour. |
+
+## Running it
+
+| Entry | Question | Decided |
+|---|---|---|
+| [security](security.md) † | How are six ports secured? | One TLS hook for all of Netty's, and tokens in a file. † Sessions got [a quota for each source](session-quota.md), not for each token. |
+| [deployment](deployment.md) | How are many machines set up? | From one list, into a folder for each host. |
+| [upgrading](upgrading.md) | What can an upgrade promise? | One format number, checked in three places. No upgrade in place from 0.1. |
+| [monitoring](monitoring.md) | Which node shows the answer to Prometheus? | All do, and the scrape chooses. |
+| [dashboard](dashboard.md) | What is the dashboard made of? | uPlot and plain modules; it marks whatever is partial or stale. |
+
+## Checks and code
+
+| Entry | Question | Decided |
+|---|---|---|
+| [bugs-found](bugs-found.md) | What was broken? | Each bug, with its cause, its fix and its test. |
+| [checking-and-local-clusters](checking-and-local-clusters.md) | How is a full window checked exactly? | Keep every latency in four bytes, and find ranks digit by digit. |
+| [torture](torture.md) | How is a run of billions of events recorded? | As sums of hashes for each session, group and window. |
+| [repeats](repeats.md) | Which repeated code was merged, and which was kept? | Merged within a module; kept where a checker must stand apart. |
