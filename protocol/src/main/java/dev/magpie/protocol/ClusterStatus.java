@@ -26,6 +26,8 @@ public record ClusterStatus(
   /**
    * A member of the cluster.
    *
+   * @param handicap the load that it is taken to have besides its logs, where an average log is 10;
+   *     negative if its machine has more room than others
    * @param cpuMs the CPU time of the node's process so far
    * @param storedBytes what its storage holds on disk
    * @param shortSegments closed log segments of which it should hold a whole copy and does not yet
@@ -38,6 +40,7 @@ public record ClusterStatus(
       List<String> roles,
       boolean up,
       boolean draining,
+      int handicap,
       long cpuMs,
       long storedBytes,
       int shortSegments,

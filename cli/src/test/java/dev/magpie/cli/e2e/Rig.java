@@ -22,6 +22,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -149,8 +150,6 @@ final class Rig implements AutoCloseable {
    * all the copies that it should.
    */
   void awaitWhole() throws Exception {
-    int owners = awake(Role.SHARD).size();
-    long all = layout.groups() + 1L;
     eventually(
         () -> {
           for (LocalNode asked : awake(Role.API)) {
@@ -161,16 +160,29 @@ final class Rig implements AutoCloseable {
             assertThat(status.nodes())
                 .hasSameSizeAs(cluster.nodes())
                 .allMatch(node -> node.up() && node.shortSegments() == 0);
-            for (LocalNode owner : awake(Role.SHARD)) {
-              long logs =
-                  status.groups().stream().filter(group -> owner.id().equals(group.owner())).count()
-                      + (owner.id().equals(status.publisher()) ? 1 : 0);
-              assertThat(logs)
-                  .as("%s", status)
-                  .isBetween(all / owners, (all + owners - 1) / owners);
-            }
+            assertFairShares(status);
           }
         });
+  }
+
+  /**
+   * No log would be better off elsewhere, so without handicaps the shares differ by one at most. On
+   * a busy machine nodes do get handicaps, and keep them.
+   */
+  private void assertFairShares(ClusterStatus status) {
+    List<String> owners = awake(Role.SHARD).stream().map(LocalNode::id).toList();
+    List<String> holders = new ArrayList<>(Collections.singleton(status.publisher()));
+    status.groups().forEach(group -> holders.add(group.owner()));
+    assertThat(holders).isSubsetOf(owners);
+    Map<String, Integer> loads = new HashMap<>();
+    for (ClusterStatus.Node node : status.nodes()) {
+      if (owners.contains(node.id())) {
+        loads.put(
+            node.id(), node.handicap() + Guidance.EVEN * Collections.frequency(holders, node.id()));
+      }
+    }
+    int tooMuch = Collections.min(loads.values()) + Guidance.EVEN * 3 / 2;
+    assertThat(holders).as("%s", status).allMatch(id -> requireNonNull(loads.get(id)) < tooMuch);
   }
 
   /**

@@ -169,6 +169,7 @@ final class StatusSurvey {
             .toList(),
         reports.containsKey(node.id()),
         view.guidance().isDraining(node.id()),
+        view.guidance().handicapOf(node.id()),
         report.cpuMs(),
         report.storedBytes(),
         report.shortSegments(),
