@@ -115,7 +115,11 @@ public final class NettyPeers implements Peers, AutoCloseable {
   @Override
   public <R, Q extends Request<R>> void serve(
       Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
-    services.put(PeerFrames.nameOf(type), new Service<>(type, handler));
+    Service<?, ?> earlier = services.put(PeerFrames.nameOf(type), new Service<>(type, handler));
+    if (earlier != null && earlier.type() != type) {
+      throw new IllegalStateException(
+          type + " and " + earlier.type() + " share a name on the wire");
+    }
   }
 
   @Override

@@ -14,8 +14,10 @@ import dev.magpie.summary.RangeSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -55,6 +57,8 @@ final class Model {
   }
 
   final long firstWindow;
+  // The batches that a sender has asked to withdraw. Only they may have pieces without events.
+  final Set<BatchId> withdrawn = new HashSet<>();
   boolean lackedRoom;
 
   private final Scheduler scheduler;
@@ -276,6 +280,9 @@ final class Model {
   /** Returns the last window that gets an event. */
   private long save(int group, Piece piece, long oldest, long newest) {
     BatchId id = piece.id();
+    if (piece.events().isEmpty() && withdrawn.contains(id)) {
+      return UNSAVED;
+    }
     Sent batch = sent.getOrDefault(id, new Sent(id, List.of(), new long[0]));
     List<Event> expected = new ArrayList<>();
     long lastWindow = UNSAVED;
