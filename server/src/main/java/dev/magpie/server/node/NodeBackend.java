@@ -10,42 +10,28 @@ import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Nodes;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.cluster.Role;
-import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Metadata;
 import dev.magpie.server.metadata.voter.SeatKeeper;
-import dev.magpie.server.metadata.voter.Voter;
 import dev.magpie.server.metrics.Acks;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.net.NettyPeers;
 import dev.magpie.server.otlp.SpanAttributes;
-import dev.magpie.server.placement.Drains;
 import dev.magpie.server.placement.Keeper;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.rollup.Rollups;
-import dev.magpie.server.runtime.Peers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a node does for its clients. Until it has joined, that is only to say what it waits for. */
 final class NodeBackend implements Backend {
   /** The parts that exist once the node has joined. */
   record Joined(Metadata metadata, Storage storage, Core core) {}
-
-  /** Asks whether the node at an address is this one, and healthy. */
-  record Checkup(String node) implements Peers.Request<Finding> {}
-
-  record Finding(boolean sound) {}
-
-  private static final long CHECKUP_MS = 1000;
-  private static final long GIVE_UP_TIMEOUT_S = 20;
 
   private final NodeConfig config;
   private final NettyPeers peers;
@@ -68,14 +54,8 @@ final class NodeBackend implements Backend {
 
   void begin(Joined parts) {
     joined.complete(parts);
-    peers.serve(
-        Checkup.class,
-        checkup ->
-            CompletableFuture.completedFuture(
-                new Finding(
-                    checkup.node().equals(config.id())
-                        && isWell()
-                        && parts.storage().shortSegments() == 0)));
+    GiveUp.serveCheckups(
+        peers, config.id(), () -> isWell() && parts.storage().shortSegments() == 0);
     StatusSurvey.serve(parts.core().context(), () -> report(parts));
   }
 
@@ -175,42 +155,7 @@ final class NodeBackend implements Backend {
 
   @Override
   public CompletableFuture<Void> giveUpOn(String node) {
-    // The voters go first, since writing the node off needs a quorum.
-    return refuseIfSound(node)
-        .thenCompose(unsound -> Voter.overrule(seatKeeper.seating().holders(), peers))
-        .thenCompose(reached -> joined.copy().orTimeout(GIVE_UP_TIMEOUT_S, TimeUnit.SECONDS))
-        .thenCompose(
-            member ->
-                Drains.memberOf(member.metadata().directory().view(), node).has(Role.STORAGE)
-                    ? member.storage().logs().declareLost(node)
-                    : CompletableFuture.completedFuture(null));
-  }
-
-  /** A node that is up with all its data is not what the cluster waits for: the name is a slip. */
-  private CompletableFuture<Void> refuseIfSound(String node) {
-    Joined parts = partsIfJoined();
-    Stream<String> address =
-        parts == null
-            ? seatKeeper.seating().holders().stream()
-                .filter(other -> other.id().equals(node))
-                .map(Endpoint::peerAddress)
-            : Stream.of(Drains.memberOf(parts.metadata().directory().view(), node).peerAddress());
-    return address
-        .findAny()
-        .map(
-            at ->
-                peers
-                    .ask(at, new Checkup(node), CHECKUP_MS)
-                    .handle((its, silence) -> its != null && its.sound()))
-        .orElse(CompletableFuture.completedFuture(false))
-        .thenAccept(
-            sound -> {
-              if (sound) {
-                throw Refusal.conflict(
-                    node
-                        + " is up and healthy, so there is nothing to give up; to take it out, drain it");
-              }
-            });
+    return new GiveUp(peers, seatKeeper.seating(), joined).on(node);
   }
 
   /** A node that is being drained is not, so that load balancers send it nothing more. */
