@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -38,8 +38,9 @@ public final class PortRange implements AutoCloseable {
     throw new IOException("found no " + count + " free ports in a row");
   }
 
+  /** The probe must not listen: a child that another thread starts holds a copy for a moment. */
   static boolean isFree(int port) {
-    try (ServerSocket probe = new ServerSocket()) {
+    try (Socket probe = new Socket()) {
       probe.setReuseAddress(true);
       probe.bind(loopback(port));
       return true;
