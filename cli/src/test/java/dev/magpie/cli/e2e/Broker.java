@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -76,6 +77,12 @@ final class Broker implements AutoCloseable {
    * without them can skip them for good, and then no reader of committed records ever gets past it.
    */
   void crashAndRestart(String topic, int partitions) throws Exception {
+    awaitSettled(topic, partitions);
+    process.destroyForcibly().waitFor();
+    process = java("kafka.Kafka", config);
+  }
+
+  private void awaitSettled(String topic, int partitions) throws Exception {
     for (int i = 0; i < partitions; i++) {
       TopicPartition partition = new TopicPartition(topic, i);
       Eventually.eventually(
@@ -83,15 +90,18 @@ final class Broker implements AutoCloseable {
               assertThat(endOf(partition, IsolationLevel.READ_COMMITTED))
                   .isEqualTo(endOf(partition, IsolationLevel.READ_UNCOMMITTED)));
     }
-    process.destroyForcibly().waitFor();
-    process = java("kafka.Kafka", config);
   }
 
+  /**
+   * Waits until each partition is served. Before that the broker may refuse a producer's first
+   * batch and take its second, after which the first is out of order for good.
+   */
   void createTopic(String name, int partitions, Map<String, String> settings) throws Exception {
     admin
         .createTopics(List.of(new NewTopic(name, partitions, (short) 1).configs(settings)))
         .all()
         .get();
+    awaitSettled(name, partitions);
   }
 
   Producer<String, String> producer(Map<String, Object> settings) {
@@ -117,11 +127,15 @@ final class Broker implements AutoCloseable {
   }
 
   private long endOf(TopicPartition partition, IsolationLevel level) throws Exception {
-    return admin
-        .listOffsets(Map.of(partition, OffsetSpec.latest()), new ListOffsetsOptions(level))
-        .partitionResult(partition)
-        .get()
-        .offset();
+    try {
+      return admin
+          .listOffsets(Map.of(partition, OffsetSpec.latest()), new ListOffsetsOptions(level))
+          .partitionResult(partition)
+          .get()
+          .offset();
+    } catch (ExecutionException notServed) {
+      throw new IOException(notServed);
+    }
   }
 
   private Map<String, Object> with(Map<String, Object> settings) {
