@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.magpie.lab.local.PortRange;
 import dev.magpie.protocol.Json;
 import java.io.File;
 import java.io.IOException;
@@ -31,11 +32,13 @@ import org.openqa.selenium.logging.LogType;
 
 /** Headless Chromium on one node's dashboard. Elements are named by CSS selectors. */
 final class Browser implements AutoCloseable {
+  // Selenium's own choice may be the port of a node that is down.
+  private final PortRange port = PortRange.reserve(1);
   private final ChromeDriver driver;
   private final String home;
   private final List<String> requests = new ArrayList<>();
 
-  Browser(URI node) {
+  Browser(URI node) throws IOException {
     home = node + "/";
     ChromeOptions options =
         new ChromeOptions()
@@ -51,7 +54,11 @@ final class Browser implements AutoCloseable {
     File executable = onPath("chromedriver").orElseThrow();
     driver =
         new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(executable).build(), options);
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(executable)
+                .usingPort(port.first())
+                .build(),
+            options);
     resize(1440, 900);
   }
 
@@ -183,6 +190,8 @@ final class Browser implements AutoCloseable {
 
   @Override
   public void close() {
-    driver.quit();
+    try (port) {
+      driver.quit();
+    }
   }
 }

@@ -4,7 +4,8 @@ import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.DirectoryStream;
+import dev.magpie.lab.local.PortRange;
+import dev.magpie.protocol.Version;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -30,22 +31,18 @@ class ReleaseIT {
 
   @Test
   void theGeneratedFilesStartASecuredClusterThatGivesTrueAnswers() throws Exception {
-    Path archive;
-    try (DirectoryStream<Path> built =
-        Files.newDirectoryStream(Path.of("target"), "magpie-*.tar.gz")) {
-      archive = built.iterator().next().toAbsolutePath();
-    }
+    Path archive = Path.of("target", "magpie-" + Version.NUMBER + ".tar.gz").toAbsolutePath();
     run("tar", "-xzf", archive, "--strip-components=1");
-    // Each host is another loopback address, so that all can use the same ports. Other tests use
-    // higher ones.
+    // Each host is another loopback address, so that all can use the same ports.
     String net =
         "127.%d.%d."
             .formatted(
                 ThreadLocalRandom.current().nextInt(1, 255),
                 ThreadLocalRandom.current().nextInt(255));
     List<Process> nodes = new ArrayList<>();
-    try {
-      int port = ThreadLocalRandom.current().nextInt(8000, 9400);
+    // A node's six ports lie 100 apart.
+    try (PortRange ports = PortRange.reserve(501)) {
+      int port = ports.first();
       Files.writeString(
           dir.resolve("machines.toml"),
           """
