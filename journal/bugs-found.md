@@ -341,3 +341,14 @@ It now picks by the role `ingest`. In `ClusterApiTest` the old choice failed fir
 Found by reading. To tell 410 from 404, the API guessed that a history of under 29 days had lost nothing. With a shorter
 `results_retention`, an expired window got 404, "before this cluster's first", and the message named a wrong first window.
 It now compares with the real one. `ResultsTest.aResultExpiresUnderAShortRetentionToo` failed first.
+
+## After a slow link, five logs stayed on two copies
+
+Found by running the documents' example `./magpie torture --seed 7` on a busy machine. The link was well again, and no answer
+was wrong, but `status` said "moving back to 3 copies" for the 90 s that the run allows. The nodes' logs were lost.
+
+- **Cause, most likely:** a node waited for answers on a connection that was open but brought none. In 95 more such faults, of
+  14 s at most, a storage node "did not answer" for up to 29 s. That fits TCP backing off at the bookie's end after heavy loss. Our end has a
+  timeout, but only for bytes that are not acknowledged, and nothing else ever hung up. The full 90 s were not seen again.
+- **Fix:** a probe that gets no answer in 4 s closes the connection.
+- **Test:** `LogWritingTest.leavesAConnectionThatStaysOpenButBringsNoAnswers`, which failed first.

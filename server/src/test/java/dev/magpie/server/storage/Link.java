@@ -17,6 +17,7 @@ final class Link implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Set<Socket> doomed = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> stalled = ConcurrentHashMap.newKeySet();
   private volatile int port;
   private volatile CompletableFuture<Void> flowing = completedFuture(null);
 
@@ -36,6 +37,11 @@ final class Link implements AutoCloseable {
   /** As after a power cut at the far end: each present connection breaks when it is next used. */
   void breakOnNextUse() {
     doomed.addAll(sockets);
+  }
+
+  /** Each present connection goes on taking bytes, and delivers none. New ones work. */
+  void stall() {
+    stalled.addAll(sockets);
   }
 
   boolean isInUse() {
@@ -85,7 +91,9 @@ final class Link implements AutoCloseable {
       to.setTcpNoDelay(true);
       for (int n; (n = from.getInputStream().read(buffer)) > 0 && !doomed.remove(from); ) {
         flowing.join();
-        to.getOutputStream().write(buffer, 0, n);
+        if (!stalled.contains(from)) {
+          to.getOutputStream().write(buffer, 0, n);
+        }
       }
     } catch (IOException e) {
       // One end has gone, and the other follows.

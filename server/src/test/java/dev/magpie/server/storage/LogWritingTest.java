@@ -209,6 +209,19 @@ class LogWritingTest extends StorageFixture {
   }
 
   @Test
+  void leavesAConnectionThatStaysOpenButBringsNoAnswers() throws Exception {
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    LogWriter writer = writeToThree(client, 1);
+    client.to("c").stall();
+    await(() -> writer.copies() == 2);
+    written.append(writer, 100);
+
+    await(() -> writer.copies() == 3);
+    written.check(client.store, 0);
+  }
+
+  @Test
   void survivesARollingRestartAndThenAFailure() throws Exception {
     cluster.start("a", "b", "c");
     Client client = cluster.client();

@@ -166,6 +166,23 @@ public final class Bookies implements AutoCloseable {
     return answer.completeOnTimeout(new Answer(Knows.NO_ANSWER, null), TIMEOUT_SECONDS, SECONDS);
   }
 
+  /**
+   * Reads an entry that the bookie makes up at once, and hangs up if the time runs out. After heavy
+   * loss the bookie's end of a connection can put off sending for minutes. It still acknowledges
+   * what we send, so the socket's own timeout never ends it.
+   */
+  CompletableFuture<Answer> probe(String node, long ledger) {
+    long began = System.nanoTime();
+    return fenceAndRead(node, ledger, 0)
+        .whenComplete(
+            (answer, never) -> {
+              if (answer.entry() == null
+                  && Futures.millisSince(began) >= SECONDS.toMillis(TIMEOUT_SECONDS)) {
+                hangUp(node);
+              }
+            });
+  }
+
   /** As many intact entries of {@code [from, to)} as the bookie gives in a row, maybe none. */
   public CompletableFuture<List<LedgerEntry>> read(String node, long ledger, long from, long to) {
     CompletableFuture<List<LedgerEntry>> entries = new CompletableFuture<>();

@@ -126,7 +126,7 @@ public final class OwnFleet implements Fleet {
   @Override
   public CompletableFuture<Report> probe(String node) {
     return bookies
-        .fenceAndRead(node, REPORT_LEDGER, 0)
+        .probe(node, REPORT_LEDGER)
         .thenCompose(
             answer ->
                 answer.entry() == null
