@@ -42,7 +42,8 @@ final class Handicaps {
   private static final int IDLE_ROUNDS = 360;
 
   /** A cost is the share of the machine that a unit of weight takes; it lies between these two. */
-  private record Share(String node, double leastCost, double mostCost, Queue<Integer> logs) {
+  private record Share(
+      String node, double seenBusy, double leastCost, double mostCost, Queue<Integer> logs) {
     int weight() {
       return logs.stream().mapToInt(log -> log).sum();
     }
@@ -111,7 +112,7 @@ final class Handicaps {
             double least = now >= URGENT ? cost : Math.min(cost, lastCosts.getOrDefault(node, 0.0));
             // A machine that has stood still looks idle, so one round never makes it a taker.
             double most = Math.max(cost, lastCosts.getOrDefault(node, 1.0));
-            shares.add(new Share(node, least, most, logs));
+            shares.add(new Share(node, now, least, most, logs));
           }
         });
     lastCosts = costs;
@@ -132,9 +133,12 @@ final class Handicaps {
     Share taker =
         shares.stream()
             .filter(share -> share.weight() + log <= mostWeight)
+            // Nodes that share a machine are equally busy, whatever they own.
+            .filter(share -> share.seenBusy() <= giver.seenBusy() - LEAST_GAIN)
             .min(Comparator.comparingDouble(share -> share.busyWith(log)))
-            .orElse(giver);
-    return taker.busyWith(log) <= giver.busy() - LEAST_GAIN
+            .orElse(null);
+    return taker != null
+        && taker.busyWith(log) <= giver.busy() - LEAST_GAIN
         && taker.logs().add(giver.logs().remove());
   }
 }

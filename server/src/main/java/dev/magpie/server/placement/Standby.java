@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * machine that dies gives no such warning, and is given up as quickly as ever.
  *
  * <p>An owner that still answers may just have too much to do. A full machine would do no better,
- * so it leaves such a log alone, and is slow to step in for any other cause but silence.
+ * so it leaves such a log alone, and is slow to step in while several owners struggle.
  */
 final class Standby {
   /** Asks a node about its logs. A standby that is in no state to take one gives its id. */
@@ -97,6 +97,7 @@ final class Standby {
     long silenceWitnessedMs = Long.MIN_VALUE;
     List<String> unfit = List.of();
     boolean full;
+    long struggledMs = Long.MIN_VALUE / 2;
   }
 
   private static final class Ward {
@@ -181,7 +182,7 @@ final class Standby {
         context.logs().expectReads(log, ward.mark);
         duties.catchUp(log, ward.mark);
       }
-      String why = whyClaim(ward, owner, fit, placement);
+      String why = whyClaim(log, ward, owner, fit, placement);
       if (why != null) {
         abandoned.put(log, why);
         if (!ward.claimed) {
@@ -271,7 +272,7 @@ final class Standby {
 
   /** Whether to take on work of an owner that answers, which has been called for since then. */
   private boolean isWilling(long sinceMs) {
-    return !room.isFull() || watchedMs - Math.max(sinceMs, claimedMs) > RELUCTANCE_MS;
+    return !room.isFull() || watchedMs - sinceMs > RELUCTANCE_MS;
   }
 
   private boolean isCalm() {
@@ -279,7 +280,8 @@ final class Standby {
   }
 
   /** Null if the log should stay where it is. */
-  private @Nullable String whyClaim(Ward ward, Member owner, boolean fit, Placement placement) {
+  private @Nullable String whyClaim(
+      String log, Ward ward, Member owner, boolean fit, Placement placement) {
     Watch watch = watchOf(owner);
     boolean keepsItsTurn = fit || watch.unfit.contains(context.self());
     long turnMs = PATIENCE_MS * (keepsItsTurn ? ward.rank : ward.rank + 1);
@@ -294,14 +296,20 @@ final class Standby {
     if (!fit || !isCalm()) {
       return null;
     }
-    if (failsToSeal(ward) && isWilling(ward.undemandedMs + RELUCTANCE_MS)) {
+    if (failsToSeal(ward) && isWilling(Math.max(ward.undemandedMs + RELUCTANCE_MS, claimedMs))) {
       return "it does not seal";
     }
     if (!hasTurn || !answers) {
       return null;
     }
     long dueMs = ward.attendedMs + 2 * PATIENCE_MS + turnMs;
-    if (watchedMs > dueMs && isWilling(dueMs)) {
+    // Trouble that no other owner shares is no general overload, and is mended at once.
+    boolean alone =
+        owners.values().stream()
+            .noneMatch(
+                other -> !other.equals(watch) && watchedMs - other.struggledMs < RELUCTANCE_MS);
+    boolean costsNoReplay = log.equals(Context.RESULTS_LOG);
+    if (watchedMs > dueMs && (alone || costsNoReplay || isWilling(Math.max(dueMs, claimedMs)))) {
       return "it is stuck";
     }
     return watchedMs - ward.keptUpMs > PATIENCE_MS + turnMs && !room.isFull()
@@ -380,6 +388,9 @@ final class Standby {
     watch.heardMs = watchedMs;
     watch.unfit = pulse.unfit();
     watch.full = pulse.full();
+    if (pulse.logs().stream().anyMatch(state -> state.stuck() || state.surplus())) {
+      watch.struggledMs = watchedMs;
+    }
     for (LogState state : pulse.logs()) {
       Ward ward = wards.get(state.log());
       // An owner that was deposed may not know it yet.

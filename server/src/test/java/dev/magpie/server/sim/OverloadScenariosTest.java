@@ -14,6 +14,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -26,18 +27,30 @@ class OverloadScenariosTest {
   private static final String SHOP = "s".repeat(128);
 
   @RepeatedTest(SEEDS)
-  void fullMachinesBearWithAStruggleButNotForEver(RepetitionInfo repetition) {
+  void aFullMachineBearsWithAGeneralStruggleButNotForEver(RepetitionInfo repetition) {
     Simulation world = fullCluster(repetition);
-    Host host = world.hosts.get(0);
-    host.logDelayMs = 1500;
+    List<Host> struggling = world.hosts.subList(0, 2);
+    struggling.forEach(host -> host.logDelayMs = 1500);
     long claims = world.metadata.claims();
-    host.slowLogs.lastFor(3500);
-    assertCompleteFor(world, 15_000, 5000);
+    struggling.forEach(host -> host.slowLogs.lastFor(3500));
+    assertCompleteFor(world, 15_000, 6000);
     assertThat(world.metadata.claims()).isEqualTo(claims);
 
+    struggling.forEach(host -> host.slowLogs.lastFor(20_000));
+    world.scheduler.runFor(10_000);
+    assertThat(world.metadata.claims()).isGreaterThan(claims);
+  }
+
+  @RepeatedTest(SEEDS)
+  void fullMachinesRelieveALoneStrugglerOfAllItsGroupsAtOnce(RepetitionInfo repetition) {
+    Simulation world = fullCluster(repetition);
+    Host host = world.hosts.get(repetition.getCurrentRepetition() % 3);
+    host.logDelayMs = 1500;
     host.slowLogs.lastFor(20_000);
-    assertCompleteFor(world, 15_000, 8000);
-    assertThat(world.logsServedBy(host)).isZero();
+    world.scheduler.runFor(4500);
+    assertThat(Context.logsOf(world.plan.layout()))
+        .filteredOn(log -> !log.equals(Context.RESULTS_LOG))
+        .noneMatch(log -> world.ownerOf(log).equals(host));
   }
 
   @RepeatedTest(SEEDS)
