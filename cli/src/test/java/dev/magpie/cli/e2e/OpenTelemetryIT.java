@@ -143,14 +143,15 @@ class OpenTelemetryIT {
 
   private static Service javaSdk(OtlpHttpSpanExporterBuilder settings) {
     return (url, source, exports) -> {
-      OtlpHttpSpanExporter exporter = settings.setEndpoint(url).setTimeout(PATIENCE).build();
-      try (SdkTracerProvider provider =
-          SdkTracerProvider.builder()
-              .setResource(Resource.builder().put("service.instance.id", source).build())
-              .addSpanProcessor(
-                  BatchSpanProcessor.builder(exporter).setExporterTimeout(PATIENCE).build())
-              .build()) {
-        for (List<Event> events : exports) {
+      // A provider for each: a flush that closely follows another may return without exporting.
+      for (List<Event> events : exports) {
+        OtlpHttpSpanExporter exporter = settings.setEndpoint(url).setTimeout(PATIENCE).build();
+        try (SdkTracerProvider provider =
+            SdkTracerProvider.builder()
+                .setResource(Resource.builder().put("service.instance.id", source).build())
+                .addSpanProcessor(
+                    BatchSpanProcessor.builder(exporter).setExporterTimeout(PATIENCE).build())
+                .build()) {
           events.forEach(event -> trace(provider.get("checkout"), event));
           assertThat(provider.forceFlush().join(PATIENCE.toMillis(), MILLISECONDS).isSuccess())
               .isTrue();
