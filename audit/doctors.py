@@ -3,8 +3,9 @@
 import json
 import re
 
-from judges import JUDGES, answers, receipted, refused
+from judges import JUDGES, answers, receipted, refused, verdicts
 from views import included
+from withdrawals import verdict_on
 
 
 def with_result(record, change, wanted=lambda r: len(r["top_merchants"]) == 100):
@@ -126,6 +127,33 @@ def java_row(record):
     return next(row for row in record["replay"] if row[1].startswith("java-"))
 
 
+def withdrawn(record, saved):
+    """A batch of which the withdrawal lists something, or nothing."""
+    return next(b for b in record["withdrawn"] if verdict_on(b)[0] and bool(verdict_on(b)[1]) == saved)
+
+
+def after_withdrawal(key, body):
+    def doctor(record):
+        batch = withdrawn(record, False)
+        return {"withdrawn": [{**batch, key: [*batch[key], {"status": 200, "body": body}]}]}
+    return doctor
+
+
+def hoarded(record, change):
+    next(b for b in record["batches"] if b["kind"] == "hoard")
+    return {"batches": [change(b) if b["kind"] == "hoard" else b for b in record["batches"]]}
+
+
+def once_turned_away(record):
+    batch = next(b for b in record["batches"] if b["id"][0] == "glutton" and answers(b, 429))
+    event, window = receipted(record, batch)[0]
+    return (*event, 0, window)
+
+
+def dead_letter(record):
+    return next(iter(record["kafka"]["dead"] if record["kafka"] else ()))
+
+
 # Each gives the parts of the record to replace, or raises StopIteration if the run has nothing to doctor.
 DOCTORS = [
     ("saved", "one event is lost", lambda r: {"replay": without(r["replay"], good_row(r))}),
@@ -208,6 +236,15 @@ DOCTORS = [
     ("kafka", "a record is doubled", lambda r: {"replay": [*r["replay"], kafka_row(r)]}),
     ("kafka", "a record is lost", lambda r: {"replay": without(r["replay"], kafka_row(r))}),
     ("kafka", "a bad record goes uncounted", lambda r: {"kafka": kafka_row(r) and {**r["kafka"], "bad": r["kafka"]["bad"] + 1}}),
+    ("kafka", "a record is set aside and saved", lambda r: {"replay": [*r["replay"], (*dead_letter(r), 0, 0)]}),
+    ("withdrawal-true", "an unlisted event is saved", lambda r: {"replay": [*r["replay"], (*withdrawn(r, False)["events"][0], 0, 0)]}),
+    ("withdrawal-true", "a listed event is lost", lambda r: {
+        "replay": [row for lost in [withdrawn(r, True)["events"]] for row in r["replay"] if row[:5] not in lost]}),
+    ("withdrawal-final", "the answer changes", after_withdrawal("withdrawals", b'{"saved":[0]}')),
+    ("withdrawal-final", "a later try gets a receipt", after_withdrawal("attempts", b"")),
+    ("quota", "there is none", lambda r: hoarded(r, lambda b: {**b, "attempts": [{"status": 200}]})),
+    ("quota", "a known session is shut out", lambda r: hoarded(r, lambda b: {**b, "kind": "hoard" if answers(b, 200) else "valid"})),
+    ("overloaded", "the try that got 429 is saved too", lambda r: {"replay": [*r["replay"], once_turned_away(r)]}),
     ("guarded", "a revoked token works", lambda r: {"intrusions": [("", "GET", "/v1/status", "revoked", 200)]}),
     ("guarded", "a stranger is kept", lambda r: {"knocks": {"doctored": "kept"}}),
     ("fold", "a wrong total", lambda r: {"fold": [{**next(iter(r["fold"])), "events": -1}, *r["fold"][1:]]}),
@@ -228,3 +265,14 @@ def try_doctors(record):
             before[name] = set(JUDGES[name](record))
         caught[f"{name}: {lie}"] = any(case and case not in before[name] for case in JUDGES[name](doctored))
     return caught
+
+
+def judge_only(names, record):
+    """Prints those judges' verdicts, and gives whether all is well."""
+    for name in set(JUDGES) - set(names):
+        del JUDGES[name]
+    found, lies = verdicts(record), try_doctors(record)
+    for name, verdict in found.items():
+        print(name, json.dumps(verdict))
+    print(sum(lies.values()), "of", len(lies), "lies caught")
+    return all(lies.values()) and not any(v["wrong"] for v in found.values())

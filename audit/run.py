@@ -19,6 +19,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import changes  # noqa: F401 (it adds faults)
+import pressure
 import traffic
 from cluster import FAULTS, MAGPIE, PATIENCE, Cluster, Stuck
 from doctors import DOCTORS, try_doctors
@@ -26,19 +27,20 @@ from judges import JUDGES, answers, verdicts
 from topic import Topic, find_jars
 from views import RANGES
 from wire import TOKENS, call, free_ports, knock
+from withdrawals import verdict_on, withdrawer
 
 HERE = Path(__file__).resolve().parent
 RUNS = {
     "a": dict(nodes=3, spread=16, window_ms=1000, partial_after="1s", client=True, faults=
-              "kill-publisher pause-all-but-one flap wiped last-copy-old damaged rotten crash-all-old cut-publisher cut-one-link twin"),
+              "kill-publisher pause-all-but-one flap wiped last-copy-old damaged rotten crash-all-old cut-publisher cut-one-link twin overload"),
     "b": dict(nodes=5, spread=256, window_ms=2000, partial_after="1500ms", client=True, faults=
               "kill-two pause-two pause-publisher cascade clean-stop damaged last-copy-wiped crash-all-old cut-minority clock-slow"),
     "c": dict(nodes=3, spread=1, window_ms=2000, partial_after="never", client=False, faults=
-              "kill kill-two pause-publisher stop-all crash-all-wiped crash-all-damaged ancient last-copy-rotten cut-outgoing add-node clock-fast-crash-all"),
+              "kill kill-two pause-publisher stop-all crash-all-wiped crash-all-damaged ancient last-copy-rotten cut-outgoing add-node clock-fast-crash-all hoard"),
     "d": dict(nodes=5, spread=1, window_ms=1000, partial_after="3s", client=True, faults=
               "kill-two pause-all-but-one flap wiped old rotten last-copy-old crash-all cut-publisher clock-fast"),
     "e": dict(nodes=5, spread=16, window_ms=1000, partial_after="1s", client=True, faults=
-              "drain-two replace-paused-voter twin twin-in-pause at-close kill-two crash-all-old cut-publisher"),
+              "drain-two replace-paused-voter twin twin-in-pause at-close kill-two crash-all-old cut-publisher overload"),
     "f": dict(nodes=4, spread=256, window_ms=2000, partial_after="2s", client=False, faults=
               "drain-one replace-voter replace-dead-voter-crash-all twin-in-pause at-close pause-two last-copy-old clock-weeks-slow"),
 }
@@ -102,6 +104,8 @@ def exercise(cluster, load, topic, record, folder, faults):
         if topic:
             topic.start()
         load.start()
+        for index in range(3):
+            load.spawn(load.senders, lambda rng, i: withdrawer(rng, load, f"withdrawer-{i}"), index)
         for name in faults:
             cluster.wait(1, 3)
             fault = {"name": name, "steps": [], "stuck": None}
@@ -173,14 +177,18 @@ def collect(cluster, load, record, folder):
 def figures(record):
     results = [json.loads(body) for body in record["results"].values()]
     statuses = Counter(a["status"] for b in record["batches"] for a in b["attempts"])
+    saved = Counter(bool(listed := verdict_on(b)[1] or []) + (len(listed) == len(b["events"])) for b in record["withdrawn"])
     return {
         "batches sent over HTTP": len(record["batches"]),
         "answers to them (0 is none)": ", ".join(f"{s}: {n}" for s, n in sorted(statuses.items())),
         "batches with several receipts": sum(len(answers(b, 200)) > 1 for b in record["batches"]),
+        "reasons for 429": "; ".join(f"{why}: {n}" for why, n in pressure.reasons(record).most_common()),
+        "withdrawn with none, some and all saved": ", ".join(str(saved[key]) for key in (0, 1, 2)),
         "events in the replay": len(record["replay"]),
         "of them from the Java client": sum(row[1].startswith("java-") for row in record["replay"]),
         "OTLP exports, and those with several 200s": f'{len(record["exports"])}, {sum(len(answers(e, 200)) > 1 for e in record["exports"])}',
-        "Kafka records, and blows to bridges": f'{len(t["committed"])}, {t["blows"]}' if (t := record["kafka"]) else "",
+        "Kafka records, those of a refused region, and blows to bridges":
+            f'{len(t["committed"])}, {len(set(t["dead"]))}, {t["blows"]}' if (t := record["kafka"]) else "",
         "answers for ranges": sum(r["kind"] in RANGES and r["status"] == 200 for r in record["reads"]),
         "reads": len(record["reads"]) + sum(map(len, record["streams"])),
         "results": len(results),
@@ -196,14 +204,14 @@ def one_run(name, seed, folder, own_network, only_faults):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     plan, rng = RUNS[name], random.Random(f"{seed} {name}")
     record = {**plan, "faults": [], "batches": [], "reads": [], "streams": [], "alone": [], "replays": [], "fold": [],
-              "regions": {}, "surface": {}, "exports": [], "intrusions": [], "knocks": {}, "kafka": None,
+              "regions": {}, "surface": {}, "exports": [], "intrusions": [], "knocks": {}, "kafka": None, "withdrawn": [],
               "unfinished": None, "region_limit": traffic.REGION_LIMIT}
     if plan["client"]:
         record["client"] = {"events": traffic.client_file(folder / "client.csv", rng, CLIENT_SECONDS, CLIENT_RATE)}
     cluster = Cluster(folder / "cluster", rng, record, own_network)
     faults = list(filter(cluster.can, (only_faults or plan["faults"]).split()))
     rng.shuffle(faults)
-    load = traffic.Traffic(cluster, record, f"{seed} {name}")
+    cluster.load = load = traffic.Traffic(cluster, record, f"{seed} {name}")
     topic = Topic(cluster, load, folder) if name in KAFKA else None
     try:
         cluster.found(*map(str, ["--nodes", plan["nodes"], "--base-port", free_ports(40), "--spread", plan["spread"],

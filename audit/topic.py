@@ -1,6 +1,7 @@
 """A real Kafka topic, fed in transactions and read by two bridges that are killed and paused. And its judge."""
 
 import json
+import re
 import signal
 import subprocess
 from collections import Counter
@@ -8,7 +9,7 @@ from pathlib import Path
 
 from cluster import MAGPIE
 from judges import judge, unless
-from traffic import FIELDS, draw, now_ms
+from traffic import FICKLE, FIELDS, draw, now_ms
 from wire import free_ports
 
 HERE = Path(__file__).resolve().parent / "kafka"
@@ -36,7 +37,7 @@ def find_jars(root):
 class Topic:
     def __init__(self, cluster, load, folder):
         self.cluster, self.load, self.folder, self.processes = cluster, load, folder, []
-        self.record = cluster.record["kafka"] = {"committed": [], "bad": 0, "exits": [], "blows": 0, "counts": None}
+        self.record = cluster.record["kafka"] = {"committed": [], "bad": 0, "exits": [], "blows": 0, "counts": None, "dead": []}
         self.log = open(folder / "kafka.log", "a")
 
     def run(self, *command, **options):
@@ -63,6 +64,8 @@ class Topic:
         while not self.load.quiet.wait(0.1):
             events = [draw(rng, now_ms(), f"kafka:requests:{rng.randrange(4)}") for _ in range(rng.choice([1, 10, 60]))]
             events += events[:rng.choice([0, 2])]
+            if self.load.fickle.is_set() and rng.random() < 0.3:
+                events += [(*event[:3], FICKLE, rng.getrandbits(40)) for event in events[:3]]
             bad = rng.sample(["0 {", "1 []", '2 {"time_ms": 1}', "3 "], rng.choice([0, 0, 0, 2]))
             lines = [f"{e[1][-1]} {json.dumps(dict(zip(FIELDS, (e[0], *e[2:]))))}" for e in events] + bad
             self.transact(rng.sample(lines, len(lines)), end := rng.choice(["commit"] * 5 + ["abort"]))
@@ -74,7 +77,7 @@ class Topic:
         """A long pause outlasts the bridge's session, so it wakes up replaced."""
         def launch():
             return self.run(*self.bridge, "--url", ",".join(n["url"] for n in self.cluster.nodes.values()),
-                            "--token-file", self.cluster.dir / "secrets/ingest.token")
+                            "--token-file", self.cluster.dir / "secrets/ingest.token", "--dead-letter-topic", "dead")
 
         bridges = [launch(), launch()]
         while not self.load.quiet.wait(rng.uniform(6, 14)):
@@ -94,6 +97,12 @@ class Topic:
             self.record["counts"] = json.loads(lines[-1]) if lines else {}
             return sum(self.record["counts"].values()) >= len(self.record["committed"]) + self.record["bad"]
         self.cluster.until(done, "the bridges to catch up")
+        print("dead", file=self.feed.stdin, flush=True)
+        for line in iter(self.feed.stdout.readline, "dead\n"):
+            partition, value = re.fullmatch(r"requests-(\d)@\d+ (.*)\n", line).groups()
+            if '"merchant"' in value:
+                time_ms, *rest = map(json.loads(value).get, FIELDS)
+                self.record["dead"].append((time_ms, f"kafka:requests:{partition}", *rest))
 
     def close(self):
         for process in self.processes:
@@ -102,10 +111,12 @@ class Topic:
 
 @judge
 def kafka(record):
-    """Each committed record is saved exactly once and no aborted one at all. The bridges' counts are exact, and none exits."""
+    """Each committed record is saved once or set aside for its region, never both, and no aborted one. The bridges' counts are exact, and none exits."""
     if topic := record["kafka"]:
         sent, found = Counter(topic["committed"]), Counter(row[:5] for row in record["replay"] if row[1].startswith("kafka:"))
-        for event in sent | found:
-            yield unless(sent[event] == found[event], "committed, and saved", event, sent[event], found[event])
-        due = {"saved": len(topic["committed"]), "set_aside": topic["bad"], "skipped_in_doubt": 0}
+        dead = Counter(set(topic["dead"]))  # A copy can be there twice.
+        for event in sent | found | dead:
+            yield unless(sent[event] == found[event] + dead[event] and (event[3] == FICKLE or not dead[event]),
+                         "committed, saved, and set aside", event, sent[event], found[event], dead[event])
+        due = {"saved": len(topic["committed"]) - len(dead), "set_aside": topic["bad"] + len(dead), "skipped_in_doubt": 0}
         yield unless(topic["counts"] == due and not topic["exits"], "wrong counts, or an exit", topic["counts"], due, topic["exits"])

@@ -20,12 +20,13 @@ AWKWARD = ["a,b", 'say "hi"', "two\nlines", "cr\rlf\r\n", " padded ", "\\", "é"
            "=1+1", "null", "0", "Aa", "BB", "%2F..", "data: x\n\nid: 1", '"BROKEN OFF: no']
 REGIONS = ["eu-west-1", "us-east-1", "constant", "extremes", "two-humps", "rising", "rare", 'ré,"gi\non', "r" * 128]
 REGION_LIMIT = len(REGIONS) + 12
+FICKLE = "fickle"  # A region that is allowed and retired by turns.
 FIELDS = ("time_ms", "merchant", "region", "latency_us")
 BAD_EVENTS = [("latency_us", v) for v in (-1, 2**40, 2**64 + 5, "7", 7.0, None, True)] + [
     ("time_ms", v) for v in (2**53, -(2**53), 1.5, "now")] + [
     (f, v) for f in ("merchant", "region") for v in ("", "x" * 129, "é" * 65, "\ud800", 7, None)]
 BAD_HEADS = [("sequence", -1), ("sequence", 2**62), ("sequence", "1"), ("session", ""), ("source", "s" * 129)]
-GUARDED = [("POST", "/v1/events", "ingest")] * 4 + [("POST", "/v1/traces", "ingest")] + [
+GUARDED = [("POST", "/v1/events", "ingest")] * 4 + [("POST", "/v1/traces", "ingest"), ("POST", "/v1/withdrawals", "ingest")] + [
     ("GET", path, "read") for path in ("/v1/windows/latest", "/v1/status", "/metrics", "/v1/stream", "/v1/merchants/hot",
                                        "/v1/replay?from=0&to=0", "/v1/rollup?from=0&to=0", "/-/ready/../../v1/status")] + [
     ("PUT", "/v1/nodes/n1/drain", "admin"), ("DELETE", "/v1/nodes/n1", "admin"), ("POST", "/v1/nodes/n1/give-up", "admin"),
@@ -82,6 +83,7 @@ class Traffic:
     def __init__(self, cluster, record, seed):
         self.cluster, self.record, self.seed = cluster, record, seed
         self.quiet, self.over = threading.Event(), threading.Event()  # No new batches; no more requests.
+        self.fickle = threading.Event()  # That region may be used.
         self.senders, self.readers, self.watched, self.saved = [], [], set(), []
         self.newest, self.bodies, self.questions = None, {}, []
 
@@ -96,7 +98,8 @@ class Traffic:
         names += [(f"api-{i // 2}", f"s{i}") for i in range(11)]
         for (source, session), skew in zip(names, itertools.cycle([0, 0, -3000, 0, 3000, 0, -3_600_000, 86_400_000])):
             self.spawn(self.senders, self.sender, source, session, skew)
-        for work in (self.repeater, self.vandal, self.region_maker, self.ties, self.leaper, self.walker, self.tearer, self.timed):
+        for work in (self.repeater, self.vandal, self.region_maker, self.ties, self.leaper, self.walker, self.tearer, self.timed,
+                     self.registrar):
             self.spawn(self.senders, work)
         if TOKENS:
             self.spawn(self.senders, self.intruder)
@@ -120,13 +123,13 @@ class Traffic:
         self.record["batches"].append(batch)
         return batch
 
-    def post(self, rng, batch, body=None, headers=None, timeout=None):
+    def post(self, rng, batch, body=None, headers=None, timeout=None, spare=None):
         url, headers = rng.choice(self.cluster.urls()), dict(headers or {})
         body = body or json.dumps(document(*batch["id"], batch["events"]), ensure_ascii=rng.random() < 0.5).encode()
         if rng.random() < 0.2:
             body, headers["Content-Encoding"] = gzip.compress(body, 1), "gzip"
         began = time.time()
-        status, answer, got = call(url, "POST", "/v1/events", body, headers, timeout or rng.choice([0.3, 2, 2, 8]))
+        status, answer, got = call(url, "POST", "/v1/events", body, headers, timeout or rng.choice([0.3, 2, 2, 8]), spare=spare)
         batch["attempts"].append({"url": url, "began": began, "ended": time.time(), "status": status,
                                   "body": answer, "retry_after": got.get("retry-after")})
         return status
@@ -244,6 +247,24 @@ class Traffic:
             events = [draw(rng, now_ms(), "explorer") for _ in range(30)]
             events.append((now_ms(), "explorer", "hot", f"new-{sequence}", 5))
             self.deliver(rng, self.batch("explorer", "s", sequence, events, "new-region"))
+
+    def registrar(self, rng):
+        """Once the list is full, it gets one more region and loses it, by turns. It ends with that region."""
+        def put(regions):
+            return call(rng.choice(self.cluster.urls()), "PUT", "/v1/regions", json.dumps({"regions": regions, "limit": len(regions)}))[0]
+
+        full = []
+        while len(full) < REGION_LIMIT:
+            if self.quiet.wait(1):
+                return
+            full = json.loads(call(rng.choice(self.cluster.urls()), "GET", "/v1/regions")[1] or "{}").get("regions", [])
+        self.record["region_limit"] += 1
+        self.fickle.set()
+        for regions in itertools.cycle([[*full, FICKLE], full]):
+            put(regions)
+            if self.quiet.wait(rng.choice([0.03, 0.1, 1])):
+                break
+        self.cluster.until(lambda: put([*full, FICKLE]) == 200, "the last list of regions")
 
     def vandal(self, rng):
         """Good events with one flaw among them. None may be saved."""

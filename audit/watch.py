@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Reads a cluster that something else loads and harms, and judges what it saw. It sends no events. See README.md."""
+"""Reads a cluster that something else loads and harms, and judges what it saw. It gets no event saved. See README.md."""
 
 import argparse
 import csv
@@ -17,13 +17,14 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import views
-from doctors import try_doctors
-from judges import JUDGES, all_cases, unless, verdicts
+from doctors import judge_only
+from judges import all_cases, sightings, unless
 from traffic import Traffic
 from wire import bearer, call, connect, use_secrets
+from withdrawals import withdrawer
 
 WITHOUT_REPLAY = ["errors", "labelled", "patient", "shapes", "immutable", "in-order", "never-back", "rollup-gaps",
-                  "rollup-same", "rollup-agrees", "points", "complete-only", "metrics"]
+                  "rollup-same", "rollup-agrees", "points", "complete-only", "metrics", "withdrawal-final"]
 
 
 class Ranked:
@@ -86,12 +87,14 @@ def watch(urls, until, seed):
     settings = json.loads(call(urls[0], "GET", "/v1/status")[1])["settings"]
     first = json.loads(call(urls[0], "GET", f"/v1/windows?from=0&to={2**40}", timeout=30)[1].splitlines()[0])["window"]
     record = {"window_ms": settings["layout"]["window_ms"], "partial_after": f"{settings['partial_after_ms']}ms", "first": first,
-              "reads": [], "streams": [], "batches": [], "replay": [], "faults": [], "results": {}}
+              "reads": [], "streams": [], "batches": [], "replay": [], "faults": [], "results": {}, "withdrawn": []}
     load = Traffic(SimpleNamespace(urls=lambda: urls), record, seed)
     load.replays, load.rest, load.spare = 0, 2, {}
     load.watch()
+    load.spawn(load.readers, lambda rng: withdrawer(rng, load, f"withdrawer-{seed}", sends=False))
     while not until.exists():
         time.sleep(0.5)
+    load.quiet.set()
     load.over.set()
     for reader in load.readers:
         reader.join()
@@ -105,14 +108,29 @@ def watch(urls, until, seed):
     return record
 
 
+def costs(record, faults):
+    """For each fault, what became of the windows that ended from 2 s before it until 2 s before the next."""
+    seen, results = {}, views.results_of(record)
+    for window, _, when, _ in sightings(record):
+        seen[window] = min(when, seen.get(window, when))
+    faults = sorted((float(start), what) for start, what in (line.split(None, 1) for line in faults.read_text().splitlines()))
+    print("| Fault | Seconds after a window's end | Windows | Slowest result, s | Partial | Redated events |", "| --- " * 6 + "|", sep="\n")
+    for (start, what), (end, _) in zip(faults, [*faults[1:], (time.time(), "")]):
+        if hit := [r for r in results.values() if start - 2 <= r["end_ms"] / 1000 < end - 2]:
+            print(f"| {what} | {(start + 2) % (record['window_ms'] / 1000) - 2:.1f} | {len(hit)} "
+                  f"| {max(seen[r['window']] - r['end_ms'] / 1000 for r in hit):.1f} "
+                  f"| {sum(r['status'] == 'partial' for r in hit)} | {sum(r['redated_events'] for r in hit):,} |")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("urls", nargs="+", help="nodes of a cluster with 16 groups, none of whose results has expired")
-    parser.add_argument("--secrets", type=Path, help="a folder with ca.pem and read.token")
+    parser.add_argument("--secrets", type=Path, help="a folder with ca.pem, read.token and ingest.token")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--until", type=Path, default=Path("stop"), help="reads until this file exists (%(default)s)")
     parser.add_argument("--record", type=Path, default=Path("watch.pickle"), help="is written, or only judged if it exists")
     parser.add_argument("--sample", type=int, nargs=2, metavar="W", help="instead replays these windows, and judges them")
+    parser.add_argument("--faults", type=Path, help="lines of UNIX_TIME WHAT; prints what each fault cost")
     options = parser.parse_args()
     if options.secrets:
         use_secrets(options.secrets)
@@ -124,14 +142,10 @@ def main():
     if not options.record.exists():
         options.record.write_bytes(pickle.dumps(watch(options.urls, options.until, options.seed)))
     record = pickle.loads(options.record.read_bytes())
-    for name in set(JUDGES) - set(WITHOUT_REPLAY):
-        del JUDGES[name]
-    found, lies = verdicts(record), try_doctors(record)
-    for name, verdict in found.items():
-        print(name, json.dumps(verdict))
-    print(sum(lies.values()), "of", len(lies), "lies caught;", len(record["results"]), "results;",
-          dict(Counter(r["status"] for r in record["reads"] if r["kind"] in views.RANGES)), "answers for ranges")
-    return not all(lies.values()) or any(v["wrong"] for v in found.values())
+    if options.faults:
+        costs(record, options.faults)
+    print(len(record["results"]), "results;", dict(Counter(r["status"] for r in record["reads"] if r["kind"] in views.RANGES)), "answers for ranges")
+    return not judge_only(WITHOUT_REPLAY, record)
 
 
 if __name__ == "__main__":

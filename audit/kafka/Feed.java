@@ -1,18 +1,22 @@
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** Makes a topic. Then reads "PARTITION VALUE", "commit" and "abort", and echoes the last two once done. */
+/** Makes the topics. Then reads "PARTITION VALUE", "commit", "abort" and "dead", and echoes those three once done. */
 public class Feed {
   public static void main(String[] args) throws Exception {
     try (var admin = Admin.create(Map.of("bootstrap.servers", args[0]))) {
-      admin.createTopics(List.of(new NewTopic("requests", 4, (short) 1))).all().get();
+      admin.createTopics(List.of(new NewTopic("requests", 4, (short) 1), new NewTopic("dead", 1, (short) 1))).all().get();
     }
     Map<String, Object> settings = Map.of("bootstrap.servers", args[0], "transactional.id", "feed");
     try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
@@ -25,10 +29,24 @@ public class Feed {
           continue;
         }
         producer.flush();
+        if (line.equals("dead")) printDeadLetters(args[0]);
         if (line.equals("commit")) producer.commitTransaction();
         else producer.abortTransaction();
         System.out.println(line);
         producer.beginTransaction();
+      }
+    }
+  }
+
+  private static void printDeadLetters(String server) {
+    try (var consumer = new KafkaConsumer<>(Map.<String, Object>of("bootstrap.servers", server), new StringDeserializer(), new StringDeserializer())) {
+      var dead = new TopicPartition("dead", 0);
+      consumer.assign(List.of(dead));
+      consumer.seek(dead, 0);
+      for (long end = consumer.endOffsets(List.of(dead)).get(dead); consumer.position(dead) < end; ) {
+        for (var copy : consumer.poll(Duration.ofSeconds(1))) {
+          System.out.println(new String(copy.headers().lastHeader("magpie.origin").value()) + " " + copy.value());
+        }
       }
     }
   }
