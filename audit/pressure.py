@@ -5,13 +5,14 @@ import json
 import os
 import re
 import subprocess
+import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from signal import SIGKILL
 
 from cluster import FAULTS
 from judges import answers, judge, ledger, receipted, unless
-from traffic import now_ms
+from traffic import document, now_ms
 from wire import call
 
 QUOTA = 9091
@@ -20,11 +21,11 @@ LEAST_QUOTA = 8900  # The quota is a tenth of what is free, and our other sender
 
 def hoard(cluster):
     """One source makes a session for each batch, before and after a crash of all. Others then begin in its group."""
-    load, rng, spare = cluster.load, cluster.rng, {}
+    load, rng, spare = cluster.load, cluster.rng, threading.local()
 
     def offer(source, session, sequence=0, kind="hoard"):
         batch = load.batch(source, f"h{session}", sequence, [(now_ms(), source, "hot", "constant", session * 2 + sequence)], kind)
-        while load.post(rng, batch, timeout=10, spare=spare) in (0, 429, 503) and not over_quota(batch) and not load.over.wait(0.1):
+        while load.post(rng, batch, timeout=10, spare=vars(spare)) in (0, 429, 503) and not over_quota(batch) and not load.over.wait(0.1):
             pass
 
     with ThreadPoolExecutor(48) as pool:
@@ -46,22 +47,24 @@ def over_quota(batch):
 
 
 def overload(cluster):
-    """All nodes share one processor, while one source sends 48 large batches at a time."""
+    """All nodes share one processor, while one source sends 32 MB at once."""
     load, rng, ours = cluster.load, cluster.rng, sorted(os.sched_getaffinity(0))
 
     def pin(processors):
         for node in cluster.nodes.values():
             subprocess.run(["taskset", "-acp", ",".join(map(str, processors)), str(node["pid"])], capture_output=True)
 
-    def offer(sequence):
-        events = [(now_ms(), "glutton", rng.randbytes(60).hex(), "us-east-1", i) for i in range(2500)]
-        load.deliver(rng, load.batch("glutton", session, sequence, events), timeout=20)
+    def large(sequence):
+        events = [(now_ms(), "glutton", rng.randbytes(64).hex(), "us-east-1", i) for i in range(4000)]
+        batch = load.batch("glutton", session, sequence, events)
+        return batch, json.dumps(document(*batch["id"], events)).encode()
 
     session = str(now_ms())
+    offers = list(map(large, range(64)))
     cluster.note("all on one processor")
     pin(ours[-1:])
-    with ThreadPoolExecutor(48) as pool:
-        sending = pool.map(offer, range(96))
+    with ThreadPoolExecutor(len(offers)) as pool:
+        sending = pool.map(lambda offer: load.deliver(rng, offer[0], body=offer[1], timeout=20), offers)
         cluster.wait(12, 15)
         pin(ours)
         cluster.note("back")

@@ -273,6 +273,7 @@ def main():
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--runs", default="".join(RUNS), help="which runs, as letters (%(default)s)")
     parser.add_argument("--faults", default="", help="these in place of each run's own: " + " ".join(FAULTS))
+    parser.add_argument("--at-once", type=int, default=2, help="how many runs go side by side (%(default)s)")
     parser.add_argument("--report", type=Path, help="also writes the report there")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     parser.add_argument("--own-network", action="store_true", help=argparse.SUPPRESS)
@@ -297,7 +298,7 @@ def main():
             done = subprocess.run([*namespace, *command, "--own-network"] if own_network else command)
         return UNJUDGED if done.returncode else judging.submit(judge_run, root / name).result()
 
-    clusters = threading.Semaphore(2)
+    clusters = threading.Semaphore(options.at_once)
     with ProcessPoolExecutor(4, multiprocessing.get_context("spawn")) as judging, ThreadPoolExecutor(len(RUNS)) as pool:
         runs = dict(zip(options.runs, pool.map(launch, options.runs)))
     text, well = report(options.seed, commit, time.time() - began, runs)

@@ -113,9 +113,10 @@ def costs(record, faults):
     seen, results = {}, views.results_of(record)
     for window, _, when, _ in sightings(record):
         seen[window] = min(when, seen.get(window, when))
+    streamed = max(event["ended"] for stream in record["streams"] for event in stream)  # Later windows had no reader waiting.
     faults = sorted((float(start), what) for start, what in (line.split(None, 1) for line in faults.read_text().splitlines()))
     print("| Fault | Seconds after a window's end | Windows | Slowest result, s | Partial | Redated events |", "| --- " * 6 + "|", sep="\n")
-    for (start, what), (end, _) in zip(faults, [*faults[1:], (time.time(), "")]):
+    for (start, what), (end, _) in zip(faults, [*faults[1:], (streamed + 2, "")]):
         if hit := [r for r in results.values() if start - 2 <= r["end_ms"] / 1000 < end - 2]:
             print(f"| {what} | {(start + 2) % (record['window_ms'] / 1000) - 2:.1f} | {len(hit)} "
                   f"| {max(seen[r['window']] - r['end_ms'] / 1000 for r in hit):.1f} "
