@@ -4,7 +4,6 @@ import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.lab.local.PortRange;
 import dev.magpie.protocol.Version;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,9 +39,9 @@ class ReleaseIT {
                 ThreadLocalRandom.current().nextInt(1, 255),
                 ThreadLocalRandom.current().nextInt(255));
     List<Process> nodes = new ArrayList<>();
-    // A node's six ports lie 100 apart.
-    try (PortRange ports = PortRange.reserve(501)) {
-      int port = ports.first();
+    try {
+      // Its six ports lie 100 apart: below those of other tests, and above Prometheus's.
+      int port = 9131;
       Files.writeString(
           dir.resolve("machines.toml"),
           """
