@@ -56,6 +56,7 @@ Read these first:
 | [client-failover](client-failover.md) | When does the client leave a node? | After 600 ms without a receipt, and only once another has greeted. |
 | [weighted-placement](weighted-placement.md) | How are uneven groups placed? | By weights that one node writes, seldom. |
 | [slow-machines](slow-machines.md) | Why did 40 machines carry so little? | The slowest set the limit, so busy machines get a handicap. |
+| [overload](overload.md) | Why did overload spread? | Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. |
 | [draining](draining.md) | When may a node's disk be erased? | When no manifest lists it, and each heeds the numbered drain. |
 
 ## Cost and scale

@@ -47,4 +47,4 @@ Now only a ping that was answered within two ticks counts. In 360 seeds of that 
 
 A slow publisher is not hedged, and the root's fold is then slow too. A node that is still slow takes
 logs back ten seconds after it lost them, since without any it looks fit; it then loses them again.
-In the checked runs, that moved up to a million events of each episode to the next window.
+In the checked runs, that moved up to a million events of each episode to the next window. [Both were taken up later](overload.md).

@@ -40,7 +40,7 @@ not all of the gain is theirs.
 
 Each machine among 40 still carries well under half of what it does among five. A log is a third of a machine's
 share, which is coarse, and a sudden rise is over before anything moves. Once two machines are full, the
-takeovers that follow spread the overload instead of ending it. That is the next thing to mend.
+takeovers that follow spread the overload instead of ending it. That was [mended next](overload.md).
 
 ## Checking a billion events a window
 
