@@ -350,5 +350,5 @@ was wrong, but `status` said "moving back to 3 copies" for the 90 s that the run
 - **Cause, most likely:** a node waited for answers on a connection that was open but brought none. In 95 more such faults, of
   14 s at most, a storage node "did not answer" for up to 29 s. That fits TCP backing off at the bookie's end after heavy loss. Our end has a
   timeout, but only for bytes that are not acknowledged, and nothing else ever hung up. The full 90 s were not seen again.
-- **Fix:** a probe that gets no answer in 4 s closes the connection.
+- **Fix:** a probe that gets no answer in 4 s closes the connection. In 82 more faults (`4469ab6`) the longest such spell was 4.1 s.
 - **Test:** `LogWritingTest.leavesAConnectionThatStaysOpenButBringsNoAnswers`, which failed first.
