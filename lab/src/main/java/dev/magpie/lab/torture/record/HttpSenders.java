@@ -120,6 +120,16 @@ final class HttpSenders {
         }
         Thread.sleep(random.nextInt(2 * PAUSE_MS));
       }
+      if (!acknowledged.isEmpty()) {
+        repeatUntilAnswered(acknowledged.get(acknowledged.size() - 1));
+      }
+    }
+
+    /** Or a short record of a slow cluster might hold no second receipt to compare. */
+    private void repeatUntilAnswered(Batch batch) throws InterruptedException {
+      while (!abandoning && !isFinal(post(batch, bodyOf(batch), SILENCE_MS, false))) {
+        Thread.sleep(PAUSE_MS);
+      }
     }
 
     /** Some batches straddle several windows, sealed ones and far future ones among them. */
@@ -139,7 +149,7 @@ final class HttpSenders {
         if (status == OK) {
           return;
         }
-        if (status != NO_ANSWER && !Refusal.isRetryable(status)) {
+        if (isFinal(status)) {
           // A refusal speaks for one try only.
           if (tries == 1 && status != Refusal.TOO_OLD) {
             notebook.write(new Fact.Refused(notebook.nowMs(), batch.id()));
@@ -190,6 +200,10 @@ final class HttpSenders {
           new Fact.Posted(notebook.nowMs(), batch.id(), Readers.nameOf(node), status, hash));
       return status;
     }
+  }
+
+  private static boolean isFinal(int status) {
+    return status != NO_ANSWER && !Refusal.isRetryable(status);
   }
 
   private static Body bodyOf(Batch batch) {
