@@ -14,9 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -78,14 +75,7 @@ class IngestIT {
       List<Event> events = events(40, "eu");
       rig.cluster.nodes().forEach(node -> copies.add(() -> rig.save(node, id, events)));
     }
-    ExecutorService senders = Executors.newFixedThreadPool(9);
-    try {
-      for (Future<Receipt> copy : senders.invokeAll(copies)) {
-        copy.get();
-      }
-    } finally {
-      senders.shutdownNow();
-    }
+    Rig.sideBySide(9, copies);
   }
 
   private static void aBatchTooOldToTellIsRefused(Rig rig) throws Exception {
