@@ -3,6 +3,7 @@ package dev.magpie.server.fold;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.shard.Groups;
@@ -36,30 +37,11 @@ public final class Folder {
   private static final long REPLY_MS = 75;
 
   /** Asks for as many of these groups as are ready within the wait. */
-  record Fetch(long window, List<Integer> groups, long waitMs) implements Peers.Request<Fetched> {
-    @Override
-    public Class<Fetched> replyType() {
-      return Fetched.class;
-    }
-
-    @Override
-    public boolean bulky() {
-      return true;
-    }
-  }
+  record Fetch(long window, List<Integer> groups, long waitMs)
+      implements Peers.BulkyRequest<Fetched> {}
 
   /** Asks a standby to make a group's part from the log. */
-  record StandIn(long window, int group, long waitMs) implements Peers.Request<Fetched> {
-    @Override
-    public Class<Fetched> replyType() {
-      return Fetched.class;
-    }
-
-    @Override
-    public boolean bulky() {
-      return true;
-    }
-  }
+  record StandIn(long window, int group, long waitMs) implements Peers.BulkyRequest<Fetched> {}
 
   /** There are no summaries if no group was ready. */
   record Fetched(byte @Nullable [] summaries, long redated) {
@@ -155,8 +137,7 @@ public final class Folder {
       List<CompletableFuture<WindowPart>> own,
       List<CompletableFuture<Fetched>> relayed) {
     CompletableFuture<Boolean> enough =
-        CompletableFuture.allOf(
-                Stream.concat(own.stream(), relayed.stream()).toArray(CompletableFuture<?>[]::new))
+        Futures.all(Stream.concat(own.stream(), relayed.stream()).toList())
             .handle((all, failed) -> true);
     loop.schedule(waitMs, () -> enough.complete(true));
     return enough.thenApplyAsync(waited -> foldReady(own, relayed), context.compute());

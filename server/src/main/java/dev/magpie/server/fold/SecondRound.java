@@ -3,6 +3,7 @@ package dev.magpie.server.fold;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.fold.Folder.Errand;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.NoAnswer;
 import dev.magpie.server.runtime.Peers;
@@ -49,17 +50,7 @@ public final class SecondRound {
 
   /** Asks for a {@link Recount} of the cells, or without any for the {@link Ceilings}. */
   record Ask(long window, List<Integer> groups, int @Nullable [] cells, long waitMs)
-      implements Peers.Request<Told> {
-    @Override
-    public Class<Told> replyType() {
-      return Told.class;
-    }
-
-    @Override
-    public boolean bulky() {
-      return true;
-    }
-  }
+      implements Peers.BulkyRequest<Told> {}
 
   record Told(byte[] bytes) {}
 
@@ -148,7 +139,7 @@ public final class SecondRound {
       Ask part = new Ask(ask.window(), errand.groups(), ask.cells(), ask.waitMs() - MIN_MS);
       replies.add(context.peers().ask(errand.node().peerAddress(), part, ask.waitMs()));
     }
-    return allOf(replies);
+    return Futures.valuesOf(replies);
   }
 
   private static CompletableFuture<Told> answer(Context context, Groups groups, Ask ask) {
@@ -168,7 +159,7 @@ public final class SecondRound {
                 cells == null
                     ? ceilingsOf(context, tables, relayed).toBytes()
                     : recountOf(cells, tables, relayed).toBytes());
-    return allOf(here)
+    return Futures.valuesOf(here)
         .thenApply(byGroup -> byGroup.stream().flatMap(List::stream).toList())
         .thenCombineAsync(
             askOwners(context, new Ask(ask.window(), elsewhere, cells, ask.waitMs())),
@@ -188,10 +179,5 @@ public final class SecondRound {
     tables.forEach(table -> parts.add(table.recount(cells)));
     replies.forEach(reply -> parts.add(Recount.fromBytes(reply.bytes())));
     return Recount.merge(parts);
-  }
-
-  private static <T> CompletableFuture<List<T>> allOf(List<CompletableFuture<T>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-        .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
   }
 }

@@ -6,6 +6,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Beat;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Refused;
 import dev.magpie.server.runtime.Retry;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,16 +123,13 @@ final class Courier {
     }
     for (int i = 0; i < trip.parcels.size(); i++) {
       Parcel parcel = trip.parcels.get(i);
-      Forward.Refused refused = outcomes.refused().get(i);
+      Refused refused = outcomes.refused().get(i);
       if (refused == null) {
         parcel.answer().complete(outcomes.redated().getOrDefault(i, OpenWindows.ALL));
       } else if (refused.status() == Refusal.MOVED) {
         sendAgain(parcel, trip, refused.detail());
       } else {
-        parcel
-            .answer()
-            .completeExceptionally(
-                new Refusal(refused.status(), refused.field(), refused.detail()));
+        parcel.answer().completeExceptionally(refused.toRefusal());
       }
     }
   }

@@ -3,39 +3,27 @@ package dev.magpie.server.ingest;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.runtime.Refused;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.shard.Groups;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Asks a group's owner to save some pieces. */
-record Forward(int group, List<byte[]> pieces) implements Peers.Request<Forward.Outcomes> {
+record Forward(int group, List<byte[]> pieces) implements Peers.BulkyRequest<Forward.Outcomes> {
   /** Every piece is saved in its own windows, unless its position is listed. */
   record Outcomes(Map<Integer, OpenWindows> redated, Map<Integer, Refused> refused) {}
-
-  record Refused(int status, @Nullable String field, String detail) {}
-
-  @Override
-  public Class<Outcomes> replyType() {
-    return Outcomes.class;
-  }
-
-  @Override
-  public boolean bulky() {
-    return true;
-  }
 
   /** What the owner does. */
   CompletableFuture<Outcomes> saveIn(Groups groups) {
     List<CompletableFuture<OpenWindows>> saves =
         pieces.stream().map(piece -> groups.save(group, Batch.parse(piece))).toList();
-    return CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new))
-        .handle((done, failure) -> outcomesOf(saves));
+    return Futures.all(saves).handle((done, failure) -> outcomesOf(saves));
   }
 
   private static Outcomes outcomesOf(List<CompletableFuture<OpenWindows>> saves) {
@@ -45,7 +33,7 @@ record Forward(int group, List<byte[]> pieces) implements Peers.Request<Forward.
       if (save.isCompletedExceptionally()) {
         Throwable failure = Loop.cause(save.handle((dating, thrown) -> thrown).join());
         Refusal refusal = failure instanceof Refusal known ? known : Retry.asRefusal(failure);
-        outcomes.refused().put(i, new Refused(refusal.status(), refusal.field(), refusal.detail()));
+        outcomes.refused().put(i, Refused.of(refusal));
       } else if (!save.join().equals(OpenWindows.ALL)) {
         outcomes.redated().put(i, save.join());
       }

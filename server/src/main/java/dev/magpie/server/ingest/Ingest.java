@@ -11,6 +11,7 @@ import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.shard.Groups;
@@ -86,7 +87,7 @@ public final class Ingest {
     for (Piece piece : Piece.split(batch, layout)) {
       datings.put(piece.group(), savePiece(new Piece(piece.group(), empty)));
     }
-    return allOf(List.copyOf(datings.values()))
+    return Futures.all(datings.values())
         .handle(
             (done, failure) -> {
               if (failure != null) {
@@ -138,7 +139,7 @@ public final class Ingest {
               }
               List<CompletableFuture<Groups.Saved>> answers =
                   pieces.stream().map(this::askIfSaved).toList();
-              return allOf(answers)
+              return Futures.all(answers)
                   .thenRun(
                       () -> {
                         if (answers.stream().noneMatch(answer -> answer.join().saved())) {
@@ -164,7 +165,7 @@ public final class Ingest {
     }
     List<CompletableFuture<OpenWindows>> datings = new ArrayList<>(pieces.size());
     pieces.forEach(piece -> datings.add(savePiece(piece)));
-    return allOf(datings).thenApply(done -> receiptOf(batch, pieces, datings));
+    return Futures.all(datings).thenApply(done -> receiptOf(batch, pieces, datings));
   }
 
   private CompletableFuture<OpenWindows> savePiece(Piece piece) {
@@ -204,9 +205,5 @@ public final class Ingest {
       }
     }
     return new Receipt(batch.size(), redated);
-  }
-
-  private static CompletableFuture<Void> allOf(List<? extends CompletableFuture<?>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 }

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
-import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.runtime.Peers;
 import io.netty.buffer.ByteBuf;
@@ -52,17 +51,6 @@ final class PeerFrames {
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
           .build();
-
-  /** The body of a REFUSED frame. */
-  record Refused(int status, @Nullable String field, String detail) {
-    static Refused of(Refusal refusal) {
-      return new Refused(refusal.status(), refusal.field(), refusal.detail());
-    }
-
-    Refusal toRefusal() {
-      return new Refusal(status, field, detail);
-    }
-  }
 
   private PeerFrames() {}
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.runtime.NoAnswer;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.runtime.Refused;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -161,8 +162,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     try {
       switch (kind) {
         case PeerFrames.REPLY -> call.complete(frame);
-        case PeerFrames.REFUSED ->
-            throw PeerFrames.readBody(frame, PeerFrames.Refused.class).toRefusal();
+        case PeerFrames.REFUSED -> throw PeerFrames.readBody(frame, Refused.class).toRefusal();
         default -> throw new NoAnswer(address, PeerFrames.readBody(frame, String.class));
       }
     } catch (IOException | RuntimeException failure) {

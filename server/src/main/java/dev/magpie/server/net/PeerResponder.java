@@ -4,6 +4,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.net.NettyPeers.Service;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Refused;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -84,7 +85,7 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
     if (failure == null) {
       send(channel, PeerFrames.REPLY, id, reply);
     } else if (Loop.cause(failure) instanceof Refusal refusal) {
-      send(channel, PeerFrames.REFUSED, id, PeerFrames.Refused.of(refusal));
+      send(channel, PeerFrames.REFUSED, id, Refused.of(refusal));
     } else {
       send(channel, PeerFrames.FAILED, id, Loop.cause(failure).toString());
     }

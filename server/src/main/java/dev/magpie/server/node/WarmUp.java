@@ -4,6 +4,7 @@ import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.publish.Results;
+import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.shard.Rehearsal;
 import dev.magpie.server.shard.WindowPart;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -44,8 +45,7 @@ final class WarmUp {
         && config.settings().layout().windowMs() >= MIN_WINDOW_MS
         && Runtime.getRuntime().maxMemory() >= MIN_HEAP_BYTES
         && !BEGUN.getAndSet(true)) {
-      Thread thread = new Thread(WarmUp::run, "warm-up");
-      thread.setDaemon(true);
+      Thread thread = Threads.daemon("warm-up", WarmUp::run);
       underWay = true;
       thread.start();
     }

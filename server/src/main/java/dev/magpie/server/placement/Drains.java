@@ -8,7 +8,6 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.runtime.Retry;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -53,7 +52,7 @@ public final class Drains {
       if (member.has(role) && machines < needed) {
         throw Refusal.conflict(
             "without %s, the role %s would be up on %d machines, and it needs %d; add a node first"
-                .formatted(node, role.name().toLowerCase(Locale.ROOT), machines, needed));
+                .formatted(node, role.label(), machines, needed));
       }
     }
   }

@@ -28,12 +28,7 @@ public final class Keeper {
    * An owner asks another node to take one of its logs. An urgent offer suits even an unfit one.
    */
   public record Offer(String log, long epoch, boolean urgent, @Nullable Mark mark)
-      implements Peers.Request<Considered> {
-    @Override
-    public Class<Considered> replyType() {
-      return Considered.class;
-    }
-  }
+      implements Peers.Request<Considered> {}
 
   /** The owner learns the outcome from its view. */
   public record Considered() {}

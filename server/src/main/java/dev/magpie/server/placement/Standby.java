@@ -32,20 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Standby {
   /** Asks a node about its logs. A standby that is in no state to take one gives its id. */
-  public record Ping(@Nullable String unfit) implements Peers.Request<Pulse> {
-    @Override
-    public Class<Pulse> replyType() {
-      return Pulse.class;
-    }
-  }
+  public record Ping(@Nullable String unfit) implements Peers.Request<Pulse> {}
 
   /** Asks a witness to ping the node at this address. */
-  public record PingFor(String address) implements Peers.Request<Pulse> {
-    @Override
-    public Class<Pulse> replyType() {
-      return Pulse.class;
-    }
-  }
+  public record PingFor(String address) implements Peers.Request<Pulse> {}
 
   /**
    * An owner's answer.

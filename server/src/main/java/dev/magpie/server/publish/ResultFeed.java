@@ -32,23 +32,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultFeed {
   /** Asks for the latest result, waiting a while for one after this window. */
-  record Follow(long after) implements Peers.Request<Latest> {
-    @Override
-    public Class<Latest> replyType() {
-      return Latest.class;
-    }
-  }
+  record Follow(long after) implements Peers.Request<Latest> {}
 
   /**
    * Asks the publisher to prove that it still is, and then to name its latest window. Another node
    * can be asked to pass this on.
    */
-  record Confirm(boolean passOn) implements Peers.Request<Latest> {
-    @Override
-    public Class<Latest> replyType() {
-      return Latest.class;
-    }
-  }
+  record Confirm(boolean passOn) implements Peers.Request<Latest> {}
 
   /** The result itself comes along if it is news and at hand. */
   record Latest(long window, byte @Nullable [] json) {}

@@ -23,23 +23,13 @@ import java.util.function.LongSupplier;
 /** The groups that this node runs, which may be none. Thread-safe, except where it says. */
 public final class Groups {
   /** Asks an owner how far its group is sealed. */
-  public record SealedQuery(int group) implements Peers.Request<Sealed> {
-    @Override
-    public Class<Sealed> replyType() {
-      return Sealed.class;
-    }
-  }
+  public record SealedQuery(int group) implements Peers.Request<Sealed> {}
 
   /** All events of the windows below {@code below} are durable at indexes below {@code end}. */
   public record Sealed(long below, long end) {}
 
   /** Asks an owner whether its group has taken a batch. */
-  public record SavedQuery(int group, BatchId id) implements Peers.Request<Saved> {
-    @Override
-    public Class<Saved> replyType() {
-      return Saved.class;
-    }
-  }
+  public record SavedQuery(int group, BatchId id) implements Peers.Request<Saved> {}
 
   public record Saved(boolean saved) {}
 

@@ -1,0 +1,15 @@
+package dev.magpie.server.runtime;
+
+import dev.magpie.protocol.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Refusal} as it travels between nodes. */
+public record Refused(int status, @Nullable String field, String detail) {
+  public static Refused of(Refusal refusal) {
+    return new Refused(refusal.status(), refusal.field(), refusal.detail());
+  }
+
+  public Refusal toRefusal() {
+    return new Refusal(status, field, detail);
+  }
+}
