@@ -30,10 +30,7 @@ public record SummaryRef(Place place, long index, byte[] inline) {
     return out.text(place.name()).unsigned(index).sized(inline);
   }
 
-  /** Entries from before summaries were stored end where this would begin. */
   static SummaryRef readFrom(ByteSource in) {
-    return in.hasMore()
-        ? new SummaryRef(Place.valueOf(in.text()), in.unsigned(), in.sized())
-        : nowhere(0);
+    return new SummaryRef(Place.valueOf(in.text()), in.unsigned(), in.sized());
   }
 }

@@ -1,6 +1,5 @@
 package dev.magpie.server.shard;
 
-import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.OpenWindows;
@@ -30,11 +29,8 @@ record Entry(Kind kind, OpenWindows open, long reached, long checkpoint, List<by
   /** An entry is closed at this size, which leaves room below the log's limit for a large batch. */
   static final int FULL_BYTES = 1 << 20;
 
-  // The versions of the format. The first two hold whole batches, and are only read. In the second,
-  // all items are packed together; in the third, each is packed by itself if that makes it smaller.
-  private static final int PLAIN = 1;
-  private static final int PACKED = 2;
-  private static final int COLUMNS = 3;
+  /** Each item is packed by itself, if that makes it smaller. */
+  private static final int VERSION = 3;
 
   /** Less than this is not worth the compressor's start. */
   private static final int MIN_PACKED_BYTES = 256;
@@ -42,7 +38,7 @@ record Entry(Kind kind, OpenWindows open, long reached, long checkpoint, List<by
   @SuppressWarnings("EnumOrdinal")
   byte[] toBytes() {
     List<byte[]> stored = items.stream().map(Entry::pack).toList();
-    ByteSink out = new ByteSink(128 + sizeOf(stored)).unsigned(COLUMNS).unsigned(kind.ordinal());
+    ByteSink out = new ByteSink(128 + sizeOf(stored)).unsigned(VERSION).unsigned(kind.ordinal());
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
     for (int i = 0; i < items.size(); i++) {
       out.unsigned(items.get(i).length).sized(stored.get(i));
@@ -58,16 +54,12 @@ record Entry(Kind kind, OpenWindows open, long reached, long checkpoint, List<by
   static Entry parse(byte[] bytes) {
     ByteSource in = new ByteSource(bytes);
     Entry head = readHead(in);
-    if (bytes[0] == PACKED) {
-      in = new ByteSource(unpack(in));
-    }
+
     List<byte[]> items = new ArrayList<>();
     while (in.hasMore()) {
-      items.add(bytes[0] == COLUMNS ? unpack(in) : in.sized());
+      items.add(unpack(in));
     }
-    if (bytes[0] != COLUMNS && head.kind == Kind.BATCHES) {
-      items = Columns.encode(items.stream().map(Batch::parse).toList());
-    }
+
     return new Entry(head.kind, head.open, head.reached, head.checkpoint, items);
   }
 
@@ -84,9 +76,8 @@ record Entry(Kind kind, OpenWindows open, long reached, long checkpoint, List<by
 
   @SuppressWarnings("EnumOrdinal")
   private static Entry readHead(ByteSource in) {
-    long version = in.unsigned();
-    if (version < PLAIN || version > COLUMNS) {
-      throw new IllegalStateException("a log entry was written by a newer version of Magpie");
+    if (in.unsigned() != VERSION) {
+      throw new IllegalStateException("a log entry was written by another version of Magpie");
     }
     Kind kind = Kind.values()[(int) in.unsigned()];
     OpenWindows open = new OpenWindows(in.signed(), in.signed());

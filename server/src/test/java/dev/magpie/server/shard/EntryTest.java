@@ -4,10 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.magpie.protocol.Batch;
-import dev.magpie.protocol.BatchId;
-import dev.magpie.protocol.ByteSink;
-import dev.magpie.protocol.Event;
 import dev.magpie.protocol.OpenWindows;
 import java.util.Arrays;
 import java.util.List;
@@ -34,20 +30,10 @@ class EntryTest {
   }
 
   @Test
-  void theFirstVersionIsStillRead() {
-    byte[] stored = {1, 2, 14, 16, 16, 6, 2, 42, 43};
+  void theStoredFormStaysAsItIs() {
+    byte[] stored = {3, 2, 14, 16, 16, 6, 2, 2, 42, 43};
     assertSame(Entry.parse(stored), entryOf(new byte[] {42, 43}));
-  }
-
-  @Test
-  void wholeBatchesOfTheSecondVersionAreStillRead() {
-    Batch batch = Batch.of(new BatchId("s", "t", 4), List.of(new Event(70_001, "m", "r", 9)));
-    byte[] plain = new ByteSink(0).sized(batch.bytes()).sized(batch.bytes()).toBytes();
-    ByteSink stored = new ByteSink(0).raw(new byte[] {2, 0, 14, 16, 16, 6}, 0, 6);
-    stored.unsigned(plain.length).sized(Packing.pack(plain));
-    assertThat(Entry.parse(stored.toBytes()).columns().batches())
-        .map(Batch::bytes)
-        .containsExactly(batch.bytes(), batch.bytes());
+    assertThat(entryOf(new byte[] {42, 43}).toBytes()).isEqualTo(stored);
   }
 
   @Test
