@@ -8,6 +8,7 @@ import dev.magpie.server.ingest.Ingest;
 import dev.magpie.server.log.Mark;
 import dev.magpie.server.placement.Demand;
 import dev.magpie.server.placement.Keeper;
+import dev.magpie.server.placement.Pings;
 import dev.magpie.server.placement.Processors;
 import dev.magpie.server.placement.Readiness;
 import dev.magpie.server.placement.Room;
@@ -71,7 +72,7 @@ public final class Core {
     rollups = new Rollups(context, rollupLoop, feed);
     Folder.serve(context, control, groups);
     SecondRound.serve(context, groups);
-    Keeper.serveAsWitness(context);
+    Pings.serveAsWitness(context);
     if (ownsShards) {
       Room room = new Room(processors, control);
       Weigher.start(context, control, groups::eventsOf, room);

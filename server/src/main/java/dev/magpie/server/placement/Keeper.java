@@ -117,8 +117,7 @@ public final class Keeper {
     this.placement = new Placement(context.directory().view(), logs);
     context
         .peers()
-        .serve(
-            Standby.Ping.class, ping -> CompletableFuture.supplyAsync(() -> pulseFor(ping), loop));
+        .serve(Pings.Ping.class, ping -> CompletableFuture.supplyAsync(() -> pulseFor(ping), loop));
     context
         .peers()
         .serve(
@@ -128,11 +127,6 @@ public final class Keeper {
               return CompletableFuture.completedFuture(new Considered());
             });
     loop.repeat(Standby.PING_MS, this::tick);
-  }
-
-  /** For every node, with a keeper or without: any may be asked whether it hears an owner. */
-  public static void serveAsWitness(Context context) {
-    Standby.serveAsWitness(context);
   }
 
   /** The logs that this node owns. Thread-safe. */
@@ -164,12 +158,12 @@ public final class Keeper {
         });
   }
 
-  private Standby.Pulse pulseFor(Standby.Ping ping) {
+  private Pings.Pulse pulseFor(Pings.Ping ping) {
     unfitUntilMs.values().removeIf(untilMs -> untilMs < loop.nowMs());
     if (ping.unfit() != null) {
       unfitUntilMs.put(ping.unfit(), loop.nowMs() + 3 * Standby.PING_MS);
     }
-    return new Standby.Pulse(states, List.copyOf(unfitUntilMs.keySet()), room.isFull());
+    return new Pings.Pulse(states, List.copyOf(unfitUntilMs.keySet()), room.isFull());
   }
 
   private void tick() {

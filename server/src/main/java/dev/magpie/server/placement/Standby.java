@@ -3,10 +3,11 @@ package dev.magpie.server.placement;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.log.Mark;
+import dev.magpie.server.placement.Pings.Ping;
+import dev.magpie.server.placement.Pings.Pulse;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -21,51 +22,16 @@ import org.jspecify.annotations.Nullable;
  * keeper's loop.
  *
  * <p>A silent owner is also pinged through witnesses. That keeps one bad link from starting a
- * fight, and keeps a node that is itself cut off from blaming everyone else.
- *
- * <p>A takeover costs CPU, so on busy machines each wrong verdict would bring on the next. Hence
- * patience grows with the delays that were lately seen to end, the owner's and this node's own. A
- * machine that dies gives no such warning, and is given up as quickly as ever.
+ * fight, and keeps a node that is itself cut off from blaming everyone else. {@link Patience} says
+ * how long silence is borne.
  *
  * <p>An owner that still answers may just have too much to do. A full machine would do no better,
  * so it leaves such a log alone, and is slow to step in while several owners struggle.
  */
 final class Standby {
-  /** Asks a node about its logs. A standby that is in no state to take one gives its id. */
-  public record Ping(@Nullable String unfit) implements Peers.Request<Pulse> {}
-
-  /** Asks a witness to ping the node at this address. */
-  public record PingFor(String address) implements Peers.Request<Pulse> {}
-
-  /**
-   * An owner's answer.
-   *
-   * @param logs absent if the witness heard nothing either
-   * @param unfit the standbys that have lately said so. They go last, so nobody waits for their
-   *     turn
-   * @param full whether the owner's machine is
-   */
-  public record Pulse(@Nullable List<LogState> logs, List<String> unfit, boolean full) {}
-
   static final long PING_MS = 100;
   private static final long PING_TIMEOUT_MS = 2000;
   private static final long SUSPECT_MS = 200;
-  private static final long WITNESS_TIMEOUT_MS = 300;
-  private static final int WITNESSES = 3;
-
-  /** The first standby waits at least this long, and each further one this much longer. */
-  private static final long PATIENCE_MS = 600;
-
-  /** Silence means death only when it is this many times the longest recent delay. */
-  private static final int DELAY_MARGIN = 4;
-
-  private static final long MAX_DELAY_MS = 1200;
-
-  /** An owner that is so much slower than this node is not merely on a busy cluster. */
-  private static final long MAX_INDULGENCE_MS = 900;
-
-  /** At each tick; a delay is half forgotten after five seconds. */
-  private static final double DELAY_FADING = 0.986;
 
   /** A new owner has this long to replay, before it is expected to seal on time. */
   private static final long NEW_OWNER_MS = 2000;
@@ -112,8 +78,7 @@ final class Standby {
   private final Map<String, Ward> wards = new HashMap<>();
   // Advances by ticks, not by the clock: what this node missed while paused is not others' silence.
   private long watchedMs;
-  // The longest recent round trip to each node; for this node itself, the latest tick.
-  private final Map<String, Double> delaysMs = new HashMap<>();
+  private final Patience patience;
   private long lastTickMs;
   private long claimedMs;
   private long outOfReachMs = Long.MIN_VALUE;
@@ -125,19 +90,8 @@ final class Standby {
     this.duties = duties;
     this.context = context;
     this.loop = loop;
+    this.patience = new Patience(context.self());
     this.lastTickMs = loop.nowMs();
-  }
-
-  static void serveAsWitness(Context context) {
-    context
-        .peers()
-        .serve(
-            PingFor.class,
-            request ->
-                context
-                    .peers()
-                    .ask(request.address(), new Ping(null), WITNESS_TIMEOUT_MS)
-                    .exceptionally(silence -> new Pulse(null, List.of(), false)));
   }
 
   /**
@@ -145,8 +99,7 @@ final class Standby {
    */
   Map<String, String> tick(Placement placement, List<String> logs, boolean fit) {
     watchedMs += PING_MS;
-    delaysMs.replaceAll((node, delayMs) -> delayMs * DELAY_FADING);
-    noteDelay(context.self(), loop.nowMs() - lastTickMs - PING_MS);
+    patience.tick(loop.nowMs() - lastTickMs - PING_MS);
     lastTickMs = loop.nowMs();
     if (!context.directory().isInReach()) {
       outOfReachMs = watchedMs;
@@ -190,7 +143,7 @@ final class Standby {
         }
       }
     }
-    ownLink.tick(loop.nowMs(), watched.size() >= 2 && isCalm());
+    ownLink.tick(loop.nowMs(), watched.size() >= 2 && patience.isCalm());
     owners.keySet().retainAll(watched.keySet());
     watched.values().forEach(owner -> ping(owner, placement, fit));
     return abandoned;
@@ -249,13 +202,15 @@ final class Standby {
     return switch (readiness) {
       case REPLAY -> false;
       // On a saturated machine a replay would only deepen the delay that looks like silence.
-      case EARLY -> isCalm() && watchedMs - ward.attendedMs >= patienceFor(owner) / 2;
+      case EARLY ->
+          patience.isCalm() && watchedMs - ward.attendedMs >= patience.msFor(owner.id()) / 2;
       case FOLLOW -> true;
     };
   }
 
   /** An owner that answers, yet keeps a window waiting that most others have delivered. */
-  private boolean failsToSeal(Ward ward) { // The first replay may have gone by an old mark.
+  private boolean failsToSeal(Ward ward) {
+    // The first replay may have gone by an old mark.
     return ward.unsealedTicks > 1
         && watchedMs - ward.sinceMs > NEW_OWNER_MS + context.settings().graceMs();
   }
@@ -265,25 +220,21 @@ final class Standby {
     return !room.isFull() || watchedMs - sinceMs > RELUCTANCE_MS;
   }
 
-  private boolean isCalm() {
-    return patienceWith(context.self()) == PATIENCE_MS;
-  }
-
   /** Null if the log should stay where it is. */
   private @Nullable String whyClaim(
       String log, Ward ward, Member owner, boolean fit, Placement placement) {
     Watch watch = watchOf(owner);
     boolean keepsItsTurn = fit || watch.unfit.contains(context.self());
-    long turnMs = PATIENCE_MS * (keepsItsTurn ? ward.rank : ward.rank + 1);
+    long turnMs = Patience.LEAST_MS * (keepsItsTurn ? ward.rank : ward.rank + 1);
     // While the voters elect a leader, those ahead cannot claim. They have replayed, and we have
     // not.
     boolean hasTurn = ward.rank == 0 || outOfReachMs <= watchedMs - turnMs;
-    boolean answers = watchedMs - watch.heardMs < PATIENCE_MS;
+    boolean answers = watchedMs - watch.heardMs < Patience.LEAST_MS;
     if (hasTurn && !answers && isGone(ward, owner, fit, turnMs, placement)) {
       return "it is silent";
     }
     // The owner is alive, so this node must be able to do better.
-    if (!fit || !isCalm()) {
+    if (!fit || !patience.isCalm()) {
       return null;
     }
     if (failsToSeal(ward) && isWilling(Math.max(ward.undemandedMs + RELUCTANCE_MS, claimedMs))) {
@@ -292,7 +243,7 @@ final class Standby {
     if (!hasTurn || !answers) {
       return null;
     }
-    long dueMs = ward.attendedMs + 2 * PATIENCE_MS + turnMs;
+    long dueMs = ward.attendedMs + 2 * Patience.LEAST_MS + turnMs;
     // Trouble that no other owner shares is no general overload, and is mended at once.
     boolean alone =
         owners.values().stream()
@@ -302,35 +253,22 @@ final class Standby {
     if (watchedMs > dueMs && (alone || costsNoReplay || isWilling(Math.max(dueMs, claimedMs)))) {
       return "it is stuck";
     }
-    return watchedMs - ward.keptUpMs > PATIENCE_MS + turnMs && !room.isFull()
+    return watchedMs - ward.keptUpMs > Patience.LEAST_MS + turnMs && !room.isFull()
         ? "it cannot keep up"
         : null;
   }
 
   private boolean isGone(Ward ward, Member owner, boolean fit, long turnMs, Placement placement) {
     Watch watch = watchOf(owner);
-    boolean witnessed = watchedMs - PATIENCE_MS < watch.silenceWitnessedMs;
+    boolean witnessed = watchedMs - Patience.LEAST_MS < watch.silenceWitnessedMs;
     if (!witnessed && placement.view().present().contains(owner.id())) {
       // If all who have a session seem silent, the fault is here. If they are dead, it soon shows.
-      if (!fit || !witnesses(owner, placement).isEmpty()) {
+      if (!fit || !Pings.witnesses(context.self(), owner, placement.view()).isEmpty()) {
         return false;
       }
     }
     return watchedMs - Math.max(watch.heardMs, ward.attendedMs)
-        > patienceFor(owner) + turnMs + (witnessed ? 0 : UNWITNESSED_PATIENCE_MS);
-  }
-
-  private long patienceFor(Member owner) {
-    long ownMs = patienceWith(context.self());
-    return Math.max(ownMs, Math.min(patienceWith(owner.id()), ownMs + MAX_INDULGENCE_MS));
-  }
-
-  private long patienceWith(String node) {
-    return Math.max(PATIENCE_MS, (long) (DELAY_MARGIN * delaysMs.getOrDefault(node, 0.0)));
-  }
-
-  private void noteDelay(String node, long delayMs) {
-    delaysMs.merge(node, (double) Math.min(delayMs, MAX_DELAY_MS), Math::max);
+        > patience.msFor(owner.id()) + turnMs + (witnessed ? 0 : UNWITNESSED_PATIENCE_MS);
   }
 
   private Watch watchOf(Member owner) {
@@ -352,7 +290,7 @@ final class Standby {
     loop.after(
         peers.ask(owner.peerAddress(), new Ping(fit ? null : context.self()), PING_TIMEOUT_MS),
         pulse -> {
-          noteDelay(owner.id(), loop.nowMs() - sentMs);
+          patience.noteDelay(owner.id(), loop.nowMs() - sentMs);
           ownLink.replied(loop.nowMs(), loop.nowMs() - sentMs);
           watch.heardDirectlyMs = watchedMs;
           watch.answeredPingMs = Math.max(watch.answeredPingMs, tickMs);
@@ -360,12 +298,10 @@ final class Standby {
         },
         silence -> {});
     if (watchedMs - watch.heardDirectlyMs >= SUSPECT_MS) {
-      for (Member witness : witnesses(owner, placement)) {
-        PingFor request = new PingFor(owner.peerAddress());
+      for (Member witness : Pings.witnesses(context.self(), owner, placement.view())) {
+
         loop.after(
-            peers.ask(witness.peerAddress(), request, 2 * WITNESS_TIMEOUT_MS),
-            pulse -> hear(pulse, watch),
-            silence -> {});
+            Pings.askThrough(witness, owner, peers), pulse -> hear(pulse, watch), silence -> {});
       }
     }
   }
@@ -400,17 +336,5 @@ final class Standby {
         }
       }
     }
-  }
-
-  private List<Member> witnesses(Member owner, Placement placement) {
-    List<Member> others = new ArrayList<>();
-    for (Member node : placement.view().members().values()) {
-      boolean involved = node.id().equals(context.self()) || node.id().equals(owner.id());
-      if (!involved && placement.view().present().contains(node.id())) {
-        others.add(node);
-      }
-    }
-    Collections.rotate(others, context.self().hashCode());
-    return others.subList(0, Math.min(WITNESSES, others.size()));
   }
 }

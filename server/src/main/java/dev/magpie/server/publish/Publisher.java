@@ -163,7 +163,7 @@ public final class Publisher {
           }
           explainIfLate(gathering);
           tenure.append(
-              ResultFeed.entryOf(window, json, prepared.summary()), () -> feed.learn(window, json));
+              ResultEntry.of(window, json, prepared.summary()), () -> feed.learn(window, json));
           folding = false;
           tick();
         });

@@ -1,12 +1,9 @@
 package dev.magpie.server.publish;
 
-import dev.magpie.protocol.ByteSink;
-import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
-import dev.magpie.server.log.LogStore;
 import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
@@ -45,7 +42,6 @@ public final class ResultFeed {
 
   private record Waiter(long window, CompletableFuture<Void> published) {}
 
-  private static final int ENTRY_VERSION = 1;
   private static final int CACHED = 64;
   private static final long FOLLOW_WAIT_MS = 400;
   private static final long FOLLOW_TIMEOUT_MS = FOLLOW_WAIT_MS + 400;
@@ -166,38 +162,18 @@ public final class ResultFeed {
     return context
         .logs()
         .read(Context.RESULTS_LOG, index, index + 1)
-        .thenApply(
-            entries -> {
-              ByteSource in = new ByteSource(entries.get(0));
-              resultIn(in, window);
-              return SummaryRef.readFrom(in);
-            });
-  }
-
-  static byte[] entryOf(long window, byte[] json, SummaryRef summary) {
-    int size = json.length + summary.inline().length + 64;
-    ByteSink entry = new ByteSink(size).unsigned(ENTRY_VERSION).signed(window).sized(json);
-    boolean fits = size <= LogStore.MAX_ENTRY_BYTES;
-    return (fits ? summary : SummaryRef.nowhere(summary.index())).writeTo(entry).toBytes();
+        .thenApply(entries -> ResultEntry.summaryIn(entries.get(0), window));
   }
 
   private List<byte[]> resultsOf(List<byte[]> entries, long from) {
     List<byte[]> results = new ArrayList<>();
     for (byte[] entry : entries) {
       long window = from + results.size();
-      byte[] json = resultIn(new ByteSource(entry), window);
+      byte[] json = ResultEntry.jsonIn(entry, window);
       results.add(json);
       remember(window, json);
     }
     return results;
-  }
-
-  private static byte[] resultIn(ByteSource entry, long window) {
-    if (entry.unsigned() != ENTRY_VERSION || entry.signed() != window) {
-      throw new IllegalStateException(
-          "the results log does not hold window " + window + " in its place");
-    }
-    return entry.sized();
   }
 
   /** This node has become the publisher, and found the log to end with this window. */

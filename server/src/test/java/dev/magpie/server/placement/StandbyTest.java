@@ -41,7 +41,7 @@ class StandbyTest {
         answering(
             Peers.class,
             (ask, args) ->
-                completedFuture(new Standby.Pulse(List.of(states.get(args[0])), List.of(), false)));
+                completedFuture(new Pings.Pulse(List.of(states.get(args[0])), List.of(), false)));
     List<Object> followed = new ArrayList<>();
     Keeper.Duties duties =
         answering(
