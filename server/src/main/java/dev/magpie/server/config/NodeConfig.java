@@ -2,9 +2,9 @@ package dev.magpie.server.config;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Readiness;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.otlp.SpanAttributes;
-import dev.magpie.server.placement.Readiness;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;

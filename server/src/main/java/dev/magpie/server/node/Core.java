@@ -1,18 +1,14 @@
 package dev.magpie.server.node;
 
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Readiness;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.fold.Folder;
 import dev.magpie.server.fold.SecondRound;
 import dev.magpie.server.ingest.Ingest;
 import dev.magpie.server.log.Mark;
-import dev.magpie.server.placement.Demand;
-import dev.magpie.server.placement.Keeper;
-import dev.magpie.server.placement.Pings;
 import dev.magpie.server.placement.Processors;
-import dev.magpie.server.placement.Readiness;
 import dev.magpie.server.placement.Room;
-import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.placement.Weigher;
 import dev.magpie.server.publish.Publisher;
 import dev.magpie.server.publish.ResultFeed;
@@ -20,6 +16,10 @@ import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.Groups;
 import dev.magpie.server.shard.Replays;
+import dev.magpie.server.takeover.Demand;
+import dev.magpie.server.takeover.LogKeeper;
+import dev.magpie.server.takeover.Pings;
+import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,7 +42,7 @@ public final class Core {
   private final Ingest ingest;
   private final Replays replays;
   private final Rollups rollups;
-  private final @Nullable Keeper keeper;
+  private final @Nullable LogKeeper keeper;
 
   /**
    * Starts at once.
@@ -76,7 +76,7 @@ public final class Core {
     if (ownsShards) {
       Room room = new Room(processors, control);
       Weigher.start(context, control, groups::eventsOf, room);
-      keeper = new Keeper(context, control, logs, readiness, room, new Duties());
+      keeper = new LogKeeper(context, control, logs, readiness, room, new Duties());
     } else {
       keeper = null;
     }
@@ -112,11 +112,11 @@ public final class Core {
   }
 
   /** Absent on a node that owns no shards. */
-  public @Nullable Keeper keeper() {
+  public @Nullable LogKeeper keeper() {
     return keeper;
   }
 
-  private final class Duties implements Keeper.Duties {
+  private final class Duties implements LogKeeper.Duties {
     @Override
     public Tenure beginTenure(String log, long epoch) {
       if (log.equals(Context.RESULTS_LOG)) {

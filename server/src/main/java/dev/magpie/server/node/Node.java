@@ -15,12 +15,12 @@ import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.net.NettyPeers;
-import dev.magpie.server.placement.Keeper;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.InnerPorts;
 import dev.magpie.server.shard.Packing;
+import dev.magpie.server.takeover.LogKeeper;
 import dev.magpie.server.time.ClusterClock;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -156,7 +156,7 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() {
     NodeBackend.Joined parts = backend.partsIfJoined();
-    Keeper keeper = parts == null ? null : parts.core().keeper();
+    LogKeeper keeper = parts == null ? null : parts.core().keeper();
     if (parts != null && !parts.metadata().evicted().isDone()) {
       parts
           .metadata()

@@ -17,9 +17,9 @@ import dev.magpie.server.metrics.Acks;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.net.NettyPeers;
 import dev.magpie.server.otlp.SpanAttributes;
-import dev.magpie.server.placement.Keeper;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.rollup.Rollups;
+import dev.magpie.server.takeover.LogKeeper;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -186,7 +186,7 @@ final class NodeBackend implements Backend {
       waitingFor.add("cannot reach the metadata store");
     }
     waitingFor.addAll(parts.storage().waitingFor());
-    Keeper keeper = parts.core().keeper();
+    LogKeeper keeper = parts.core().keeper();
     return new StatusSurvey.Report(
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
         parts.storage().storedBytes(),

@@ -9,11 +9,11 @@ import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
 import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metrics.Page;
-import dev.magpie.server.placement.Keeper;
-import dev.magpie.server.placement.LogState;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.shard.SessionUsage;
 import dev.magpie.server.storage.bookie.StorageNode;
+import dev.magpie.server.takeover.LogKeeper;
+import dev.magpie.server.takeover.LogState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -81,7 +81,7 @@ final class NodeMetrics {
       writeFreshness(page, parts.core().context(), parts.core().feed());
       writeStorage(page, parts.storage());
       parts.core().groups().sessionUsage().forEach((log, usage) -> writeSessions(page, log, usage));
-      Keeper keeper = parts.core().keeper();
+      LogKeeper keeper = parts.core().keeper();
       if (keeper != null) {
         writeLogs(page, keeper);
       }
@@ -152,7 +152,7 @@ final class NodeMetrics {
         usage.ofLargestSource() < NOTABLE_SESSIONS ? "" : usage.largestSource());
   }
 
-  private void writeLogs(Page page, Keeper keeper) {
+  private void writeLogs(Page page, LogKeeper keeper) {
     page.gauge("copies_wanted", "The copies that an entry should have.", config.copies());
     for (LogState state : keeper.states()) {
       String[] log = {"log", state.log()};
@@ -160,7 +160,7 @@ final class NodeMetrics {
           "log_serving", "Whether a log that it owns works well.", state.trouble() == null, log);
       page.gauge("log_copies", "The nodes that the log's new entries reach.", state.copies(), log);
     }
-    for (Keeper.Cause cause : Keeper.Cause.values()) {
+    for (LogKeeper.Cause cause : LogKeeper.Cause.values()) {
       page.counter(
           "takeovers",
           "Logs that it has taken over.",

@@ -2,14 +2,14 @@ package dev.magpie.server.node;
 
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
-import dev.magpie.server.Canvass;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Canvass;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.metadata.voter.Seating;
-import dev.magpie.server.placement.LogState;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.takeover.LogState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -39,7 +39,7 @@ public final class Placement {
   private final Map<String, Member> targets = new HashMap<>();
   private final Map<String, List<Member>> standbys = new HashMap<>();
 
-  Placement(ClusterView view, List<String> logs) {
+  public Placement(ClusterView view, List<String> logs) {
     this.view = view;
     this.candidates = candidates(view);
     if (!candidates.isEmpty()) {
@@ -84,21 +84,21 @@ public final class Placement {
     return standbysOf(log).stream().findFirst();
   }
 
-  List<Member> candidates() {
+  public List<Member> candidates() {
     return candidates;
   }
 
-  ClusterView view() {
+  public ClusterView view() {
     return view;
   }
 
   /** Where the log would be in an even spread that is the fewest moves away, if anywhere. */
-  Optional<Member> targetOf(String log) {
+  public Optional<Member> targetOf(String log) {
     return Optional.ofNullable(targets.get(log));
   }
 
   /** In the order in which they would take over. */
-  List<Member> standbysOf(String log) {
+  public List<Member> standbysOf(String log) {
     return standbys.getOrDefault(log, List.of());
   }
 

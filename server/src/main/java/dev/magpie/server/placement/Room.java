@@ -30,7 +30,7 @@ public final class Room {
     loop.repeat(SAMPLE_MS, this::sample);
   }
 
-  Processors processors() {
+  public Processors processors() {
     return processors;
   }
 
@@ -39,11 +39,11 @@ public final class Room {
     return busy;
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return busy + NEW_LOG * takenMs.size() >= FULL;
   }
 
-  void noteNewLog() {
+  public void noteNewLog() {
     takenMs.addLast(loop.nowMs());
   }
 

@@ -1,7 +1,7 @@
 package dev.magpie.server.placement;
 
-import dev.magpie.server.Canvass;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Canvass;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;

@@ -1,2 +1,8 @@
-/** Who writes which log: standbys, takeover and rebalancing. */
+/**
+ * Where each log should be, and who stands by for it. Every node works out the same plan from its
+ * view; {@code takeover} carries it out.
+ *
+ * <p>Begin with {@link Placement}. {@link Balance} shares the logs out, by the weights and
+ * handicaps that the {@link Weigher} keeps.
+ */
 package dev.magpie.server.placement;

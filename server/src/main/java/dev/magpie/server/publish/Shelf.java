@@ -1,7 +1,7 @@
 package dev.magpie.server.publish;
 
 import dev.magpie.server.Context;
-import dev.magpie.server.placement.Tenure;
+import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.RangeSummary;
 import java.util.concurrent.CompletableFuture;
 

@@ -2,8 +2,8 @@ package dev.magpie.server.publish;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.log.LogWriter;
-import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Retry;
+import dev.magpie.server.takeover.Tenure;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

@@ -3,12 +3,12 @@ package dev.magpie.server.rollup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.server.Context;
-import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.publish.Shelf;
 import dev.magpie.server.publish.SideLog;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
+import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.RangeSummary;
 import java.util.List;
 import java.util.Optional;

@@ -3,7 +3,7 @@ package dev.magpie.server.shard;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.placement.Tenure;
+import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -2,8 +2,8 @@ package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
-import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;
 import java.util.List;
 import java.util.NavigableMap;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
-import dev.magpie.server.placement.Tenure;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.takeover.Tenure;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 

@@ -5,11 +5,11 @@ import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.node.Core;
-import dev.magpie.server.placement.Keeper;
-import dev.magpie.server.placement.LogState;
 import dev.magpie.server.placement.Processors;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.takeover.LogKeeper;
+import dev.magpie.server.takeover.LogState;
 import dev.magpie.server.time.ClusterClock;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -168,7 +168,7 @@ final class Simulation {
   void stop(Host host, Runnable then) {
     Life life = host.life;
     Core core = host.core();
-    Keeper keeper = core == null ? null : core.keeper();
+    LogKeeper keeper = core == null ? null : core.keeper();
     if (life == null || core == null || keeper == null) {
       return;
     }
@@ -243,7 +243,7 @@ final class Simulation {
 
   int logsServedBy(Host host) {
     Core core = host.core();
-    Keeper keeper = core == null ? null : core.keeper();
+    LogKeeper keeper = core == null ? null : core.keeper();
     List<LogState> states = keeper == null ? List.of() : keeper.states();
     ClusterView truth = metadata.truth();
     return (int)

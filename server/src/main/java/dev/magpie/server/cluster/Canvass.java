@@ -1,9 +1,5 @@
-package dev.magpie.server;
+package dev.magpie.server.cluster;
 
-import dev.magpie.server.cluster.ClusterView;
-import dev.magpie.server.cluster.Crowd;
-import dev.magpie.server.cluster.Directory;
-import dev.magpie.server.cluster.Member;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Peers;
 import java.util.ArrayList;

@@ -1,12 +1,15 @@
-package dev.magpie.server.placement;
+package dev.magpie.server.takeover;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Readiness;
 import dev.magpie.server.log.Mark;
-import dev.magpie.server.placement.Pings.Ping;
-import dev.magpie.server.placement.Pings.Pulse;
+import dev.magpie.server.placement.Placement;
+import dev.magpie.server.placement.Room;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.takeover.Pings.Ping;
+import dev.magpie.server.takeover.Pings.Pulse;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -73,7 +76,7 @@ final class Standby {
   private final Loop loop;
   private final Readiness readiness;
   private final Room room;
-  private final Keeper.Duties duties;
+  private final LogKeeper.Duties duties;
   private final Map<String, Watch> owners = new HashMap<>();
   private final Map<String, Ward> wards = new HashMap<>();
   // Advances by ticks, not by the clock: what this node missed while paused is not others' silence.
@@ -84,7 +87,7 @@ final class Standby {
   private long outOfReachMs = Long.MIN_VALUE;
   private final OwnLink ownLink = new OwnLink();
 
-  Standby(Context context, Loop loop, Readiness readiness, Room room, Keeper.Duties duties) {
+  Standby(Context context, Loop loop, Readiness readiness, Room room, LogKeeper.Duties duties) {
     this.room = room;
     this.readiness = readiness;
     this.duties = duties;

@@ -1,10 +1,13 @@
-package dev.magpie.server.placement;
+package dev.magpie.server.takeover;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Readiness;
 import dev.magpie.server.log.Mark;
+import dev.magpie.server.placement.Placement;
+import dev.magpie.server.placement.Room;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import java.util.HashSet;
@@ -23,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * moves one way: the new owner claims it and fences the old. It does so when the log has no owner,
  * when its {@link Standby} gives the owner up, or when the owner offers it.
  */
-public final class Keeper {
+public final class LogKeeper {
   /**
    * An owner asks another node to take one of its logs. An urgent offer suits even an unfit one.
    */
@@ -66,7 +69,7 @@ public final class Keeper {
     CompletableFuture<?> probeStorage();
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LogKeeper.class);
 
   /** Nodes that start together should see each other before they share out new logs. */
   private static final long SETTLE_MS = 1000;
@@ -98,7 +101,7 @@ public final class Keeper {
   private volatile List<LogState> states = List.of();
 
   /** Starts at once. */
-  public Keeper(
+  public LogKeeper(
       Context context,
       Loop loop,
       List<String> logs,

@@ -1,5 +1,6 @@
-package dev.magpie.server.placement;
+package dev.magpie.server.takeover;
 
+import dev.magpie.server.placement.Processors;
 import dev.magpie.server.runtime.Loop;
 import java.util.function.BooleanSupplier;
 

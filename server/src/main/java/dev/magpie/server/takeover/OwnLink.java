@@ -1,4 +1,4 @@
-package dev.magpie.server.placement;
+package dev.magpie.server.takeover;
 
 /**
  * Judges this node's own link by the pings that it sends. A poor link may still carry the appends

@@ -1,4 +1,4 @@
-package dev.magpie.server.placement;
+package dev.magpie.server.takeover;
 
 import dev.magpie.server.log.Mark;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package dev.magpie.server.placement;
+package dev.magpie.server.takeover;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,9 +9,12 @@ import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Ownership;
+import dev.magpie.server.cluster.Readiness;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.Mark;
+import dev.magpie.server.placement.Placement;
+import dev.magpie.server.placement.Room;
 import dev.magpie.server.runtime.DirectLoop;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
@@ -43,9 +46,9 @@ class StandbyTest {
             (ask, args) ->
                 completedFuture(new Pings.Pulse(List.of(states.get(args[0])), List.of(), false)));
     List<Object> followed = new ArrayList<>();
-    Keeper.Duties duties =
+    LogKeeper.Duties duties =
         answering(
-            Keeper.Duties.class,
+            LogKeeper.Duties.class,
             (method, args) ->
                 method.equals("demandOn")
                     ? Demand.CATCH_UP

@@ -1,4 +1,4 @@
-package dev.magpie.server.placement;
+package dev.magpie.server.cluster;
 
 /** When the first standby of a group replays its log. journal/standbys.md compares the three. */
 public enum Readiness {

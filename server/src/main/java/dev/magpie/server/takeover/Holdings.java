@@ -1,7 +1,8 @@
-package dev.magpie.server.placement;
+package dev.magpie.server.takeover;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Ownership;
+import dev.magpie.server.placement.Room;
 import dev.magpie.server.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.magpie.server.placement;
+package dev.magpie.server.takeover;
 
 /** What the publisher wants of a log's standby, when the owner's part of a window is late. */
 public enum Demand {

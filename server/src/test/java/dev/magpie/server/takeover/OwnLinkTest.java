@@ -1,4 +1,4 @@
-package dev.magpie.server.placement;
+package dev.magpie.server.takeover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
