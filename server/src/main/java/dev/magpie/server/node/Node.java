@@ -19,7 +19,7 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.InnerPorts;
-import dev.magpie.server.shard.Packing;
+import dev.magpie.server.shard.entry.Packing;
 import dev.magpie.server.takeover.LogKeeper;
 import dev.magpie.server.time.ClusterClock;
 import io.netty.util.ResourceLeakDetector;

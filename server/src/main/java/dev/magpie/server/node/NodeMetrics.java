@@ -10,7 +10,7 @@ import dev.magpie.server.config.SecurityFiles;
 import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.publish.ResultFeed;
-import dev.magpie.server.shard.SessionUsage;
+import dev.magpie.server.shard.session.SessionUsage;
 import dev.magpie.server.storage.bookie.StorageNode;
 import dev.magpie.server.takeover.LogKeeper;
 import dev.magpie.server.takeover.LogState;

@@ -3,6 +3,7 @@ package dev.magpie.server.shard;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.Mark;
+import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.takeover.Demand;
 import dev.magpie.server.takeover.Tenure;
 import java.util.concurrent.CancellationException;
@@ -130,7 +131,7 @@ final class Follower {
   }
 
   /** Sessions come from the checkpoint and what follows it; a window may begin earlier. */
-  private CompletableFuture<GroupState.Replayer> beginAt(long window, Entry tail, long end) {
+  private CompletableFuture<GroupState.Replayer> beginAt(long window, GroupEntry tail, long end) {
     return log.startOf(window, end)
         .thenApply(start -> replayer(window, Math.min(start, tail.checkpoint())));
   }
@@ -139,7 +140,7 @@ final class Follower {
     return new GroupState(context, group, window).new Replayer(index);
   }
 
-  private void apply(Entry entry, GroupState.Replayer replayer) {
+  private void apply(GroupEntry entry, GroupState.Replayer replayer) {
     Tenure taken = tenure;
     if (taken != null) {
       if (taken.hasEnded()) {

@@ -3,6 +3,7 @@ package dev.magpie.server.shard;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.LogStore;
+import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,9 +28,9 @@ final class GroupLog {
   }
 
   /** The entry at this index, without its items. */
-  CompletableFuture<Entry> entryAt(long index) {
+  CompletableFuture<GroupEntry> entryAt(long index) {
     return logs.read(name, index, index + 1)
-        .thenApplyAsync(read -> Entry.parseHead(read.get(0)), compute);
+        .thenApplyAsync(read -> GroupEntry.parseHead(read.get(0)), compute);
   }
 
   /**
@@ -106,22 +107,22 @@ final class GroupLog {
     }
 
     /** The next entries, or none at the end. */
-    CompletableFuture<List<Entry>> next() {
+    CompletableFuture<List<GroupEntry>> next() {
       return next(MAX_STEP_BYTES);
     }
 
     /** The same, but stops with the entry that reaches this size. */
-    CompletableFuture<List<Entry>> next(int stepBytes) {
+    CompletableFuture<List<GroupEntry>> next(int stepBytes) {
       if (next >= end) {
         return CompletableFuture.completedFuture(List.of());
       }
       return logs.read(name, next, end).thenApplyAsync(read -> take(read, stepBytes), compute);
     }
 
-    private List<Entry> take(List<byte[]> read, int stepBytes) {
-      List<Entry> entries = new ArrayList<>();
+    private List<GroupEntry> take(List<byte[]> read, int stepBytes) {
+      List<GroupEntry> entries = new ArrayList<>();
       for (int bytes = 0; entries.size() < read.size() && bytes < stepBytes; next++) {
-        Entry entry = Entry.parse(read.get(entries.size()));
+        GroupEntry entry = GroupEntry.parse(read.get(entries.size()));
         if (entry.open().oldest() > lastWindow) {
           end = next;
           oldestBeyond = entry.open().oldest();
@@ -134,22 +135,22 @@ final class GroupLog {
     }
 
     /** Visits the rest in order, off any loop, reading the next step meanwhile. */
-    CompletableFuture<Void> forEach(Consumer<Entry> visitor) {
+    CompletableFuture<Void> forEach(Consumer<GroupEntry> visitor) {
       CompletableFuture<Void> done = new CompletableFuture<>();
       visit(next(), visitor, done);
       return done;
     }
 
     private void visit(
-        CompletableFuture<List<Entry>> step,
-        Consumer<Entry> visitor,
+        CompletableFuture<List<GroupEntry>> step,
+        Consumer<GroupEntry> visitor,
         CompletableFuture<Void> done) {
       step.thenAcceptAsync(
               entries -> {
                 if (entries.isEmpty()) {
                   done.complete(null);
                 } else {
-                  CompletableFuture<List<Entry>> following = next();
+                  CompletableFuture<List<GroupEntry>> following = next();
                   entries.forEach(visitor);
                   visit(following, visitor, done);
                 }

@@ -9,6 +9,8 @@ import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Beat;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.Inbox.Letter;
+import dev.magpie.server.shard.entry.GroupEntry;
+import dev.magpie.server.shard.session.SessionUsage;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;
 import java.util.ArrayDeque;
@@ -242,7 +244,7 @@ final class GroupOwner {
         } catch (Refusal refusal) {
           answers.add(() -> letter.answer().completeExceptionally(refusal));
         }
-        if (freshBytes >= Entry.FULL_BYTES) {
+        if (freshBytes >= GroupEntry.FULL_BYTES) {
           append(fresh, open);
           fresh = new ArrayList<>();
           freshBytes = 0;
@@ -268,7 +270,7 @@ final class GroupOwner {
     }
 
     private void append(List<Batch> batches, OpenWindows open) {
-      Entry entry = state.entryOf(batches, open);
+      GroupEntry entry = state.entryOf(batches, open);
       tenure.append(entry.toBytes(), () -> state.summarise(entry.columns(), entry));
     }
 

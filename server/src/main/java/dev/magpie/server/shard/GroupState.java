@@ -4,6 +4,9 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.Context;
+import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.server.shard.entry.GroupEntry;
+import dev.magpie.server.shard.session.Sessions;
 import dev.magpie.summary.FoldSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,16 +71,16 @@ final class GroupState {
       return GroupState.this;
     }
 
-    void apply(Entry entry, long published) {
+    void apply(GroupEntry entry, long published) {
       oldestOpen = entry.open().oldest();
       reached = entry.reached();
       checkpoint = entry.checkpoint();
       // Of the sealed windows, only the last is worth its memory, and only until it is published.
       dropRecordersBelow(published < oldestOpen - 1 ? oldestOpen - 1 : oldestOpen);
-      if (entry.kind() != Entry.Kind.BATCHES) {
+      if (entry.kind() != GroupEntry.Kind.BATCHES) {
         parts.put(next, entry.items().get(0));
       }
-      if (entry.kind() == Entry.Kind.CHECKPOINT_END) {
+      if (entry.kind() == GroupEntry.Kind.CHECKPOINT_END) {
         loadCheckpoint();
       }
       Columns columns = entry.columns();
@@ -126,17 +129,18 @@ final class GroupState {
   }
 
   /** The entry for batches that were added to the sessions with these open windows. */
-  Entry entryOf(List<Batch> batches, OpenWindows open) {
+  GroupEntry entryOf(List<Batch> batches, OpenWindows open) {
     for (Batch batch : batches) {
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
-    return new Entry(Entry.Kind.BATCHES, open, reached, checkpoint, Columns.encode(batches));
+    return new GroupEntry(
+        GroupEntry.Kind.BATCHES, open, reached, checkpoint, Columns.encode(batches));
   }
 
   /**
    * The entries, to go at this index, of a checkpoint that seals all windows below the given one.
    */
-  List<Entry> sealBelow(long window, long index) {
+  List<GroupEntry> sealBelow(long window, long index) {
     if (window > oldestOpen) {
       oldestOpen = window;
       reached = Math.max(reached, window);
@@ -147,20 +151,21 @@ final class GroupState {
     }
     OpenWindows open = openWindows();
     List<byte[]> parts = sessions.checkpoint();
-    List<Entry> entries = new ArrayList<>();
+    List<GroupEntry> entries = new ArrayList<>();
     for (byte[] part : parts) {
       boolean last = entries.size() == parts.size() - 1;
       if (last) {
         checkpoint = index;
       }
-      Entry.Kind kind = last ? Entry.Kind.CHECKPOINT_END : Entry.Kind.CHECKPOINT_PART;
-      entries.add(new Entry(kind, open, reached, checkpoint, List.of(part)));
+      GroupEntry.Kind kind =
+          last ? GroupEntry.Kind.CHECKPOINT_END : GroupEntry.Kind.CHECKPOINT_PART;
+      entries.add(new GroupEntry(kind, open, reached, checkpoint, List.of(part)));
     }
     return entries;
   }
 
   /** Adds the batches of a durable entry to their windows. */
-  void summarise(Columns columns, Entry entry) {
+  void summarise(Columns columns, GroupEntry entry) {
     for (long window = Math.max(recordedFrom, entry.open().oldest());
         window <= entry.reached();
         window++) {

@@ -8,6 +8,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.log.Mark;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.shard.session.SessionUsage;
 import dev.magpie.server.takeover.Demand;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;

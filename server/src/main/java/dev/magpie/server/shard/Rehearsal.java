@@ -7,6 +7,8 @@ import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardTable;
@@ -89,8 +91,9 @@ public final class Rehearsal {
       for (String source : sources) {
         batches.add(batchOf(new BatchId(source, "rehearsal", sequence)));
       }
-      Entry entry = new Entry(Entry.Kind.BATCHES, OPEN, WINDOW + 1, 0, Columns.encode(batches));
-      recorder.add(Entry.parse(entry.toBytes()).columns(), OPEN);
+      GroupEntry entry =
+          new GroupEntry(GroupEntry.Kind.BATCHES, OPEN, WINDOW + 1, 0, Columns.encode(batches));
+      recorder.add(GroupEntry.parse(entry.toBytes()).columns(), OPEN);
       if (needless.getAsBoolean()) {
         break;
       }

@@ -6,6 +6,7 @@ import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.Context;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
+import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,11 +70,11 @@ public final class Replays {
 
   /** Turns a scan's entries into batches, a few at a time. One call at a time. */
   static final class Reading {
-    private final Supplier<CompletableFuture<List<Entry>>> scan;
+    private final Supplier<CompletableFuture<List<GroupEntry>>> scan;
     private final Executor compute;
-    private final List<Entry> unread = new ArrayList<>();
+    private final List<GroupEntry> unread = new ArrayList<>();
 
-    Reading(Supplier<CompletableFuture<List<Entry>>> scan, Executor compute) {
+    Reading(Supplier<CompletableFuture<List<GroupEntry>>> scan, Executor compute) {
       this.compute = compute;
       this.scan = scan;
     }
@@ -86,7 +87,7 @@ public final class Replays {
           .thenCompose(
               entries -> {
                 entries.stream()
-                    .filter(entry -> entry.kind() == Entry.Kind.BATCHES)
+                    .filter(entry -> entry.kind() == GroupEntry.Kind.BATCHES)
                     .forEach(unread::add);
                 return entries.isEmpty() ? CompletableFuture.completedFuture(List.of()) : next();
               });
@@ -97,7 +98,7 @@ public final class Replays {
       List<SavedBatch> batches = new ArrayList<>();
       int taken = 0;
       for (int bytes = 0; bytes < STEP_BYTES && taken < unread.size(); taken++) {
-        Entry entry = unread.get(taken);
+        GroupEntry entry = unread.get(taken);
         for (Batch batch : entry.columns().batches()) {
           batches.add(new SavedBatch(entry.open(), batch));
           bytes += batch.bytes().length;

@@ -3,6 +3,7 @@ package dev.magpie.server.shard;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;
 import java.util.List;
@@ -136,7 +137,7 @@ final class SealedParts {
   /** Fills the recorder, and returns the empty windows that follow its own. */
   private CompletableFuture<Gap> replay(long window, long end, WindowRecorder recorder) {
     AtomicLong reached = new AtomicLong(window);
-    Consumer<Entry> record =
+    Consumer<GroupEntry> record =
         entry -> {
           reached.accumulateAndGet(entry.reached(), Math::max);
           recorder.add(entry.columns(), entry.open());

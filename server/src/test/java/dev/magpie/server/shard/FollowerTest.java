@@ -13,6 +13,7 @@ import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.log.Mark;
 import dev.magpie.server.runtime.DirectLoop;
+import dev.magpie.server.shard.session.Sessions;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,6 +7,8 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
@@ -17,9 +19,11 @@ import org.junit.jupiter.api.Test;
 class ReplaysTest {
   @Test
   void entriesThatAreSmallOnlyAsColumnsBecomeBatchesOneByOne() {
-    Entry checkpoint = new Entry(Entry.Kind.CHECKPOINT_END, OpenWindows.ALL, 0, 0, List.of());
-    List<Entry> entries = IntStream.range(0, 20).mapToObj(ReplaysTest::ofOneLongName).toList();
-    Queue<List<Entry>> reads = new ArrayDeque<>(List.of(List.of(checkpoint), entries, List.of()));
+    GroupEntry checkpoint =
+        new GroupEntry(GroupEntry.Kind.CHECKPOINT_END, OpenWindows.ALL, 0, 0, List.of());
+    List<GroupEntry> entries = IntStream.range(0, 20).mapToObj(ReplaysTest::ofOneLongName).toList();
+    Queue<List<GroupEntry>> reads =
+        new ArrayDeque<>(List.of(List.of(checkpoint), entries, List.of()));
     Replays.Reading steps =
         new Replays.Reading(() -> completedFuture(reads.remove()), Runnable::run);
 
@@ -31,9 +35,10 @@ class ReplaysTest {
     assertThat(steps.next().join()).isEmpty();
   }
 
-  private static Entry ofOneLongName(int sequence) {
+  private static GroupEntry ofOneLongName(int sequence) {
     List<Event> events = Collections.nCopies(10_000, new Event(0, "m".repeat(128), "r", 1));
     Batch batch = Batch.of(new BatchId("s", "t", sequence), events);
-    return new Entry(Entry.Kind.BATCHES, OpenWindows.ALL, 0, 0, Columns.encode(List.of(batch)));
+    return new GroupEntry(
+        GroupEntry.Kind.BATCHES, OpenWindows.ALL, 0, 0, Columns.encode(List.of(batch)));
   }
 }

@@ -6,6 +6,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.summary.FoldSettings;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;

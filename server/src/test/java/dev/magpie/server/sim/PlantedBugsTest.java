@@ -68,7 +68,7 @@ class PlantedBugsTest {
             "a high-water mark for retries",
             List.of(TRUE_RECEIPT),
             new Edit(
-                SERVER + "shard/Session.java",
+                SERVER + "shard/session/Session.java",
                 "|| (saved[word(sequence)] & bit(sequence)) == 0",
                 "")),
         new Bug(

@@ -1,4 +1,4 @@
-package dev.magpie.server.shard;
+package dev.magpie.server.shard.entry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,7 +43,7 @@ class ColumnsTest {
   @Test
   void theFullestEntryFitsTheLogUnpacked() {
     List<Batch> batches = new ArrayList<>();
-    for (int bytes = 0; bytes < Entry.FULL_BYTES; ) {
+    for (int bytes = 0; bytes < GroupEntry.FULL_BYTES; ) {
       long timeMs = batches.size() % 2 * (Event.TIME_LIMIT_MS - 1);
       String region = Integer.toString(random.nextInt(1000), 36);
       batches.add(Batch.of(new BatchId("s", "t", 0), List.of(new Event(timeMs, "m", region, 0))));

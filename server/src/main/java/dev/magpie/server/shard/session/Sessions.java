@@ -1,4 +1,4 @@
-package dev.magpie.server.shard;
+package dev.magpie.server.shard.session;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
@@ -10,6 +10,7 @@ import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Recognises retries in one group. Its size is bounded by refusing what does not fit, never by
  * forgetting early. Not thread-safe.
  */
-final class Sessions {
+public final class Sessions {
   static final int MAX_SESSIONS = 100_000;
   static final int MAX_REDATED_RUNS = 100_000;
   static final long IDLE_MS = 15 * 60_000;
@@ -55,7 +56,7 @@ final class Sessions {
   private final Quota places = new Quota(MAX_SESSIONS);
   private final Quota redatedRuns = new Quota(MAX_REDATED_RUNS);
 
-  Sessions(ClusterSettings settings) {
+  public Sessions(ClusterSettings settings) {
     layout = settings.layout();
     fingerprints = new Fingerprints(layout.windowMs());
     shrinkAfterSeals = IDLE_MS / layout.windowMs() + 2;
@@ -68,7 +69,7 @@ final class Sessions {
    *
    * @throws Refusal if it is too old to tell
    */
-  @Nullable OpenWindows datingOf(BatchId id) {
+  public @Nullable OpenWindows datingOf(BatchId id) {
     byte[] fingerprint = Fingerprint.of(id);
     if (fingerprint != null) {
       return fingerprints.contains(fingerprint) ? OpenWindows.ALL : null;
@@ -81,7 +82,7 @@ final class Sessions {
   }
 
   /** As {@link #datingOf}, but a withdrawn batch is not saved. */
-  boolean hasSaved(BatchId id) {
+  public boolean hasSaved(BatchId id) {
     OpenWindows dating = datingOf(id);
     return dating != null && !dating.equals(OpenWindows.WITHDRAWN);
   }
@@ -94,7 +95,7 @@ final class Sessions {
   }
 
   /** Throws a {@link Refusal} unless a batch that is not known as saved can be added. */
-  void checkRoom(Batch batch, OpenWindows open) {
+  public void checkRoom(Batch batch, OpenWindows open) {
     if (Fingerprint.of(batch.id()) != null) {
       fingerprints.checkRoom();
       return;
@@ -131,7 +132,7 @@ final class Sessions {
   }
 
   /** Notes a new batch, and returns what {@link #datingOf} will say of it. */
-  OpenWindows add(BatchHead batch, OpenWindows open) {
+  public OpenWindows add(BatchHead batch, OpenWindows open) {
     byte[] fingerprint = Fingerprint.of(batch.id());
     if (fingerprint != null) {
       fingerprints.add(fingerprint);
@@ -159,7 +160,7 @@ final class Sessions {
   }
 
   /** To be called at each seal, before its checkpoint. */
-  void age(long oldestOpen) {
+  public void age(long oldestOpen) {
     fingerprints.age();
     for (Iterator<Map.Entry<Key, Session>> all = sessions.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Key, Session> named = all.next();
@@ -179,11 +180,11 @@ final class Sessions {
   }
 
   /** The whole table, in at least one part. Each fits an entry, and can be loaded by itself. */
-  List<byte[]> checkpoint() {
+  public List<byte[]> checkpoint() {
     List<byte[]> parts = new ArrayList<>(fingerprints.checkpoint());
     ByteSink part = new ByteSink(1024);
     for (Map.Entry<Key, Session> session : sessions.entrySet()) {
-      if (part.size() >= Entry.FULL_BYTES) {
+      if (part.size() >= GroupEntry.FULL_BYTES) {
         parts.add(part.toBytes());
         part = new ByteSink(1024);
       }
@@ -194,7 +195,7 @@ final class Sessions {
     return parts;
   }
 
-  void load(byte[] part) {
+  public void load(byte[] part) {
     if (Fingerprints.isPart(part)) {
       fingerprints.load(part);
       return;
@@ -204,7 +205,7 @@ final class Sessions {
     }
   }
 
-  SessionUsage usage() {
+  public SessionUsage usage() {
     String largest = places.largestSource();
     return new SessionUsage(places.taken(), largest, places.heldBy(largest));
   }

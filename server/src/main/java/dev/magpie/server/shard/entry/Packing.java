@@ -1,4 +1,4 @@
-package dev.magpie.server.shard;
+package dev.magpie.server.shard.entry;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;

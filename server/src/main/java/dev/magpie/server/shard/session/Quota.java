@@ -1,4 +1,4 @@
-package dev.magpie.server.shard;
+package dev.magpie.server.shard.session;
 
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package dev.magpie.server.shard;
+package dev.magpie.server.shard.entry;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  *
  * An event takes at most three bytes more than in its batch, so a full entry still fits the log.
  */
-final class Columns {
+public final class Columns {
   // The order is part of the format.
   private static final int HEADS = 0;
   private static final int REGION_NAMES = 1;
@@ -38,7 +38,7 @@ final class Columns {
   private static final int TIMES = 5;
   private static final int LATENCIES = 6;
 
-  record Head(BatchId id, long settledBelow, int size, long earliestMs, long latestMs)
+  public record Head(BatchId id, long settledBelow, int size, long earliestMs, long latestMs)
       implements BatchHead {}
 
   private final List<byte[]> columns;
@@ -48,7 +48,7 @@ final class Columns {
   private final int[] nameLengths;
 
   /** Reads what {@link #encode} made. */
-  Columns(List<byte[]> columns) {
+  public Columns(List<byte[]> columns) {
     this.columns = columns;
     long earliestMs = 0;
     for (ByteSource in = open(HEADS); in.hasMore(); ) {
@@ -70,7 +70,7 @@ final class Columns {
     }
   }
 
-  static List<byte[]> encode(List<Batch> batches) {
+  public static List<byte[]> encode(List<Batch> batches) {
     int events = batches.stream().mapToInt(Batch::size).sum();
     ByteSink heads = new ByteSink(48 * batches.size());
     Map<String, Integer> regionNames = new LinkedHashMap<>();
@@ -107,37 +107,37 @@ final class Columns {
         .toList();
   }
 
-  List<Head> heads() {
+  public List<Head> heads() {
     return heads;
   }
 
-  List<String> regions() {
+  public List<String> regions() {
     return regions;
   }
 
-  int merchantCount() {
+  public int merchantCount() {
     return nameOffsets.length;
   }
 
   /** The array in which the merchants' names lie. */
-  byte[] names() {
+  public byte[] names() {
     return columns.get(MERCHANT_NAMES);
   }
 
-  int offsetOf(int merchant) {
+  public int offsetOf(int merchant) {
     return nameOffsets[merchant];
   }
 
-  int lengthOf(int merchant) {
+  public int lengthOf(int merchant) {
     return nameLengths[merchant];
   }
 
-  Cursor cursor() {
+  public Cursor cursor() {
     return new Cursor();
   }
 
   /** The batches again, with the same names and events. */
-  List<Batch> batches() {
+  public List<Batch> batches() {
     List<Batch> batches = new ArrayList<>();
     BatchBuilder builder = new BatchBuilder();
     Cursor event = cursor();
@@ -159,7 +159,7 @@ final class Columns {
   }
 
   /** Walks all events without allocating. Enter each batch in turn, and read it to its end. */
-  final class Cursor {
+  public final class Cursor {
     private final ByteSource merchantColumn = open(MERCHANTS);
     private final ByteSource regionColumn = open(REGIONS);
     private final ByteSource timeColumn = open(TIMES);
@@ -168,17 +168,17 @@ final class Columns {
     private int left;
 
     // The current event. The first two are indexes.
-    int merchant;
-    int region;
-    long timeMs;
-    long latencyUs;
+    public int merchant;
+    public int region;
+    public long timeMs;
+    public long latencyUs;
 
-    void enter(Head head) {
+    public void enter(Head head) {
       left = head.size();
       timeMs = head.earliestMs();
     }
 
-    boolean next() {
+    public boolean next() {
       if (left == 0) {
         return false;
       }

@@ -1,4 +1,4 @@
-package dev.magpie.server.shard;
+package dev.magpie.server.shard.entry;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;

@@ -1,6 +1,6 @@
-package dev.magpie.server.shard;
+package dev.magpie.server.shard.session;
 
 /** How many sessions a group remembers, and which source has the most of them. */
 public record SessionUsage(int all, String largestSource, int ofLargestSource) {
-  static final SessionUsage NONE = new SessionUsage(0, "", 0);
+  public static final SessionUsage NONE = new SessionUsage(0, "", 0);
 }

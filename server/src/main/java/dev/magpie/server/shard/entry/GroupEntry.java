@@ -1,4 +1,4 @@
-package dev.magpie.server.shard;
+package dev.magpie.server.shard.entry;
 
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
@@ -18,16 +18,17 @@ import java.util.List;
  * @param checkpoint where the latest checkpoint begins that is whole by the end of this entry
  * @param items the {@link Columns} of some batches, or one part of a checkpoint
  */
-record Entry(Kind kind, OpenWindows open, long reached, long checkpoint, List<byte[]> items) {
+public record GroupEntry(
+    Kind kind, OpenWindows open, long reached, long checkpoint, List<byte[]> items) {
   /** The order is part of the format. */
-  enum Kind {
+  public enum Kind {
     BATCHES,
     CHECKPOINT_PART,
     CHECKPOINT_END
   }
 
   /** An entry is closed at this size, which leaves room below the log's limit for a large batch. */
-  static final int FULL_BYTES = 1 << 20;
+  public static final int FULL_BYTES = 1 << 20;
 
   /** Each item is packed by itself, if that makes it smaller. */
   private static final int VERSION = 3;
@@ -36,8 +37,8 @@ record Entry(Kind kind, OpenWindows open, long reached, long checkpoint, List<by
   private static final int MIN_PACKED_BYTES = 256;
 
   @SuppressWarnings("EnumOrdinal")
-  byte[] toBytes() {
-    List<byte[]> stored = items.stream().map(Entry::pack).toList();
+  public byte[] toBytes() {
+    List<byte[]> stored = items.stream().map(GroupEntry::pack).toList();
     ByteSink out = new ByteSink(128 + sizeOf(stored)).unsigned(VERSION).unsigned(kind.ordinal());
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
     for (int i = 0; i < items.size(); i++) {
@@ -51,16 +52,16 @@ record Entry(Kind kind, OpenWindows open, long reached, long checkpoint, List<by
     return packed.length < plain.length ? packed : plain;
   }
 
-  static Entry parse(byte[] bytes) {
+  public static GroupEntry parse(byte[] bytes) {
     ByteSource in = new ByteSource(bytes);
-    Entry head = readHead(in);
+    GroupEntry head = readHead(in);
 
     List<byte[]> items = new ArrayList<>();
     while (in.hasMore()) {
       items.add(unpack(in));
     }
 
-    return new Entry(head.kind, head.open, head.reached, head.checkpoint, items);
+    return new GroupEntry(head.kind, head.open, head.reached, head.checkpoint, items);
   }
 
   private static byte[] unpack(ByteSource in) {
@@ -70,21 +71,21 @@ record Entry(Kind kind, OpenWindows open, long reached, long checkpoint, List<by
   }
 
   /** The entry without its items, which spares unpacking them. */
-  static Entry parseHead(byte[] bytes) {
+  public static GroupEntry parseHead(byte[] bytes) {
     return readHead(new ByteSource(bytes));
   }
 
   @SuppressWarnings("EnumOrdinal")
-  private static Entry readHead(ByteSource in) {
+  private static GroupEntry readHead(ByteSource in) {
     if (in.unsigned() != VERSION) {
       throw new IllegalStateException("a log entry was written by another version of Magpie");
     }
     Kind kind = Kind.values()[(int) in.unsigned()];
     OpenWindows open = new OpenWindows(in.signed(), in.signed());
-    return new Entry(kind, open, in.signed(), in.signed(), List.of());
+    return new GroupEntry(kind, open, in.signed(), in.signed(), List.of());
   }
 
-  int itemBytes() {
+  public int itemBytes() {
     return sizeOf(items);
   }
 
@@ -93,7 +94,7 @@ record Entry(Kind kind, OpenWindows open, long reached, long checkpoint, List<by
   }
 
   /** The entry's batches, of which a part of a checkpoint has none. */
-  Columns columns() {
+  public Columns columns() {
     return new Columns(kind == Kind.BATCHES ? items : Columns.encode(List.of()));
   }
 }

@@ -1,10 +1,11 @@
-package dev.magpie.server.shard;
+package dev.magpie.server.shard.session;
 
 import static dev.magpie.protocol.Fingerprint.BYTES;
 
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,11 +16,11 @@ import java.util.TreeSet;
  * The fingerprints of the batches that a group saved lately. There is one for every export, so they
  * are kept as bare sorted bytes, which a checkpoint only has to copy. Not thread-safe.
  */
-final class Fingerprints {
+public final class Fingerprints {
   static final int MAX = 1 << 20;
 
   /** An OpenTelemetry Collector gives an export up after five minutes, and the SDKs sooner. */
-  static final long REMEMBERED_MS = 6 * 60_000;
+  public static final long REMEMBERED_MS = 6 * 60_000;
 
   /** No part of the sessions begins so, since it would be a source with an empty name. */
   private static final byte PART_MARK = 0;
@@ -91,7 +92,7 @@ final class Fingerprints {
     List<byte[]> parts = new ArrayList<>();
     for (int next = 0; next < runs.size(); ) {
       ByteSink part = new ByteSink(1024).unsigned(PART_MARK);
-      while (next < runs.size() && part.size() < Entry.FULL_BYTES) {
+      while (next < runs.size() && part.size() < GroupEntry.FULL_BYTES) {
         Run run = runs.get(next++);
         part.unsigned(seals - run.seal).sized(run.sorted);
       }

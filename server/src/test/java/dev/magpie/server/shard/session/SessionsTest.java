@@ -1,4 +1,4 @@
-package dev.magpie.server.shard;
+package dev.magpie.server.shard.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +12,8 @@ import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -209,7 +211,7 @@ class SessionsTest {
     for (int i = 1; i < Fingerprints.MAX; i++) {
       sessions.add(export(random), OPEN);
     }
-    assertThat(sessions.checkpoint()).allMatch(part -> part.length < 2 * Entry.FULL_BYTES);
+    assertThat(sessions.checkpoint()).allMatch(part -> part.length < 2 * GroupEntry.FULL_BYTES);
     reload();
 
     assertRefused(() -> sessions.checkRoom(export(random), OPEN), Refusal.OVERLOADED);

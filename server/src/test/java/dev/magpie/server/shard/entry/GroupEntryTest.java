@@ -1,4 +1,4 @@
-package dev.magpie.server.shard;
+package dev.magpie.server.shard.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,35 +10,35 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class EntryTest {
+class GroupEntryTest {
   private static final byte[] NAMES = "merchant-17 merchant-4 ".repeat(1000).getBytes(UTF_8);
 
   @Test
   void repeatedNamesShrinkAndComeBack() {
-    Entry entry = entryOf(NAMES, new byte[0], NAMES);
+    GroupEntry entry = entryOf(NAMES, new byte[0], NAMES);
     assertThat(entry.toBytes().length).isLessThan(NAMES.length / 10);
-    assertSame(Entry.parse(entry.toBytes()), entry);
+    assertSame(GroupEntry.parse(entry.toBytes()), entry);
   }
 
   @Test
   void noiseDoesNotGrow() {
     byte[] noise = new byte[3 << 20];
     new Random(1).nextBytes(noise);
-    Entry entry = entryOf(noise);
+    GroupEntry entry = entryOf(noise);
     assertThat(entry.toBytes()).hasSize(noise.length + 14);
-    assertSame(Entry.parse(entry.toBytes()), entry);
+    assertSame(GroupEntry.parse(entry.toBytes()), entry);
   }
 
   @Test
   void theStoredFormStaysAsItIs() {
     byte[] stored = {3, 2, 14, 16, 16, 6, 2, 2, 42, 43};
-    assertSame(Entry.parse(stored), entryOf(new byte[] {42, 43}));
+    assertSame(GroupEntry.parse(stored), entryOf(new byte[] {42, 43}));
     assertThat(entryOf(new byte[] {42, 43}).toBytes()).isEqualTo(stored);
   }
 
   @Test
   void theHeadIsReadWithoutTheItems() {
-    assertSame(Entry.parseHead(Arrays.copyOf(entryOf(NAMES).toBytes(), 6)), entryOf());
+    assertSame(GroupEntry.parseHead(Arrays.copyOf(entryOf(NAMES).toBytes(), 6)), entryOf());
   }
 
   @Test
@@ -51,11 +51,12 @@ class EntryTest {
     assertThatThrownBy(() -> Packing.unpack(torn, NAMES.length)).hasMessageContaining("damaged");
   }
 
-  private static Entry entryOf(byte[]... items) {
-    return new Entry(Entry.Kind.CHECKPOINT_END, new OpenWindows(7, 8), 8, 3, List.of(items));
+  private static GroupEntry entryOf(byte[]... items) {
+    return new GroupEntry(
+        GroupEntry.Kind.CHECKPOINT_END, new OpenWindows(7, 8), 8, 3, List.of(items));
   }
 
-  private static void assertSame(Entry actual, Entry expected) {
+  private static void assertSame(GroupEntry actual, GroupEntry expected) {
     assertThat(actual).usingRecursiveComparison().ignoringFields("items").isEqualTo(expected);
     assertThat(actual.items()).containsExactlyElementsOf(expected.items());
   }

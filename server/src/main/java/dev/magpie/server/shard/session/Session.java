@@ -1,4 +1,4 @@
-package dev.magpie.server.shard;
+package dev.magpie.server.shard.session;
 
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
