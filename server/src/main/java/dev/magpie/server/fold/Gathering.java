@@ -5,7 +5,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Ownership;
-import dev.magpie.server.fold.Folder.Errand;
+import dev.magpie.server.fold.NodeFold.Errand;
 import dev.magpie.server.placement.Placement;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.WindowPart;
@@ -77,7 +77,7 @@ public final class Gathering {
             .map(Ownership::owner)
             .distinct()
             .count();
-    boolean relayed = owners > Folder.FAN_IN + 1;
+    boolean relayed = owners > NodeFold.FAN_IN + 1;
     this.waitMs = relayed ? RELAYED_WAIT_MS : WAIT_MS;
     this.beganMs = loop.nowMs();
     this.onArrival = onArrival;
@@ -136,8 +136,8 @@ public final class Gathering {
           search.nextAskMs = loop.nowMs() + waitMs + REPLY_MS;
           search.asks++;
         });
-    Folder.errandsFor(direct, view).forEach(this::send);
-    Folder.errandsFor(roundabout, view).forEach(errand -> send(detour(errand, view)));
+    NodeFold.errandsFor(direct, view).forEach(this::send);
+    NodeFold.errandsFor(roundabout, view).forEach(errand -> send(detour(errand, view)));
     hedge.pursue(missing.keySet());
   }
 
@@ -169,8 +169,8 @@ public final class Gathering {
   private void send(Errand errand) {
     long sentMs = loop.nowMs();
     loop.after(
-        Folder.fetch(context, errand, window, waitMs, TIMEOUT_MS)
-            .thenApplyAsync(Folder.Fetched::decode, context.compute()),
+        NodeFold.fetch(context, errand, window, waitMs, TIMEOUT_MS)
+            .thenApplyAsync(NodeFold.Fetched::decode, context.compute()),
         part -> {
           askAgainSoon(errand, sentMs, true);
           part.ifPresent(this::accept);
@@ -213,14 +213,14 @@ public final class Gathering {
    * chain left when the last comes, the smallest are folded while it waits.
    */
   private void condense() {
-    if (condensing || missing.isEmpty() || parts.size() <= Folder.FAN_IN) {
+    if (condensing || missing.isEmpty() || parts.size() <= NodeFold.FAN_IN) {
       return;
     }
     condensing = true;
     List<WindowPart> smallest =
         parts.stream()
             .sorted(Comparator.comparingInt(part -> part.summaries().shards().size()))
-            .limit(Folder.FAN_IN)
+            .limit(NodeFold.FAN_IN)
             .toList();
     loop.after(
         CompletableFuture.supplyAsync(

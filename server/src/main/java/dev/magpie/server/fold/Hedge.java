@@ -54,7 +54,7 @@ final class Hedge {
             .filter(group -> nowMs >= nextAskMs.getOrDefault(group, lateFromMs))
             .toList();
     // Many late parts mean a busy cluster, which a replay of each would make busier.
-    if (due.isEmpty() || missing.size() > 2 * Folder.FAN_IN) {
+    if (due.isEmpty() || missing.size() > 2 * NodeFold.FAN_IN) {
       return;
     }
     Placement placement = Placement.of(context);
@@ -69,8 +69,8 @@ final class Hedge {
     loop.after(
         context
             .peers()
-            .ask(standby.peerAddress(), new Folder.StandIn(window, group, WAIT_MS), TIMEOUT_MS)
-            .thenApplyAsync(Folder.Fetched::decode, context.compute()),
+            .ask(standby.peerAddress(), new NodeFold.StandIn(window, group, WAIT_MS), TIMEOUT_MS)
+            .thenApplyAsync(NodeFold.Fetched::decode, context.compute()),
         part -> {
           nextAskMs.put(group, sentMs + PAUSE_MS);
           part.ifPresent(onPart);

@@ -2,7 +2,7 @@ package dev.magpie.server.fold;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
-import dev.magpie.server.fold.Folder.Errand;
+import dev.magpie.server.fold.NodeFold.Errand;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.NoAnswer;
@@ -129,7 +129,7 @@ public final class SecondRound {
 
   /** Each group is in one errand, so its tables count once. */
   private static CompletableFuture<List<Told>> askOwners(Context context, Ask ask) {
-    List<Errand> errands = Folder.errandsFor(ask.groups(), context.directory().view());
+    List<Errand> errands = NodeFold.errandsFor(ask.groups(), context.directory().view());
     int owned = errands.stream().mapToInt(errand -> errand.groups().size()).sum();
     if (owned < ask.groups().size() || (owned > 0 && ask.waitMs() < MIN_MS)) {
       return CompletableFuture.failedFuture(Refusal.unavailable("some tables are out of reach"));

@@ -40,14 +40,14 @@ public final class Ingest {
   private final RegionRegistry regions;
   private final List<Courier> couriers;
   private final AtomicLong unansweredBytes = new AtomicLong();
-  private volatile Entrances entrances;
+  private volatile IngestNodes ingestNodes;
 
   public Ingest(Context context, List<Loop> loops, Groups groups, RegionRegistry regions) {
     this.context = context;
     this.layout = context.layout();
     this.groups = groups;
     this.regions = regions;
-    this.entrances = Entrances.of(context.directory().view());
+    this.ingestNodes = IngestNodes.of(context.directory().view());
     this.couriers =
         IntStream.range(0, layout.groups())
             .mapToObj(group -> new Courier(context, loops.get(group % loops.size()), group))
@@ -98,12 +98,12 @@ public final class Ingest {
             });
   }
 
-  public Entrances entrances() {
+  public IngestNodes ingestNodes() {
     ClusterView view = context.directory().view();
-    Entrances known = entrances;
+    IngestNodes known = ingestNodes;
     if (!known.view().equals(view)) {
-      known = Entrances.of(view);
-      entrances = known;
+      known = IngestNodes.of(view);
+      ingestNodes = known;
     }
     return known;
   }
@@ -118,7 +118,7 @@ public final class Ingest {
       return null;
     }
     Member best =
-        owner.has(Role.INGEST) ? owner : entrances().forSource(source, group, layout.groups());
+        owner.has(Role.INGEST) ? owner : ingestNodes().forSource(source, group, layout.groups());
     return best != null && !best.id().equals(context.self()) && view.stays(best)
         ? best.url()
         : null;

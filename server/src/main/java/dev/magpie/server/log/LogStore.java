@@ -29,7 +29,7 @@ public interface LogStore {
   CompletableFuture<List<byte[]>> read(String log, long from, long to);
 
   /** Prepares for reads below a mark, so that they need not wait for the metadata store. */
-  void expectReads(String log, Mark mark);
+  void expectReads(String log, DurableMark mark);
 
   /** The index of the oldest entry that is not trimmed. It may lag behind a recent trim. */
   CompletableFuture<Long> firstIndex(String log);

@@ -15,10 +15,10 @@ public interface LogWriter {
   CompletableFuture<Void> append(byte[] entry);
 
   /** Thread-safe. */
-  Mark mark();
+  DurableMark mark();
 
   /** Whether this writer took over in the mark's segment, so that no other has written since. */
-  boolean follows(Mark earlier);
+  boolean follows(DurableMark earlier);
 
   /** False while disks are so full that only the few entries which free space should be written. */
   boolean hasRoom();

@@ -3,10 +3,10 @@ package dev.magpie.server.node;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Readiness;
 import dev.magpie.server.cluster.RegionRegistry;
-import dev.magpie.server.fold.Folder;
+import dev.magpie.server.fold.NodeFold;
 import dev.magpie.server.fold.SecondRound;
 import dev.magpie.server.ingest.Ingest;
-import dev.magpie.server.log.Mark;
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.placement.Processors;
 import dev.magpie.server.placement.Room;
 import dev.magpie.server.placement.Weigher;
@@ -70,7 +70,7 @@ public final class Core {
     ingest = new Ingest(context, groupLoops, groups, regions);
     replays = new Replays(context, control);
     rollups = new Rollups(context, rollupLoop, feed);
-    Folder.serve(context, control, groups);
+    NodeFold.serve(context, control, groups);
     SecondRound.serve(context, groups);
     Pings.serveAsWitness(context);
     if (ownsShards) {
@@ -135,7 +135,7 @@ public final class Core {
     }
 
     @Override
-    public CompletableFuture<?> catchUp(String log, Mark mark) {
+    public CompletableFuture<?> catchUp(String log, DurableMark mark) {
       return log.equals(Context.RESULTS_LOG)
           ? CompletableFuture.completedFuture(null)
           : groups.catchUp(logs.indexOf(log), mark);

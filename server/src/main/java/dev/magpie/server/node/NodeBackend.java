@@ -110,7 +110,7 @@ final class NodeBackend implements Backend {
 
   @Override
   public List<String> ingestUrls() {
-    return parts().core().ingest().entrances().someUrls(ThreadLocalRandom.current().nextInt());
+    return parts().core().ingest().ingestNodes().someUrls(ThreadLocalRandom.current().nextInt());
   }
 
   @Override

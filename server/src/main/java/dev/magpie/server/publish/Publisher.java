@@ -54,7 +54,7 @@ public final class Publisher {
   private final Tenure tenure;
   private final Loop loop;
   private final ResultFeed feed;
-  private final Shelf shelf;
+  private final SummaryWriter summaries;
   // Consecutive windows, of which the first is the next to publish.
   private final Deque<Gathering> gatherings = new ArrayDeque<>();
   // For each group, since when it could have been delivering the next window to publish.
@@ -69,7 +69,7 @@ public final class Publisher {
     this.tenure = tenure;
     this.loop = tenure.loop();
     this.feed = feed;
-    this.shelf = new Shelf(context, tenure);
+    this.summaries = new SummaryWriter(context, tenure);
     this.awaitedSinceMs = new long[layout.groups()];
   }
 
@@ -208,7 +208,7 @@ public final class Publisher {
 
   /** The result and the summary must come from one root. The summary is stored meanwhile. */
   private CompletableFuture<Prepared> store(WindowResult result, RangeSummary summary) {
-    CompletableFuture<SummaryRef> stored = shelf.put(summary);
+    CompletableFuture<SummaryRef> stored = summaries.put(summary);
     byte[] json = Json.toBytes(result);
     return stored.thenApply(place -> new Prepared(json, place));
   }

@@ -59,9 +59,9 @@ public final class ResultFeed {
   private final AtomicLong latest;
   private final NavigableMap<Long, byte[]> cache = new ConcurrentSkipListMap<>();
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
-  private final Rounds<Long> confirmations;
+  private final SharedQuestion<Long> confirmations;
   // As the publisher: each proof costs the metadata store a vote.
-  private final Rounds<Latest> proofs;
+  private final SharedQuestion<Latest> proofs;
   private volatile long learnedMs = Long.MIN_VALUE;
   private volatile OptionalLong freshnessMs = OptionalLong.empty();
   private volatile @Nullable Tenure publisher;
@@ -78,8 +78,8 @@ public final class ResultFeed {
     this.keptWindows = retentionMs / context.layout().windowMs() + 1;
     this.latest = new AtomicLong(context.firstWindow() - 1);
     this.relays = new Relays(context.self());
-    this.confirmations = new Rounds<>(loop, this::confirm);
-    this.proofs = new Rounds<>(loop, this::confirmAsPublisher);
+    this.confirmations = new SharedQuestion<>(loop, this::confirm);
+    this.proofs = new SharedQuestion<>(loop, this::confirmAsPublisher);
     context.peers().serve(Follow.class, this::answer);
     context
         .peers()

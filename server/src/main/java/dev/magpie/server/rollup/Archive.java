@@ -8,7 +8,7 @@ import com.google.common.primitives.Ints;
 import dev.magpie.protocol.Durations;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.ResultFeed;
-import dev.magpie.server.publish.Shelf;
+import dev.magpie.server.publish.SummaryWriter;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
@@ -96,7 +96,7 @@ final class Archive {
 
   /** The one way in which a block is made, by the publisher and by readers alike. */
   RangeSummary make(Block block, List<RangeSummary> children) {
-    return keep(block, Shelf.fit(RangeSummary.fold(children, context.foldSettings())));
+    return keep(block, SummaryWriter.fit(RangeSummary.fold(children, context.foldSettings())));
   }
 
   private CompletableFuture<Optional<RangeSummary>> find(Block block) {

@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.ResultFeed;
-import dev.magpie.server.publish.Shelf;
 import dev.magpie.server.publish.SideLog;
+import dev.magpie.server.publish.SummaryWriter;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.takeover.Tenure;
@@ -89,7 +89,7 @@ final class Archivist {
                 return NOT_STORED;
               }
               byte[] bytes = archive.make(block, children).toBytes();
-              return bytes.length > Shelf.MAX_BYTES ? NOT_STORED : bytes;
+              return bytes.length > SummaryWriter.MAX_BYTES ? NOT_STORED : bytes;
             });
   }
 

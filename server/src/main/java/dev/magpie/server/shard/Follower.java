@@ -2,7 +2,7 @@ package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
-import dev.magpie.server.log.Mark;
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.takeover.Demand;
 import dev.magpie.server.takeover.Tenure;
@@ -29,7 +29,7 @@ final class Follower {
       CompletableFuture.completedFuture(null);
   // What the last replay went by. If an operator gives up the log's end, the next writer puts other
   // entries there, so no replay is continued past a writer that it has not heard of.
-  private @Nullable Mark followed;
+  private @Nullable DurableMark followed;
   private volatile @Nullable Tenure tenure;
   private volatile @Nullable Wish wish;
 
@@ -41,7 +41,7 @@ final class Follower {
   }
 
   /** Replays the entries below the mark, unless it is still busy with earlier ones. */
-  synchronized CompletableFuture<?> catchUp(Mark mark) {
+  synchronized CompletableFuture<?> catchUp(DurableMark mark) {
     if (last.isDone() && mark.end() > 0) {
       if (followed != null && followed.writer() != mark.writer()) {
         last = CompletableFuture.completedFuture(null);

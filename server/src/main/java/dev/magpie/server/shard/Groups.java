@@ -5,7 +5,7 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
-import dev.magpie.server.log.Mark;
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.shard.session.SessionUsage;
@@ -81,7 +81,7 @@ public final class Groups {
   }
 
   /** Replays a group that this node may soon run, as far as the mark. Call on the loop. */
-  public CompletableFuture<?> catchUp(int group, Mark mark) {
+  public CompletableFuture<?> catchUp(int group, DurableMark mark) {
     return followerOf(group).catchUp(mark);
   }
 

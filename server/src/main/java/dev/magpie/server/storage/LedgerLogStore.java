@@ -6,10 +6,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
-import dev.magpie.server.log.Mark;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.fleet.ExternalFleet;
@@ -119,7 +119,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   }
 
   @Override
-  public void expectReads(String log, Mark mark) {
+  public void expectReads(String log, DurableMark mark) {
     manifests.settleByWordOf(log, mark);
   }
 

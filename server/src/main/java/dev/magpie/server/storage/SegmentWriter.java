@@ -2,10 +2,10 @@ package dev.magpie.server.storage;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
-import dev.magpie.server.log.Mark;
 import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
@@ -77,7 +77,7 @@ final class SegmentWriter implements LogWriter {
   private volatile @Nullable LogException failure;
   private volatile boolean hasRoom;
   private volatile int copies;
-  private volatile Mark mark;
+  private volatile DurableMark mark;
 
   SegmentWriter(Shared shared, String log, long takenLedger, Segment segment, LedgerWriter ledger) {
     this.shared = shared;
@@ -87,7 +87,7 @@ final class SegmentWriter implements LogWriter {
     this.reported = start;
     this.maxAge = shared.settings().segmentAge().apply(log);
     this.current = new Open(segment, ledger);
-    this.mark = new Mark(segment.ledger(), start, segment.ledger());
+    this.mark = new DurableMark(segment.ledger(), start, segment.ledger());
     this.hasRoom = ledger.hasRoom();
     this.copies = ledger.reachedMembers();
     this.ticker =
@@ -113,12 +113,12 @@ final class SegmentWriter implements LogWriter {
   }
 
   @Override
-  public Mark mark() {
+  public DurableMark mark() {
     return mark;
   }
 
   @Override
-  public boolean follows(Mark earlier) {
+  public boolean follows(DurableMark earlier) {
     return earlier.segment() == takenLedger;
   }
 
@@ -170,7 +170,7 @@ final class SegmentWriter implements LogWriter {
       pending.remove().durable().complete(null);
       ticksWithoutProgress = 0;
     }
-    mark = new Mark(mark.writer(), reported, current.segment().ledger());
+    mark = new DurableMark(mark.writer(), reported, current.segment().ledger());
     if (current.ledger().isFenced() || (next != null && next.ledger().isFenced())) {
       fail("was taken over");
     }

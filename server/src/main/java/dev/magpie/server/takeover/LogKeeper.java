@@ -5,7 +5,7 @@ import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Readiness;
-import dev.magpie.server.log.Mark;
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.placement.Placement;
 import dev.magpie.server.placement.Room;
 import dev.magpie.server.runtime.Loop;
@@ -30,7 +30,7 @@ public final class LogKeeper {
   /**
    * An owner asks another node to take one of its logs. An urgent offer suits even an unfit one.
    */
-  public record Offer(String log, long epoch, boolean urgent, @Nullable Mark mark)
+  public record Offer(String log, long epoch, boolean urgent, @Nullable DurableMark mark)
       implements Peers.Request<Considered> {}
 
   /** The owner learns the outcome from its view. */
@@ -55,7 +55,7 @@ public final class LogKeeper {
     Tenure beginTenure(String log, long epoch);
 
     /** Does, up to the mark, the replay that a tenure would begin with. May be called often. */
-    CompletableFuture<?> catchUp(String log, Mark mark);
+    CompletableFuture<?> catchUp(String log, DurableMark mark);
 
     Demand demandOn(String log);
 

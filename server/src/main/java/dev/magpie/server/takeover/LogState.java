@@ -1,6 +1,6 @@
 package dev.magpie.server.takeover;
 
-import dev.magpie.server.log.Mark;
+import dev.magpie.server.log.DurableMark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,4 +18,4 @@ public record LogState(
     boolean surplus,
     int copies,
     @Nullable String trouble,
-    @Nullable Mark mark) {}
+    @Nullable DurableMark mark) {}

@@ -3,7 +3,7 @@ package dev.magpie.server.takeover;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Readiness;
-import dev.magpie.server.log.Mark;
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.placement.Placement;
 import dev.magpie.server.placement.Room;
 import dev.magpie.server.runtime.Loop;
@@ -69,7 +69,7 @@ final class Standby {
     int rank;
     boolean claimed;
     int unsealedTicks;
-    @Nullable Mark mark;
+    @Nullable DurableMark mark;
   }
 
   private final Context context;

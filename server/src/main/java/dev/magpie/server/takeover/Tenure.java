@@ -1,8 +1,8 @@
 package dev.magpie.server.takeover;
 
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
-import dev.magpie.server.log.Mark;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import java.util.ArrayDeque;
@@ -121,7 +121,7 @@ public final class Tenure {
   }
 
   /** See {@link LogWriter#follows}. */
-  public boolean follows(Mark earlier) {
+  public boolean follows(DurableMark earlier) {
     return writer().follows(earlier);
   }
 
@@ -260,7 +260,7 @@ public final class Tenure {
     return Objects.requireNonNullElse(hindrance, "its entries are slow to become durable");
   }
 
-  @Nullable Mark mark() {
+  @Nullable DurableMark mark() {
     LogWriter taken = writer;
     return taken == null ? null : taken.mark();
   }

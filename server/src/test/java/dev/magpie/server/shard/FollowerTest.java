@@ -9,9 +9,9 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
-import dev.magpie.server.log.Mark;
 import dev.magpie.server.runtime.DirectLoop;
 import dev.magpie.server.shard.session.Sessions;
 import dev.magpie.server.takeover.Tenure;
@@ -93,7 +93,7 @@ class FollowerTest {
     }
 
     @Override
-    public void expectReads(String log, Mark mark) {}
+    public void expectReads(String log, DurableMark mark) {}
 
     @Override
     public CompletableFuture<Long> firstIndex(String log) {
@@ -117,12 +117,12 @@ class FollowerTest {
     }
 
     @Override
-    public Mark mark() {
-      return new Mark(writer, entries.size(), writer);
+    public DurableMark mark() {
+      return new DurableMark(writer, entries.size(), writer);
     }
 
     @Override
-    public boolean follows(Mark earlier) {
+    public boolean follows(DurableMark earlier) {
       return earlier.segment() == writer - 1;
     }
 

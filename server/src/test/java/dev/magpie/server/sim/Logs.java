@@ -1,8 +1,8 @@
 package dev.magpie.server.sim;
 
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
-import dev.magpie.server.log.Mark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,7 +55,7 @@ final class Logs {
       }
 
       @Override
-      public void expectReads(String log, Mark mark) {}
+      public void expectReads(String log, DurableMark mark) {}
 
       @Override
       public CompletableFuture<Long> firstIndex(String log) {
@@ -254,12 +254,12 @@ final class Logs {
     }
 
     @Override
-    public Mark mark() {
-      return new Mark(number, toldBelow, number);
+    public DurableMark mark() {
+      return new DurableMark(number, toldBelow, number);
     }
 
     @Override
-    public boolean follows(Mark earlier) {
+    public boolean follows(DurableMark earlier) {
       return earlier.segment() == predecessor;
     }
 

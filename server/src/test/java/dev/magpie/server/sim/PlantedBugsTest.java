@@ -118,7 +118,7 @@ class PlantedBugsTest {
             "naming a summary before it is durable",
             List.of(Promise.SUMMARY_STORED),
             new Edit(
-                SERVER + "publish/Shelf.java",
+                SERVER + "publish/SummaryWriter.java",
                 "} else if (log.isReady()) {",
                 "} else if (log.isReady()) { ref.complete(SummaryRef.inLog(log.end()));")),
         new Bug(

@@ -4,9 +4,9 @@ import static dev.magpie.server.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
-import dev.magpie.server.log.Mark;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.storage.FaultyDocuments.Fate;
 import dev.magpie.server.storage.StorageCluster.Client;
@@ -51,8 +51,8 @@ class LogWritingTest extends StorageFixture {
   void aWriterFollowsOnlyTheLastBeforeIt() throws Exception {
     cluster.start("a", "b", "c");
     Client client = cluster.client();
-    Mark first = client.takeOver(LOG, 1).mark();
-    Mark second = client.takeOver(LOG, 1).mark();
+    DurableMark first = client.takeOver(LOG, 1).mark();
+    DurableMark second = client.takeOver(LOG, 1).mark();
 
     LogWriter third = client.takeOver(LOG, 2);
     assertThat(third.follows(second)).isTrue();

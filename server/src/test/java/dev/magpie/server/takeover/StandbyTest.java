@@ -11,8 +11,8 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.cluster.Readiness;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogStore;
-import dev.magpie.server.log.Mark;
 import dev.magpie.server.placement.Placement;
 import dev.magpie.server.placement.Room;
 import dev.magpie.server.runtime.DirectLoop;
@@ -35,11 +35,12 @@ class StandbyTest {
   @Test
   @SuppressWarnings("NullAway")
   void theMarkOfADeposedOwnerIsNotFollowed() {
-    Mark current = new Mark(2, 20, 2);
+    DurableMark current = new DurableMark(2, 20, 2);
     Map<String, LogState> states =
         Map.of(
             "owner", new LogState("group-0", 2, false, false, 3, null, current),
-            "deposed", new LogState("group-0", 1, false, false, 3, null, new Mark(1, 10, 1)));
+            "deposed",
+                new LogState("group-0", 1, false, false, 3, null, new DurableMark(1, 10, 1)));
     Peers peers =
         answering(
             Peers.class,

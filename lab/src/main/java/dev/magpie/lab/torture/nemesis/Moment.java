@@ -5,7 +5,7 @@ enum Moment {
   UNACKNOWLEDGED("between durable and acknowledged", "shard.Inbox", "answered", ""),
   BEFORE_SEAL("just before a seal", "shard.GroupState", "sealBelow", ""),
   AFTER_SEAL("once a seal is durable", "shard.SealedParts", "sealBelow", ""),
-  NODE_FOLD("in a node's fold", "shard.WindowPart", "fold", "fold.Folder"),
+  NODE_FOLD("in a node's fold", "shard.WindowPart", "fold", "fold.NodeFold"),
   ROOT_FOLD("in the root's fold", "shard.WindowPart", "fold", "publish.Publisher"),
   UNSHOWN(
       "between storing a result and showing it",

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
-import dev.magpie.server.log.Mark;
+import dev.magpie.server.log.DurableMark;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +69,7 @@ public final class Manifests {
    * For a writer elsewhere. A manifest that ends with the writer's segment is right about all that
    * the writer has called durable. Any other is read again, in time for a later mark.
    */
-  public void settleByWordOf(String log, Mark mark) {
+  public void settleByWordOf(String log, DurableMark mark) {
     if (known(log).openLedger() == mark.segment()) {
       settle(log, mark.end());
     } else if (refreshing.add(log)) {

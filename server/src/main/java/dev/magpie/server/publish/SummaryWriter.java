@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
  * are large and are kept for a day where results are kept for a month. But no result waits long for
  * that log: if it is slow or away, the summary goes into the result's own entry.
  */
-public final class Shelf {
+public final class SummaryWriter {
   /** With room to spare in a log's entry. Only many hundreds of regions can exceed it. */
   public static final int MAX_BYTES = 3 << 20;
 
@@ -25,7 +25,7 @@ public final class Shelf {
   private final Tenure tenure;
   private final SideLog log;
 
-  Shelf(Context context, Tenure tenure) {
+  SummaryWriter(Context context, Tenure tenure) {
     this.tenure = tenure;
     this.log = new SideLog(context, tenure, Context.SUMMARIES_LOG);
   }

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  * Asks one question for many callers. A round serves all who asked before it began, so an answer is
  * never older than its question, and many callers cost no more than one. Thread-safe.
  */
-final class Rounds<T> {
+final class SharedQuestion<T> {
   private static final long PAUSE_MS = 10;
 
   private final Loop loop;
@@ -18,7 +18,7 @@ final class Rounds<T> {
   private final List<CompletableFuture<T>> waiting = new ArrayList<>();
   private boolean asking;
 
-  Rounds(Loop loop, Supplier<CompletableFuture<T>> question) {
+  SharedQuestion(Loop loop, Supplier<CompletableFuture<T>> question) {
     this.loop = loop;
     this.question = question;
   }

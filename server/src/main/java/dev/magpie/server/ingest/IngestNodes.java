@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param view from which they were taken
  */
-public record Entrances(ClusterView view, List<Member> nodes) {
-  static Entrances of(ClusterView view) {
-    return new Entrances(
+public record IngestNodes(ClusterView view, List<Member> nodes) {
+  static IngestNodes of(ClusterView view) {
+    return new IngestNodes(
         view,
         view.members().values().stream()
             .filter(

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * nothing, so any node can stand in for another, and a request can be repeated at will: the shard
  * sets inside the parts are what keeps a shard from counting twice.
  */
-public final class Folder {
+public final class NodeFold {
   /** No node has more requests than this under way for one request of its own. */
   static final int FAN_IN = 16;
 
@@ -58,16 +58,16 @@ public final class Folder {
   private final Loop loop;
   private final Groups groups;
 
-  private Folder(Context context, Loop loop, Groups groups) {
+  private NodeFold(Context context, Loop loop, Groups groups) {
     this.context = context;
     this.loop = loop;
     this.groups = groups;
   }
 
   public static void serve(Context context, Loop loop, Groups groups) {
-    Folder folder = new Folder(context, loop, groups);
-    context.peers().serve(Fetch.class, folder::answer);
-    context.peers().serve(StandIn.class, folder::standIn);
+    NodeFold fold = new NodeFold(context, loop, groups);
+    context.peers().serve(Fetch.class, fold::answer);
+    context.peers().serve(StandIn.class, fold::standIn);
   }
 
   /** One errand for each owner; if they are too many, some owners also fetch from the others. */

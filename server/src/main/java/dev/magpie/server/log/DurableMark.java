@@ -7,8 +7,8 @@ package dev.magpie.server.log;
  * @param end the entries below this index are
  * @param segment names where the writer was putting entries
  */
-public record Mark(long writer, long end, long segment) {
-  public boolean isBehind(Mark other) {
+public record DurableMark(long writer, long end, long segment) {
+  public boolean isBehind(DurableMark other) {
     return writer == other.writer && end < other.end;
   }
 }
