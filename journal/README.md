@@ -52,10 +52,10 @@ Read these first:
 |---|---|---|
 | [takeover](takeover.md) † | Who takes a log over, and when? | A standby, after 0.6 s of silence that a witness confirms. † It now [replays before it claims](standbys.md). |
 | [standbys](standbys.md) | When does a standby replay? | At 0.3 s of silence, before it has the log. |
-| [late-parts](late-parts.md) | What if an owner is slow but alive? | The publisher asks its standby for the part. |
-| [client-failover](client-failover.md) | When does the client leave a node? | After 600 ms without a receipt, and only once another has greeted. |
+| [late-parts](late-parts.md) † | What if an owner is slow but alive? | The publisher asks its standby for the part. † A slow node [no longer takes its logs back](overload.md). |
+| [client-failover](client-failover.md) † | When does the client leave a node? | After 600 ms without a receipt, and only once another has greeted. † It now also [sends less under overload](overload.md). |
 | [weighted-placement](weighted-placement.md) | How are uneven groups placed? | By weights that one node writes, seldom. |
-| [slow-machines](slow-machines.md) | Why did 40 machines carry so little? | The slowest set the limit, so busy machines get a handicap. |
+| [slow-machines](slow-machines.md) † | Why did 40 machines carry so little? | The slowest set the limit, so busy machines get a handicap. † Handicaps are now [planned all at once](overload.md). |
 | [overload](overload.md) | Why did overload spread? | Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. |
 | [draining](draining.md) | When may a node's disk be erased? | When no manifest lists it, and each heeds the numbered drain. |
 
@@ -67,7 +67,7 @@ Read these first:
 | [sockets](sockets.md) | How do greedy callers and silent peers do no harm? | Charge bytes as they arrive; two links to each node. |
 | [cost](cost.md) † | How are bytes and wake-ups saved? | Zstandard, a 20 ms beat, and sockets in rounds. † Entries are now [by columns](columns.md), on [one slower beat](beat-and-warm-up.md). |
 | [columns](columns.md) † | How is the work for each event cut? | An entry holds its events by field, and each merchant once. † Older data is now [refused](upgrading.md). |
-| [beat-and-warm-up](beat-and-warm-up.md) | And the work for each entry, and of cold code? | One beat for the cluster, and a rehearsal at the start. |
+| [beat-and-warm-up](beat-and-warm-up.md) † | And the work for each entry, and of cold code? | One beat for the cluster, and a rehearsal at the start. † [Large clusters](wake-ups.md) beat more slowly, and [real events](overload.md) end the rehearsal. |
 | [cost-results](cost-results.md) | What did those two give? | A third less server CPU, and a third fewer bytes. |
 | [crowds](crowds.md) | What may a node do among a thousand? | Use trees worked out from the view, and pause longer as the cluster grows. |
 | [wake-ups](wake-ups.md) | Why were a thousand nodes slow? | They woke too often. Beyond 128 members the beat is 50 ms. |
