@@ -7,6 +7,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.api.http.Request;
+import dev.magpie.server.api.http.StreamedBody;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
