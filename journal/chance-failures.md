@@ -1,0 +1,29 @@
+# Tests that fail by chance
+
+A suite that had passed twice failed on its third run. So we ran every test that uses real time again and again, each class
+in a JVM of its own, on cores that were several times oversubscribed. Some runs also had a full collection every 400 ms,
+or were frozen for up to 0.8 s every few seconds. Running a failed test again until it passes was never an option: it would hide
+the rare faults that these tests exist to find.
+
+| Test | Cause | How we knew | Now |
+|---|---|---|---|
+| `SecuredApiTest` | The JDK closes a TLS socket that nothing refers to. | Frequent collections gave the same failure. | The test keeps its sockets. |
+| `FailoverIT` | A sleep of 2 s stood for "the restarted voter has caught up". An unproven voter rightly makes no quorum. | In 7 of 7 traced failures that voter was still electing when the leader was killed. | It also waits until all voters serve. |
+| `WaitingIT` | Busy nodes got handicaps, and the test waited for equal shares. | The publisher's log. | The status shows handicaps, and the test counts them. |
+| `OpenTelemetryIT` | The Java SDK can answer a flush with the result of the one before. | On one busy core, without Magpie, 111 of 300 trials with three flushes lost spans, and none with one. | A provider for each export. |
+| `ReleaseIT` | A record of 3 s held no repeated receipt, so its verdict was unknown. | Its report. | Each sender ends with a repeat that is answered. |
+| `LimitsIT` | With slow saves, summaries made over a tenth of each file, and [such a file stays](../docs/storage.md). | Counting the files' entries by log. | Longer windows and three senders, under the same limits. |
+
+Reading found three races for ports, of which no test had failed yet. Selenium and the API's tests chose ports that a stopped node
+may own. And a probe that listened for a moment was inherited by any child that another thread was starting: in a trial with
+five threads, 63 of 3,013 reserved ranges were then "in use". The probe now only binds, and it was none of 2,153.
+
+## Wrong guesses
+
+- `FailoverIT` looked like an election that never ends, and `LimitsIT` like a regression. An older commit failed the latter too, on equally busy cores.
+- The release's ports lie 100 apart, so we reserved 501 in a row. Within minutes a run found no such gap. It now has fixed ports, on addresses of its own.
+- We feared that the simulation differs between JVMs, which would make its fixed seeds random ones. Two JVMs gave the same traces for every scenario and for 200 seeds.
+
+## What is left
+
+`FailoverIT`, `LogWritingTest`, `ElasticIT` and `TortureIT` hold a failover to a time, and should fail on a machine that stalls for seconds.
