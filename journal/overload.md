@@ -83,7 +83,7 @@ I did not measure the first three rules one by one.
   `./magpie torture --seed 7` failed with a result after 12.3 s. One owner in trouble is no general overload, so it is now relieved at once. That seed then gave
   2.4 and 3.0 s on saturated cores, beside 3.5 s for the old code.
 - **The JVM's figure for the machine's load** ignores pinning, so a node with two idle cores looked as full as its neighbours, and got no log.
-- **One speed trial was not enough.** A slow node passed one, and took three logs. It also took a log after its penalty had begun, since
+- **One speed trial was not enough.** A slow node got through one, perhaps by that wrong figure, and took three logs. It also took a log after its penalty had begun, since
   its replay for an earlier offer had taken that long. Fitness is now checked again.
 - **Nodes on one machine gave each other handicaps,** because after a failure they own unequal shares and are equally busy.
 - **One stuck batch slowed a client's batches for good.** Only those that nothing has overtaken now count.
@@ -91,8 +91,11 @@ I did not measure the first three rules one by one.
 
 ## What is left
 
-- After a crash of all, the first two results are still partial. On one core a replay takes 5 to 12 s, and a new publisher waits 8.
+- After a crash of all, the first two results are still partial. On one core a replay takes up to 12 s, and a new publisher waits 8.
   The voters' leader also steps down once or twice, taking its own want of CPU for a poor link.
+- On saturated cores, a link of 4 Mbit/s that just carries a node's appends can keep its logs there for ten seconds. In three runs of
+  `torture --faults slow-link`, the slowest results took 2.9, 7.8 and 8.9 s; with the old code and other seeds, 2.0, 2.3 and 3.8 s. With seed 1950173734,
+  the old code took 11.0 s. Letting full machines step in at once for a lone late part gave 5.1 s and, with that seed, a failed run at 13.0 s, so it was left out.
 - A 429 is not fair: a sender that was refused pauses longest, and some waited 20 s while most waited under one.
 - At spread 1, one group's 429 still makes a client send the whole batch again.
 - The rehearsal still does not read or replay a log.
