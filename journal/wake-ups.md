@@ -12,9 +12,9 @@ I timed one window of the reference load in 256 groups, on one thread, with the 
 |---|--:|--:|
 | An owner seals and encodes | 22 | 15 |
 | A relay decodes 16 parts, folds and encodes | 42 | 23 |
-| The root does the same, and makes the result | 81 | 41 |
+| The root does the same, and makes the result | 82 | 41 |
 
-The whole way is 145 ms, which cannot explain a second. Two attempts to shorten it were thrown away.
+The whole way is 146 ms, which cannot explain a second. Two attempts to shorten it were thrown away.
 
 - **Comparing keys by their first seven bytes, as a number,** with the cut made on an array. Counters are half of a seal,
   but merchants' names begin alike, and 19.8 ms became 19.7.
