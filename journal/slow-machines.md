@@ -42,6 +42,16 @@ Each machine among 40 still carries well under half of what it does among five. 
 share, which is coarse, and a sudden rise is over before anything moves. Once two machines are full, the
 takeovers that follow spread the overload instead of ending it. That was [mended next](overload.md).
 
+## Measured again
+
+With those rules and five groups a machine, 40 new VMs [held 74 M/s](../docs/scaling.md#the-highest-rate). I had blamed part of the gap on comparing different
+machines, so this time the fives were the same 40, all running at once. That guess was wrong, or at least not enough: all eight held 3 M/s a machine,
+where my steps ended, against 1.86 among 40. I had taken the top step from the earlier runs, so the fives' limit is not known, and 62% is only a ceiling.
+
+A node needs no more CPU among 40, but its machine needs a third of a core more, outside the process. The busiest node had 6,300 packets a second, against 4,300 and 4,500 in
+the two clusters of five that I compared. Presumably a burst of entries goes to more storage nodes, and so shares fewer packets. Keeping a node's copies to a few fixed
+partners should bring that back. It is not built.
+
 ## Checking a billion events a window
 
 The recorder replayed each window as it was published, and every part replayed the first and last few. At these

@@ -19,8 +19,9 @@ set key top left
 
 set output "nodes-1000.svg"
 set yrange [0:18]
-plot run("nodes-1000-zones.json") using @at:@first with linespoints title "one zone of ten cut off, 109 to 151 s", \
-     run("nodes-1000.json") using @at:@first with linespoints title "no zones; a tenth cut off, 109 to 191 s"
+plot run("nodes-1000-again.json") using @at:@first with linespoints title "again: one zone of ten cut off, 120 to 160 s", \
+     run("nodes-1000-zones.json") using @at:@first with linespoints title "earlier: one zone, 109 to 151 s", \
+     run("nodes-1000.json") using @at:@first with linespoints title "earlier: no zones, 109 to 191 s"
 
 set output "others.svg"
 set yrange [0:2.2]
@@ -37,6 +38,10 @@ plot run("rate-5-?.json") using @each:@warm with points title "5 machines, four 
      run("rate-40.json") using @each:@warm with points title "40", \
      run("rate-80.json") using @each:@warm with points title "80"
 
+set output "rate-again.svg"
+plot run("rate-5-again-?.json") using @each:@warm with points title "eight clusters of 5", \
+     run("rate-40-again.json") using @each:@warm with points title "the same machines as one of 40"
+
 set output "sizing.svg"
 set ylabel "cores for each machine"
 set yrange [0:4]
@@ -51,7 +56,7 @@ set logscale xy
 set xrange [7:1400]
 set yrange [10:100000]
 healthy(name) = column("second") >= 60 && column("second") < 100 ? column(name) : NaN
-sizes = run("nodes-10.json nodes-100.json nodes-1000-zones.json")
+sizes = run("nodes-10.json nodes-100.json nodes-1000-again.json")
 plot sizes using "nodes":(healthy("zk_requests")) with points title "requests to ZooKeeper, from all nodes", \
      sizes using "nodes":(healthy("packets")) with points title "packets of the busiest node, dedicated voters apart", \
      sizes using "nodes":(healthy("connections")) with points title "most connections of such a node"
