@@ -352,3 +352,14 @@ was wrong, but `status` said "moving back to 3 copies" for the 90 s that the run
   timeout, but only for bytes that are not acknowledged, and nothing else ever hung up. The full 90 s were not seen again.
 - **Fix:** a probe that gets no answer in 4 s closes the connection. In 82 more faults (`4469ab6`) the longest such spell was 4.1 s.
 - **Test:** `LogWritingTest.leavesAConnectionThatStaysOpenButBringsNoAnswers`, which failed first.
+
+## One flooded group left nobody to relieve a stuck owner
+
+Found by reading, and shown in the simulation. A group that gets more than any one machine can save moves on to the next that has
+room, and each node that loses it is on probation, for up to 160 s. Soon all standbys were, and an owner whose appends then hung kept
+its logs until a probation ended. No answer was wrong.
+
+- **Fix:** a node that is on probation only for such a group still takes a stuck log.
+- **Tried first:** the taker keeps the group for two minutes. It moved as often as before, since its seals are late too.
+- **Still so:** such a group keeps changing hands, 14 and 20 times in the first two minutes of two runs on five simulated nodes, then more rarely.
+- **Test:** `OverloadScenariosTest.nodesThatOneGroupWasTooMuchForStillRelieveAStuckOwner`, which failed first.

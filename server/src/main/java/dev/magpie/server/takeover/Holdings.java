@@ -38,6 +38,8 @@ final class Holdings {
     Tenure tenure;
     long offeredMs = Long.MIN_VALUE;
     boolean restartDue;
+    // When it last turned work away while its appends went on.
+    long swampedMs = Long.MIN_VALUE;
     // Of the current run of failures, in which each follows the last within FAILING_MS.
     long firstFailureMs;
     long lastFailureMs;
@@ -56,6 +58,8 @@ final class Holdings {
   private final Probation probation;
   private long lostMs = Long.MIN_VALUE;
   private long slowMs = Long.MIN_VALUE;
+  // Whether the probation is only for logs that brought more work than a sound machine could do.
+  private boolean onlySwamped;
   private boolean poorLink;
 
   Holdings(
@@ -80,6 +84,10 @@ final class Holdings {
       if (!offeredLately(holding) && !ownership.owner().equals(self)) {
         LOG.warn("{} took {} from this node", ownership.owner(), log);
         lostMs = loop.nowMs();
+        onlySwamped =
+            (onlySwamped || probation.isOver())
+                && holding.swampedMs > loop.nowMs() - OVERLOADED_MS
+                && !room.isFull();
         probation.begin();
       }
       holding = null;
@@ -93,6 +101,8 @@ final class Holdings {
     } else if (holding.tenure.isServing()
         && (holding.tenure.stalledMs() > SLOW_MS || holding.tenure.overloadedMs() > 0)) {
       slowMs = loop.nowMs();
+      boolean swamped = holding.tenure.overloadedMs() > 0 && holding.tenure.stalledMs() <= STUCK_MS;
+      holding.swampedMs = swamped ? slowMs : Long.MIN_VALUE;
     }
   }
 
@@ -137,8 +147,16 @@ final class Holdings {
 
   /** Whether a log would be better off here than with an owner that is alive but struggling. */
   boolean isFit() {
+    return probation.isOver() && canRescue();
+  }
+
+  /**
+   * Whether one would be better off here than with an owner that is stuck. A group that is too much
+   * for any machine puts each in turn on probation, and that must not leave nobody to step in.
+   */
+  boolean canRescue() {
     return !poorLink
-        && probation.isOver()
+        && (probation.isOver() || (onlySwamped && !probation.isSlow()))
         && slowMs < loop.nowMs() - SLOWNESS_COUNTS_MS
         && holdings.values().stream().noneMatch(this::failedLately);
   }

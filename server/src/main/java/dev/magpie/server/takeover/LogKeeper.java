@@ -177,7 +177,7 @@ public final class LogKeeper {
     followView();
     if (!leaving) {
       standby
-          .tick(placement, logs, holdings.isFit())
+          .tick(placement, logs, holdings.isFit(), holdings.canRescue())
           .forEach((log, why) -> claim(log, Cause.FAILURE, ": " + why));
       claimUnowned();
     }

@@ -99,8 +99,10 @@ final class Standby {
 
   /**
    * To be called every {@link #PING_MS}. Returns the logs that this node should claim now, and why.
+   *
+   * @param canRescue whether a stuck log would be better off here, even if this node is not fit
    */
-  Map<String, String> tick(Placement placement, List<String> logs, boolean fit) {
+  Map<String, String> tick(Placement placement, List<String> logs, boolean fit, boolean canRescue) {
     watchedMs += PING_MS;
     patience.tick(loop.nowMs() - lastTickMs - PING_MS);
     lastTickMs = loop.nowMs();
@@ -128,7 +130,7 @@ final class Standby {
         context.logs().expectReads(log, ward.mark);
         duties.catchUp(log, ward.mark);
       }
-      String why = whyClaim(log, ward, owner, fit, placement);
+      String why = whyClaim(log, ward, owner, fit, canRescue, placement);
       if (why != null) {
         abandoned.put(log, why);
         if (!ward.claimed) {
@@ -225,7 +227,7 @@ final class Standby {
 
   /** Null if the log should stay where it is. */
   private @Nullable String whyClaim(
-      String log, Ward ward, Member owner, boolean fit, Placement placement) {
+      String log, Ward ward, Member owner, boolean fit, boolean canRescue, Placement placement) {
     Watch watch = watchOf(owner);
     boolean keepsItsTurn = fit || watch.unfit.contains(context.self());
     long turnMs = Patience.LEAST_MS * (keepsItsTurn ? ward.rank : ward.rank + 1);
@@ -237,10 +239,12 @@ final class Standby {
       return "it is silent";
     }
     // The owner is alive, so this node must be able to do better.
-    if (!fit || !patience.isCalm()) {
+    if (!canRescue || !patience.isCalm()) {
       return null;
     }
-    if (failsToSeal(ward) && isWilling(Math.max(ward.undemandedMs + RELUCTANCE_MS, claimedMs))) {
+    if (fit
+        && failsToSeal(ward)
+        && isWilling(Math.max(ward.undemandedMs + RELUCTANCE_MS, claimedMs))) {
       return "it does not seal";
     }
     if (!hasTurn || !answers) {
@@ -256,7 +260,7 @@ final class Standby {
     if (watchedMs > dueMs && (alone || costsNoReplay || isWilling(Math.max(dueMs, claimedMs)))) {
       return "it is stuck";
     }
-    return watchedMs - ward.keptUpMs > Patience.LEAST_MS + turnMs && !room.isFull()
+    return fit && watchedMs - ward.keptUpMs > Patience.LEAST_MS + turnMs && !room.isFull()
         ? "it cannot keep up"
         : null;
   }

@@ -37,7 +37,7 @@ class OverloadScenariosTest {
     assertThat(world.metadata.claims()).isEqualTo(claims);
 
     struggling.forEach(host -> host.slowLogs.lastFor(20_000));
-    world.scheduler.runFor(10_000);
+    assertCompleteFor(world, 10_000, 8000);
     assertThat(world.metadata.claims()).isGreaterThan(claims);
   }
 
@@ -47,10 +47,12 @@ class OverloadScenariosTest {
     Host host = world.hosts.get(repetition.getCurrentRepetition() % 3);
     host.logDelayMs = 1500;
     host.slowLogs.lastFor(20_000);
-    world.scheduler.runFor(4500);
+    assertCompleteFor(world, 4500, 8000);
     assertThat(Context.logsOf(world.plan.layout()))
         .filteredOn(log -> !log.equals(Context.RESULTS_LOG))
         .noneMatch(log -> world.ownerOf(log).equals(host));
+    assertCompleteFor(world, 10_500, 8000);
+    assertThat(world.logsServedBy(host)).isZero();
   }
 
   @RepeatedTest(SEEDS)
@@ -88,13 +90,31 @@ class OverloadScenariosTest {
     owner.entryMs = 160;
     long claims = world.metadata.claims();
     for (int sequence = 0; sequence < 100 && world.ownerOf(log).equals(owner); sequence++) {
-      BatchId id = new BatchId("api", "flood", sequence);
-      Event event = new Event(world.scheduler.timeOfDayMs(), SHOP, "eu", 1);
-      Batch batch = Batch.of(id, world.model.send(id, Collections.nCopies(1500, event)).events());
-      requireNonNull(owner.core()).ingest().save(batch);
-      world.scheduler.runFor(100);
+      flood(world, owner, sequence);
     }
     assertThat(world.metadata.claims() - claims).isEqualTo(full ? 0 : 1);
+  }
+
+  @Test
+  void nodesThatOneGroupWasTooMuchForStillRelieveAStuckOwner() {
+    Simulation world = new Simulation(new Scheduler(1, line -> {}), Plan.of(3, 3_600_000, 8000));
+    world.hosts.forEach(world::start);
+    world.scheduler.runFor(20_000);
+    Layout layout = world.plan.layout();
+    String log = Context.groupLog(layout.groupOf(layout.shardOf("api", SHOP)));
+    world.hosts.forEach(host -> host.entryMs = 160);
+    long claims = world.metadata.claims();
+    for (int sequence = 0; world.metadata.claims() < claims + 8; sequence++) {
+      assertThat(sequence).as("it goes round").isLessThan(900);
+      flood(world, world.ownerOf(log), sequence);
+    }
+    world.hosts.forEach(host -> host.entryMs = 0);
+
+    Host stuck = world.ownerOf(log);
+    stuck.logDelayMs = 60_000;
+    stuck.slowLogs.lastFor(60_000);
+    flood(world, stuck, 900);
+    world.await("it is relieved", 8000, () -> !world.ownerOf(log).equals(stuck));
   }
 
   @Test
@@ -108,6 +128,15 @@ class OverloadScenariosTest {
     long claims = world.metadata.claims();
     assertCompleteFor(world, 40_000, PROMPT_MS);
     assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  /** Sends one large batch, and runs on for a tenth of a second. */
+  private static void flood(Simulation world, Host host, int sequence) {
+    BatchId id = new BatchId("api", "flood", sequence);
+    Event event = new Event(world.scheduler.timeOfDayMs(), SHOP, "eu", 1);
+    Batch batch = Batch.of(id, world.model.send(id, Collections.nCopies(1500, event)).events());
+    requireNonNull(host.core()).ingest().save(batch);
+    world.scheduler.runFor(100);
   }
 
   private static Simulation fullCluster(RepetitionInfo repetition) {

@@ -81,7 +81,7 @@ class StandbyTest {
             duties);
 
     for (int tick = 0; tick < 5; tick++) {
-      standby.tick(placement, LOGS, true);
+      standby.tick(placement, LOGS, true, true);
     }
     assertThat(followed).containsOnly(current);
   }
