@@ -26,8 +26,8 @@ through a takeover. [The map](../docs/architecture.md#the-servers-folders) shows
 - **Guava,** which BookKeeper already brought, replaces a cache and three wrappers of SHA-256. `curator-recipes` was unused.
 - **Deleted:** the readers of 0.1's data, which is now [refused](upgrading.md), and their three tests.
 
-`ServerLayoutTest` keeps it so. It also lists the requests between nodes, since they travel under their classes'
-names, and a rename after a release would silently change the format.
+`ServerLayoutTest` keeps it so. `FormatShapesTest` lists the requests between nodes and the stored records, with their fields. They go by
+those names, so a rename after a release would silently change the format.
 
 ## How I know that nothing else changed
 

@@ -92,6 +92,8 @@ class ReleaseIT {
           .doesNotContain("-Xms256m");
       assertThat(nodes.get(3).info().arguments().orElseThrow())
           .contains("-Xmx120m", "-XX:+UseSerialGC");
+      assertThat(flagsOfANodeWith("api")).contains("MaxHeapSize=" + (512 << 20));
+      assertThat(flagsOfANodeWith("shard")).contains("MaxHeapSize=" + (1 << 30));
 
       assertThat(dir.resolve("fleet/hosts")).isDirectoryRecursivelyContaining("glob:**.key");
       try (Stream<Path> shipped = Files.walk(dir.resolve("fleet/hosts"))) {
@@ -102,6 +104,14 @@ class ReleaseIT {
       nodes.forEach(Process::destroyForcibly);
       nodes.forEach(node -> node.onExit().join());
     }
+  }
+
+  /** The JVM prints its flags and ends, so no node starts. */
+  private String flagsOfANodeWith(String role) throws Exception {
+    Path folder = Files.createDirectory(dir.resolve(role));
+    Files.writeString(folder.resolve("jvm.options"), "-XX:+PrintCommandLineFlags -version");
+    Path config = Files.writeString(folder.resolve("node.toml"), "roles = [\"" + role + "\"]");
+    return run("bin/magpie", "node", "--config", config);
   }
 
   private Process installAndStart(String host, Path archive) throws Exception {
