@@ -15,6 +15,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -123,6 +124,21 @@ class SessionsTest {
         .containsExactly(true, false, true);
   }
 
+  /** If this fails, raise {@code Version.FORMAT}. */
+  @Test
+  void batchesAndCheckpointsAreStoredAsEver() {
+    List<Batch> entry =
+        List.of(batch("s", 5, 2, 3), Batch.of(id("s", 6), List.of()), batch("s", 7, 2, 10));
+    entry.forEach(batch -> sessions.add(batch, OPEN));
+
+    assertThat(hexOf(Columns.encode(entry)))
+        .isEqualTo(
+            "056170692d310173050301c0fc1500056170692d310173060600be83eaffffffffffff0101056170692d310173070501fde0b6ffffffffffff0100 0172 01016d 0001 0000 0000 0101");
+    assertThat(hexOf(sessions.checkpoint()))
+        .isEqualTo(
+            "056170692d31017302060010c00300000000000000000000000000000002050014160600ffffffffffffffffff01ffffffffffffffffff01");
+  }
+
   @Test
   void aShrunkSessionCarriesOn() {
     sessions.add(batch("s", 6, 0, 10), OPEN);
@@ -219,6 +235,10 @@ class SessionsTest {
     sessions.checkRoom(batch("new", 0, 0, 10), OPEN);
     age(8);
     sessions.checkRoom(export(random), OPEN);
+  }
+
+  private static String hexOf(List<byte[]> parts) {
+    return String.join(" ", parts.stream().map(HexFormat.of()::formatHex).toList());
   }
 
   private static Batch firstBatchOf(String source, String session) {
