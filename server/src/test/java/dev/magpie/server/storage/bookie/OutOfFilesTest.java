@@ -6,6 +6,7 @@ import dev.magpie.server.storage.StorageCluster;
 import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import io.netty.buffer.Unpooled;
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
@@ -66,8 +68,14 @@ final class OutOfFilesTest {
         run.bookie().addEntry(entry.writeTo(Unpooled.buffer()), false, callback, run, SELF.key(0));
         synced.join();
       }
+      File journals = disk.store().resolve("journal/current").toFile();
+      List<File> earlier = filesIn(journals);
       // After a restart, the entry is in a file that is not open.
       try (BookieRun run = new BookieRun(disk.store(), settings, disk, SELF)) {
+        // The journal opens its file on its own thread, and rightly stops the bookie if it cannot.
+        while (filesIn(journals).stream().allMatch(f -> earlier.contains(f) || f.length() == 0)) {
+          Thread.sleep(10);
+        }
         System.out.println("never written: " + read(run, 1));
         List<FileInputStream> all = openAllFiles();
         String answer = read(run, 0);
@@ -89,6 +97,10 @@ final class OutOfFilesTest {
     } catch (IOException e) {
       return "no answer";
     }
+  }
+
+  private static List<File> filesIn(File folder) {
+    return List.of(Objects.requireNonNull(folder.listFiles()));
   }
 
   private static List<FileInputStream> openAllFiles() {
