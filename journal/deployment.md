@@ -24,9 +24,8 @@ other. The voters must be named: a default of "the first three" would change the
   `jdk.management`, `jdk.net` and `jdk.unsupported`. `ReleaseIT` limits the JVM to the same modules.
 - `systemd-analyze verify` has no complaint, and `systemd-analyze security` rates the unit's exposure
   at 1.7 of 10. `MemoryDenyWriteExecute` is left off, as the JVM compiles code.
-- The unit has not been started by a real systemd, nor the last part of `install.sh` run, which makes
-  the user. Instead a node with every role ran under `strace`, through a doubling and a halving, and made no
-  system call outside the unit's filter.
+- A node with every role ran under `strace`, through a doubling and a halving, and made no system call outside
+  the unit's filter. Only [later](../docs/deploying.md#installing) did a real systemd start the unit.
 
 ## Small nodes
 
