@@ -44,6 +44,10 @@ The simulation stops an owner at each moment of the two rounds, and one random r
   every rare path is reached said so.
 - **My first planted bug was not caught as a false bound.** It made the ceilings too low, and in 2,000 seeds no false bound was published. Its
   intervals probably contradicted the first round's, and failed in the encoder. Now that is checked on purpose. The bug planted now agrees with the first round, and is caught at seed 23.
+- **Random tests would have missed two false bounds.** `SecondRoundTest` let 17 of 96 mutants live. One gave a cell the count of a lighter key, and one
+  never recounted a column's first cell. The code was right, but among 524,288 cells a key that matters seldom shares one or lies at an edge.
+  `CrowdedCellsTest` has eight cells to a column. It catches those two, nine that cost only tightness or speed, and three that loosen the
+  decoder's limits. [The last three](../docs/error-bounds/counters.md#how-it-is-checked) change nothing.
 - **A flood of new keys at 3 M/s** overran the 8-core machine and the exact check, with one round as with two. It was run at 1 M/s.
 
 ## The choice
