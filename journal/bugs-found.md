@@ -363,3 +363,14 @@ its logs until a probation ended. No answer was wrong.
 - **Tried first:** the taker keeps the group for two minutes. It moved as often as before, since its seals are late too.
 - **Still so:** such a group keeps changing hands, 14 and 20 times in the first two minutes of two runs on five simulated nodes, then more rarely.
 - **Test:** `OverloadScenariosTest.nodesThatOneGroupWasTooMuchForStillRelieveAStuckOwner`, which failed first.
+
+## Space did not come back while trims went on
+
+Found by `LimitsIT` on busy cores. A half-empty file was rewritten only once trims had paused, in the belief that the next trim
+would empty it. But summaries stay for 25 hours, and with a short retention trims never pause. A node could so hold ten
+times its summaries, until its room ran short. No answer was wrong.
+
+- **Done first, and undone:** the test got longer windows, so that summaries were a smaller part. That hid the fault.
+- **Not built:** a rewrite every minute. Under a steady load it would copy events that are about to expire.
+- **Fix:** files are also rewritten when over half of all their bytes are garbage. That frees more than it writes.
+- **Test:** `SpaceTest.spaceComesBackThoughTrimsNeverPause`, which failed first. `LimitsIT` as it was then passed 3 of 3 on busy cores.

@@ -12,7 +12,7 @@ the rare faults that these tests exist to find.
 | `WaitingIT` | Busy nodes got handicaps, and the test waited for equal shares. | The publisher's log. | The status shows handicaps, and the test counts them. |
 | `OpenTelemetryIT` | The Java SDK can answer a flush with the result of the one before. | On one busy core, without Magpie, 111 of 300 trials with three flushes lost spans, and none with one. | A provider for each export. |
 | `ReleaseIT` | A record of 3 s held no repeated receipt, so its verdict was unknown. | Its report. | Each sender ends with a repeat that is answered. |
-| `LimitsIT` | With slow saves, summaries made over a tenth of each file, and [such a file stays](../docs/storage.md). | Counting the files' entries by log. | Longer windows and three senders, under the same limits. |
+| `LimitsIT` | With slow saves, summaries made over a tenth of each file, and such a file stayed. | Counting the files' entries by log. | [The product is mended](bugs-found.md#space-did-not-come-back-while-trims-went-on), and the test is as it was. |
 | `OutOfFilesTest` | The journal opens its file on its own thread. If that came after the descriptors ran out, the bookie rightly stopped. | 2 of 168 runs under stress failed; the one that we read said so. | It waits for the file: none of 144. |
 
 Reading found three races for ports, of which no test had failed yet. Selenium and the API's tests chose ports that a stopped node

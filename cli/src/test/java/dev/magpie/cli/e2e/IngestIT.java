@@ -14,6 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -75,7 +78,14 @@ class IngestIT {
       List<Event> events = events(40, "eu");
       rig.cluster.nodes().forEach(node -> copies.add(() -> rig.save(node, id, events)));
     }
-    Rig.sideBySide(9, copies);
+    ExecutorService senders = Executors.newFixedThreadPool(9);
+    try {
+      for (Future<Receipt> copy : senders.invokeAll(copies)) {
+        copy.get();
+      }
+    } finally {
+      senders.shutdownNow();
+    }
   }
 
   private static void aBatchTooOldToTellIsRefused(Rig rig) throws Exception {

@@ -9,8 +9,6 @@ import dev.magpie.lab.verify.ReplayVerifier;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
-import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import java.io.ByteArrayInputStream;
 import java.io.File;
@@ -25,7 +23,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -71,22 +68,15 @@ class LimitsIT {
   @Test
   void retentionKeepsEventsForItsTimeAndThenGivesTheSpaceBack() throws Exception {
     long retentionMs = 20_000;
-    // Each window's summary of these names takes 0.5 MB and stays, and so does a file of which a
-    // tenth stays. With short windows, a slow machine would put that much into every file.
-    try (Rig rig = new Rig(3, Layout.of(5000, 256, 16), retentionMs)) {
+    try (Rig rig = new Rig(3, 16, retentionMs)) {
       rig.cluster.start();
       rig.awaitWhole();
       long emptyBytes = bytesIn(rig.node(1).dataDir().toFile());
       List<Event> events = megabyte();
       // These take 125 MB, of which the last few may not have left a node's write cache yet.
-      // They go side by side, so that the last is saved before the first expires.
-      List<Callable<Receipt>> saves = new ArrayList<>();
       for (int i = 0; i < 150; i++) {
-        LocalNode node = rig.node(1 + i % 3);
-        BatchId id = new BatchId("api-" + i, "s", 0);
-        saves.add(() -> rig.save(node, id, events));
+        rig.save(rig.node(1 + i % 3), new BatchId("api-" + i, "s", 0), events);
       }
-      Rig.sideBySide(3, saves);
       assertThat(bytesIn(rig.node(1).dataDir().toFile())).isGreaterThan(emptyBytes + 100 * MB);
       long last = rig.receipts.lastWindow();
       rig.awaitPublished(last);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.Json;
-import dev.magpie.protocol.Layout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -20,7 +19,7 @@ class LogsIT {
 
   @Test
   void aHealthyClusterSaysNothingAndAFailureIsToldInJson() throws Exception {
-    try (Rig rig = new Rig(3, Layout.of(1000, 256, 16), 3000)) {
+    try (Rig rig = new Rig(3, 16, 3000)) {
       // Neither text nor json, as if it were not set: the log is a file, and that decides.
       rig.cluster.setJavaOptions(
           List.of("-Xmx512m", "-XX:TieredStopAtLevel=1", "-DMAGPIE_LOG_FORMAT=auto"));

@@ -33,14 +33,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
 
-/** A cluster, as a rule with one-second windows, and a record of its promises, to hold it to. */
+/** A cluster with one-second windows, and a record of what it promised, to hold it to. */
 final class Rig implements AutoCloseable {
   final Layout layout;
   final LocalCluster cluster;
@@ -50,8 +46,8 @@ final class Rig implements AutoCloseable {
   private final Map<Long, String> resultsSeen = new ConcurrentHashMap<>();
 
   /** Starts nothing, so that a test can first edit the nodes' files. */
-  Rig(int nodes, Layout layout, long retentionMs) throws IOException {
-    this.layout = layout;
+  Rig(int nodes, int spread, long retentionMs) throws IOException {
+    layout = Layout.of(1000, 256, spread);
     // With no deadline for partial results, a slow machine makes a test slow and not wrong.
     ClusterSettings settings =
         new ClusterSettings(layout, "auto", "auto", 300, Durations.FOREVER_MS, retentionMs);
@@ -63,7 +59,7 @@ final class Rig implements AutoCloseable {
   }
 
   Rig(int nodes, int spread) throws IOException {
-    this(nodes, Layout.of(1000, 256, spread), Durations.FOREVER_MS);
+    this(nodes, spread, Durations.FOREVER_MS);
   }
 
   static void edit(LocalNode node, UnaryOperator<String> change) throws IOException {
@@ -83,17 +79,6 @@ final class Rig implements AutoCloseable {
             id.sequence(),
             "events",
             events));
-  }
-
-  static void sideBySide(int threads, List<Callable<Receipt>> saves) throws Exception {
-    ExecutorService senders = Executors.newFixedThreadPool(threads);
-    try {
-      for (Future<Receipt> save : senders.invokeAll(saves)) {
-        save.get();
-      }
-    } finally {
-      senders.shutdownNow();
-    }
   }
 
   /** For each node, its roles with spaces between. */

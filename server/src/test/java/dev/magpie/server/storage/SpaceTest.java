@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +68,36 @@ class SpaceTest extends StorageFixture {
     await(resultsWriter::hasRoom);
     written.check(client.store, before);
     results.check(client.store, 0);
+  }
+
+  /** A fifth of each file stays, as summaries do when the retention is short. */
+  @Test
+  void spaceComesBackThoughTrimsNeverPause() throws Exception {
+    cluster.segmentBytes(4 * MB);
+    cluster.add("a", "b", "c");
+    NODES.forEach(node -> cluster.node(node).maxStoredBytes = 64 * MB);
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    LogWriter writer = writeToThree(client, 1);
+    Written kept = new Written("kept", 50_000);
+    LogWriter keptWriter = client.takeOver("kept", 1);
+    for (int i = 0; i < 80; i++) {
+      written.append(writer, 4);
+      kept.append(keptWriter, 1);
+      // Slowly, since a flush sorts its entries by log.
+      Thread.sleep(125);
+    }
+    await(() -> NODES.stream().allMatch(n -> cluster.node(n).storage().storedBytes() > 18 * MB));
+
+    AtomicLong epoch = new AtomicLong(1);
+    await(
+        () -> {
+          written.append(client.takeOver(LOG, epoch.incrementAndGet()), 1);
+          client.store.trim(LOG, written.end() - 1).join();
+          Thread.sleep(500);
+          return NODES.stream().allMatch(n -> cluster.node(n).storage().storedBytes() < 13 * MB);
+        });
+    kept.check(client.store, 0);
   }
 
   @Test

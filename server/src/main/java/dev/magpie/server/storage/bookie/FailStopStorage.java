@@ -36,11 +36,16 @@ final class FailStopStorage extends DbLedgerStorage {
   }
 
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
+  private final FileUse fileUse = new FileUse();
   private volatile @Nullable Exception failure;
   private volatile boolean closing;
 
   @Nullable Exception failure() {
     return failure;
+  }
+
+  FileUse fileUse() {
+    return fileUse;
   }
 
   void fail(Exception cause) {
@@ -129,7 +134,7 @@ final class FailStopStorage extends DbLedgerStorage {
         ledgerDirs,
         indexDirs,
         entryLogger,
-        stats,
+        fileUse,
         allocator,
         writeCacheBytes,
         readCacheBytes,

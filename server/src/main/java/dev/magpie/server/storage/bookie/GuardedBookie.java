@@ -255,6 +255,10 @@ final class GuardedBookie extends BookieImpl {
     storage.forceGC(thorough, true);
   }
 
+  boolean isMostlyGarbage() {
+    return storage.fileUse().isMostlyGarbage();
+  }
+
   private @Nullable Witness witnessOf(long ledger) {
     return witnessed.computeIfAbsent(ledger, id -> isTrusted(id) ? new Witness() : null);
   }

@@ -225,9 +225,11 @@ final class Repair implements AutoCloseable {
       }
     }
     // While trims keep coming, a half-empty file will soon be empty, and is not worth rewriting.
+    // Garbage that piles up all the same shares its files with a log that is kept for longer.
     long quietMs = Futures.millisSince(deletedAt);
     if (quietMs < 2 * QUIET_MS) {
-      bookie.reclaim((quietMs > QUIET_MS || !disk.hasRoom()) && !disk.isNearlyFull());
+      boolean due = quietMs > QUIET_MS || bookie.isMostlyGarbage() || !disk.hasRoom();
+      bookie.reclaim(due && !disk.isNearlyFull());
     }
   }
 
