@@ -362,6 +362,7 @@ its logs until a probation ended. No answer was wrong.
 - **Fix:** a node that is on probation only for such a group still takes a stuck log.
 - **Tried first:** the taker keeps the group for two minutes. It moved as often as before, since its seals are late too.
 - **Still so:** such a group keeps changing hands, 14 and 20 times in the first two minutes of two runs on five simulated nodes, then more rarely.
+  A node whose machine was full when it lost the group still relieves nobody until its probation ends.
 - **Test:** `OverloadScenariosTest.nodesThatOneGroupWasTooMuchForStillRelieveAStuckOwner`, which failed first.
 
 ## Space did not come back while trims went on
@@ -372,5 +373,17 @@ times its summaries, until its room ran short. No answer was wrong.
 
 - **Done first, and undone:** the test got longer windows, so that summaries were a smaller part. That hid the fault.
 - **Not built:** a rewrite every minute. Under a steady load it would copy events that are about to expire.
-- **Fix:** files are also rewritten when over half of all their bytes are garbage. That frees more than it writes.
+- **Fix:** files are also rewritten when over half of all their bytes are garbage. As a rule that frees more than it writes.
 - **Test:** `SpaceTest.spaceComesBackThoughTrimsNeverPause`, which failed first. `LimitsIT` as it was then passed 3 of 3 on busy cores.
+
+## A compaction could let the journal go too early
+
+Found by reading BookKeeper, in the review of the fix above; never seen. A full file is synced by the next flush, which takes
+the list of such files and syncs them outside its lock. If a compaction's flush took the list, a checkpoint found nothing to sync, and
+moved the journal's mark. A power cut during that one sync would lose this node's copy of acknowledged entries, and a cut of all nodes
+could lose them for good.
+
+- **Fix:** a full file is synced before the next begins, under the lock.
+- **Shown by** `strace -f -y -e trace=fdatasync,fsync,openat` over `SpaceTest`: 52 of 63 files were unsynced when the next
+  began, and now none of 60. No test makes the race itself.
+- **Still so:** BookKeeper only logs a sync that fails in a compaction. That disk then counts as the one damaged disk.

@@ -210,6 +210,9 @@ final class BookieRun implements AutoCloseable {
     conf.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 0);
     conf.setProperty("dbStorage_readAheadCacheBatchSize", 0);
     conf.setFlushInterval(500).setEntryLogSizeLimit((long) fileMegabytes << 20);
+    // Any limit has a full file synced before the next begins. Without one, a compaction can take
+    // that duty from a checkpoint, which then lets the journal go before the file is on disk.
+    conf.setFlushIntervalInBytes(Long.MAX_VALUE);
     conf.setEntryLogFilePreAllocationEnabled(false);
     conf.setMinUsableSizeForEntryLogCreation(0).setMinUsableSizeForHighPriorityWrites(0);
     conf.setDiskCheckInterval(1000);

@@ -15,7 +15,7 @@ final class FileUse extends NullStatsLogger {
     gauges.put(name, gauge);
   }
 
-  /** As of the last collection. If so, a rewrite frees more bytes than it writes. */
+  /** As of the last collection. If so, a rewrite as a rule frees more than it writes. */
   boolean isMostlyGarbage() {
     return read(BookKeeperServerStats.ENTRY_LOG_SPACE_BYTES)
         > 2 * read(BookKeeperServerStats.ACTIVE_ENTRY_LOG_SPACE_BYTES);
