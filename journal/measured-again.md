@@ -14,7 +14,8 @@ Nodes that had [needed little over half a core](overload.md) elsewhere were 95 t
 | 4.5 M/s from 9,000 sources, on five | 4.0 s | 39 s | at least one takeover and two planned moves |
 
 Only the last three moves of each were kept. Those takeovers all said "it cannot keep up". The first run passed its checks. The second
-did not, and its reason was not kept, so it shows nothing about the answers.
+did not, and its reason was not kept, so it shows nothing about the answers. We ran that load again at `6bcc534` (seed 708111499),
+on three crowded cores and with a generator that fell 23 s behind. It failed because clients dropped 26 M events that had no receipt. All nine results were complete and right.
 
 The nodes now share a set of cores, which loses one after 5 s under 80% and gains one after 5 s over 97%. That works on any machine,
 but it swings, and all nodes see the same load. Five machines that are unequally busy were not tried.
