@@ -387,3 +387,15 @@ could lose them for good.
 - **Shown by** `strace -f -y -e trace=fdatasync,fsync,openat` over `SpaceTest`: 52 of 63 files were unsynced when the next
   began, and now none of 60. No test makes the race itself.
 - **Still so:** BookKeeper only logs a sync that fails in a compaction. That disk then counts as the one damaged disk.
+
+## A voter lost the thread that sends its votes
+
+`PrometheusIT` failed once: after one of three nodes was killed, the other two elected no leader in 90 s. It looked like chance, but
+the log had an exception from ten seconds earlier. ZooKeeper looks a connection up twice, and one had closed in between. That ended the
+voter's one sending thread, while the voter went on as a follower and looked well. No answer was wrong; results stopped.
+
+- **Not built:** restarting the voter when that thread ends. The race is likeliest when a leader dies, and a restarted voter makes no quorum then.
+- **Not built:** switching off the check that makes the second look. It also drops connections to machines that are cut off.
+- **Fix:** `Elections` catches the failure. The election sends its vote again.
+- **Test:** `ElectionsTest` makes the race, and shows that the stock code fails in it.
+- **Still so:** a thread of ZooKeeper's that ends for another reason is only logged.

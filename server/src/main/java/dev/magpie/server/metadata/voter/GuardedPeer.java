@@ -263,7 +263,7 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   public QuorumCnxManager createCnxnManager() {
-    return isSslQuorum() ? VoterTls.elections(this) : super.createCnxnManager();
+    return isSslQuorum() ? VoterTls.elections(this) : new Elections(this);
   }
 
   @Override

@@ -26,8 +26,6 @@ import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.UnifiedServerSocket.UnifiedSocket;
-import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
-import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class VoterTls implements Supplier<SSLContext> {
   private static final Logger LOG = LoggerFactory.getLogger(VoterTls.class);
   private static final int MAX_STRANGERS = 128;
-  private static final int DIALLING_THREADS = 20;
   private static final Lobby STRANGERS = new Lobby(MAX_STRANGERS);
   private static final Executor THREADS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("voter-handshake", true));
@@ -73,16 +70,7 @@ public final class VoterTls implements Supplier<SSLContext> {
   }
 
   static QuorumCnxManager elections(QuorumPeer peer) {
-    return new QuorumCnxManager(
-        peer,
-        peer.getMyId(),
-        peer.getView(),
-        new NullQuorumAuthServer(),
-        new NullQuorumAuthLearner(),
-        peer.getTickTime() * peer.getSyncLimit(),
-        peer.getQuorumListenOnAllIPs(),
-        DIALLING_THREADS,
-        false) {
+    return new Elections(peer) {
       private volatile boolean halted;
 
       @Override
