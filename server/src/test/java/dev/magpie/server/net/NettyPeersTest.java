@@ -78,9 +78,9 @@ class NettyPeersTest {
   void aRequestIsServedOnlyInOurFormat() throws Exception {
     start(port).serve(Ping.class, ping -> completedFuture(new Pong()));
 
-    assertThat(answerTo("2/NettyPeersTest$Ping").charAt(0)).isEqualTo((char) PeerFrames.REPLY);
-    assertThat(answerTo("3/NettyPeersTest$Ping")).contains("speaks only format 2");
-    assertThat(answerTo(Ping.class.getName())).contains("speaks only format 2");
+    assertThat(answerTo("3/NettyPeersTest$Ping").charAt(0)).isEqualTo((char) PeerFrames.REPLY);
+    assertThat(answerTo("4/NettyPeersTest$Ping")).contains("speaks only format 3");
+    assertThat(answerTo(Ping.class.getName())).contains("speaks only format 3");
   }
 
   private String answerTo(String name) throws IOException {
