@@ -28,7 +28,8 @@ BAD_EVENTS = [("latency_us", v) for v in (-1, 2**40, 2**64 + 5, "7", 7.0, None, 
 BAD_HEADS = [("sequence", -1), ("sequence", 2**62), ("sequence", "1"), ("session", ""), ("source", "s" * 129)]
 GUARDED = [("POST", "/v1/events", "ingest")] * 4 + [("POST", "/v1/traces", "ingest"), ("POST", "/v1/withdrawals", "ingest")] + [
     ("GET", path, "read") for path in ("/v1/windows/latest", "/v1/status", "/metrics", "/v1/stream", "/v1/merchants/hot",
-                                       "/v1/replay?from=0&to=0", "/v1/rollup?from=0&to=0", "/-/ready/../../v1/status")] + [
+                                       "/v1/rollup?from=0&to=0", "/-/ready/../../v1/status")] + [
+    ("GET", "/v1/replay?from=0&to=0", "replay"),
     ("PUT", "/v1/nodes/n1/drain", "admin"), ("DELETE", "/v1/nodes/n1", "admin"), ("POST", "/v1/nodes/n1/give-up", "admin"),
     ("PUT", "/v1/voters/n1?node=n4", "admin"), ("DELETE", "/v1/regions/rare", "admin")]
 

@@ -126,7 +126,7 @@ def costs(record, faults):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("urls", nargs="+", help="nodes of a cluster with 16 groups, none of whose results has expired")
-    parser.add_argument("--secrets", type=Path, help="a folder with ca.pem, read.token and ingest.token")
+    parser.add_argument("--secrets", type=Path, help="a folder with ca.pem, read.token, replay.token and ingest.token")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--until", type=Path, default=Path("stop"), help="reads until this file exists (%(default)s)")
     parser.add_argument("--record", type=Path, default=Path("watch.pickle"), help="is written, or only judged if it exists")

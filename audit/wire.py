@@ -32,7 +32,7 @@ def connect(url, timeout):
 
 def call(url, method, path, body=None, headers=None, timeout=5, scope=None, spare=None):
     """Gives (status, body, headers). The status is 0 if no whole answer came. `spare` holds connections for reuse."""
-    scope = scope or ("read" if method == "GET" else "ingest" if path in ("/v1/events", "/v1/traces") else "admin")
+    scope = scope or ("replay" if path.startswith("/v1/replay") else "read" if method == "GET" else "ingest" if path in ("/v1/events", "/v1/traces") else "admin")
     connection = None
     try:
         connection = (spare or {}).pop((url, timeout), None) or connect(url, timeout)

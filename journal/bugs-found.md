@@ -399,3 +399,22 @@ voter's one sending thread, while the voter went on as a follower and looked wel
 - **Fix:** `Elections` catches the failure. The election sends its vote again.
 - **Test:** `ElectionsTest` makes the race, and shows that the stock code fails in it.
 - **Still so:** a thread of ZooKeeper's that ends for another reason is only logged.
+
+## A token for monitoring could read raw events
+
+The scope `read` covered every `GET`, so the token that Prometheus holds could replay each saved request. Replays now need a scope
+of their own, `replay`. `SecuredApiTest` and `SecurityIT` test it. The checks missed it because they held the code to the
+documents, and the documents had the same mistake: nobody had asked what the least trusted holder of each scope needs.
+
+## The dashboard called a partial result exact
+
+A result's bounds speak only of the shards that it includes, but the tile above the ranking said "every count is exact" while whole
+shards were missing. The two tiles about accuracy now say that they cover a part. `DashboardIT` tests it. Its earlier
+test of a partial window sent no events, so those tiles were blank there.
+
+## `magpie verify` passed windows of which it had checked nothing
+
+A result that lacks every shard claims nothing, so all its claims held, and the command printed "ok". It also stopped at the first
+window that it could not replay, without a word about the rest. Such windows are now listed as not checked and fail the command,
+and a partial result's missing shards are named. `VerifyCommandTest` tests it. The checker's own tests all spoiled a claim; none
+took the evidence away.

@@ -2,6 +2,7 @@ package dev.magpie.cli.read;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.magpie.cli.options.JsonOption;
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
@@ -12,6 +13,8 @@ import dev.magpie.client.http.NodeApi;
 import dev.magpie.client.http.ResultFeed;
 import dev.magpie.lab.verify.ReplayVerifier;
 import dev.magpie.lab.verify.Verdict;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
@@ -38,7 +41,15 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init")
 public final class VerifyCommand implements Callable<Integer> {
   private record Total(
-      boolean ok, long windows, long partialWindows, long events, long falseWindows) {}
+      boolean ok,
+      long windows,
+      long partialWindows,
+      long events,
+      long falseWindows,
+      long uncheckedWindows) {}
+
+  /** Windows of which nothing could be checked, both ends included, and the reason. */
+  private record Unchecked(long from, long to, String notChecked) {}
 
   private static final long GIVE_UP_MS = 120_000;
 
@@ -66,6 +77,8 @@ public final class VerifyCommand implements Callable<Integer> {
   private long partial;
   private long wrong;
   private long events;
+  private long unchecked;
+  private @Nullable String lastObstacle;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -84,23 +97,42 @@ public final class VerifyCommand implements Callable<Integer> {
       } else if (follow) {
         follow(cluster, verifier, first, last);
       } else {
-        // The first is checked in any case, so that a range with no result is not a pass.
-        for (long window = first; window <= Math.max(first, last); window++) {
-          report(verifier.verify(window));
-        }
+        verifyRange(verifier, first, Math.max(first, last));
       }
     }
+    return conclude();
+  }
+
+  /** Ends at a window without a result: the range may go on for ever, and results have no gaps. */
+  private void verifyRange(ReplayVerifier verifier, long first, long last)
+      throws InterruptedException {
+    for (long window = first; window <= last; window++) {
+      try {
+        check(verifier, verifier.resultOf(window));
+      } catch (IOException | Refusal noResult) {
+        report(new Unchecked(window, last, String.valueOf(noResult.getMessage())));
+        return;
+      }
+    }
+  }
+
+  private int conclude() throws IOException {
+    boolean ok = wrong == 0 && unchecked == 0;
     json.print(
-        new Total(wrong == 0, checked, partial, events, wrong),
+        new Total(ok, checked, partial, events, wrong, unchecked),
         String.format(
             Locale.ROOT,
-            "%s: %d windows (%d partial), %,d events, %d windows with false claims",
-            Terminal.OUT.verdict(wrong == 0, "ok", "FAILED"),
+            "%s: %d windows (%d partial), %,d events, %d windows with false claims, %d not checked",
+            Terminal.OUT.verdict(ok, "ok", "FAILED"),
             checked,
             partial,
             events,
-            wrong));
-    return wrong == 0 ? 0 : 1;
+            wrong,
+            unchecked));
+    if (lastObstacle != null) {
+      throw new IOException("not every window was checked: " + lastObstacle);
+    }
+    return ok ? 0 : 1;
   }
 
   private int verifyRollup(ClusterApi cluster, ReplayVerifier verifier, long first, long last)
@@ -117,21 +149,23 @@ public final class VerifyCommand implements Callable<Integer> {
     json.print(
         Map.of("ok", verdict.holds(), "verdict", verdict, "missing", answer.missing()),
         describe("rollup of " + answer.windows() + " windows", verdict)
-            + indented(answer.missing().stream().map(run -> "without " + run.describe())));
+            + indented(answer.missing().stream().map(run -> "not checked: " + run.describe())));
     return verdict.holds() ? 0 : 1;
   }
 
-  /** Ends at the first false claim if it would otherwise run for ever. */
+  /** Ends at the first window that does not pass, if it would otherwise run for ever. */
   private void follow(ClusterApi cluster, ReplayVerifier verifier, long first, long last)
       throws IOException, InterruptedException {
     try (ResultFeed feed = ResultFeed.from(cluster.urls(), first)) {
-      for (long window = first; window <= last && (to != null || wrong == 0); window++) {
+      for (long window = first;
+          window <= last && (to != null || wrong + unchecked == 0);
+          window++) {
         long dueMs = Math.max(0, verifier.layout().endOf(window) - System.currentTimeMillis());
         Optional<ResultFeed.Arrival> next = feed.next(dueMs + GIVE_UP_MS);
         if (next.isEmpty() || next.get().result().window() != window) {
           throw new IOException("window " + window + " did not come. " + feed.trouble());
         }
-        report(verifier.verify(next.get().result()));
+        check(verifier, next.get().result());
       }
     }
   }
@@ -143,12 +177,40 @@ public final class VerifyCommand implements Callable<Integer> {
         .window();
   }
 
-  private void report(Verdict verdict) {
+  private void check(ReplayVerifier verifier, WindowResult result) throws InterruptedException {
+    Verdict verdict;
+    try {
+      verdict = verifier.verify(result);
+    } catch (IOException obstacle) {
+      report(
+          new Unchecked(result.window(), result.window(), String.valueOf(obstacle.getMessage())));
+      return;
+    }
     checked++;
     events += verdict.events();
     partial += verdict.complete() ? 0 : 1;
     wrong += verdict.holds() ? 0 : 1;
-    json.print(verdict, describe("window " + verdict.window(), verdict));
+    ObjectNode data = Json.MAPPER.valueToTree(verdict);
+    data.putPOJO("unchecked_shards", result.missingShards());
+    String gap =
+        "not checked: shards " + ResultView.runs(result.missingShards()) + ", which it lacks";
+    json.print(
+        data,
+        describe("window " + result.window(), verdict)
+            + indented(result.complete() ? Stream.empty() : Stream.of(gap)));
+  }
+
+  private void report(Unchecked run) {
+    unchecked += run.to() - run.from() + 1;
+    lastObstacle = run.notChecked();
+    json.print(
+        run,
+        (run.from() == run.to() ? "window " : "windows " + run.from() + " to ")
+            + run.to()
+            + " "
+            + Terminal.OUT.paint(Terminal.Style.BAD, "NOT CHECKED")
+            + ": "
+            + TextTable.printable(run.notChecked()));
   }
 
   private static String describe(String subject, Verdict verdict) {

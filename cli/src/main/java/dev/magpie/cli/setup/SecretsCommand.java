@@ -55,7 +55,7 @@ public final class SecretsCommand implements Callable<Integer> {
         .getErr()
         .println(
             "Copy each node's four files to it, and name them under [security]. Give clients ca.pem and"
-                + " ingest.token or read.token. Keep ca.key and admin.token off the nodes.");
+                + " ingest.token or read.token. Keep ca.key, replay.token and admin.token off the nodes.");
     return 0;
   }
 }

@@ -43,7 +43,7 @@ public final class TokenCommand {
               arity = "1..*",
               split = ",",
               paramLabel = "SCOPE",
-              description = "ingest, read or admin.")
+              description = "ingest, read, replay or admin.")
           List<String> scopes)
       throws IOException {
     Set<Scope> allowed = scopes.stream().map(Scope::parse).collect(Collectors.toSet());

@@ -120,6 +120,29 @@ class DashboardIT {
   }
 
   @Test
+  void aPartialWindowIsNotCalledExact() throws Exception {
+    try (Rig rig = new Rig(6, 16);
+        Browser page = new Browser(rig.node(1).url())) {
+      rig.assignRoles(
+          "voter storage ingest api", "voter", "voter", "storage shard", "storage shard", "shard");
+      WaitingIT.allowPartialResults(rig);
+      rig.cluster.start();
+      rig.awaitWhole();
+      try (Senders senders = new Senders(rig)) {
+        senders.awaitProgress();
+        page.open("");
+        page.await("#tiles", "every count is exact");
+
+        rig.node(2).kill();
+        rig.node(3).kill();
+        rig.node("n6".equals(rig.status().publisher()) ? 5 : 6).kill();
+        page.await("#tiles", "true counts may be higher", "for the included events only");
+        page.photograph("partial-tiles");
+      }
+    }
+  }
+
+  @Test
   void aSecuredClusterGetsItsTokenFromAFormAndNeverFromALink() throws Exception {
     try (Rig rig = new Rig(1, 16)) {
       rig.cluster.secure();

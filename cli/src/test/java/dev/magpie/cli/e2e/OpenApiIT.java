@@ -177,7 +177,8 @@ class OpenApiIT {
 
     String call(int status, String method, String path, String body) throws Exception {
       Scope scope = path.matches("/v1/(events|traces)") ? Scope.INGEST : Scope.ADMIN;
-      return send(status, method, path, body, token(method.equals("GET") ? Scope.READ : scope));
+      Scope reader = path.startsWith("/v1/replay") ? Scope.REPLAY : Scope.READ;
+      return send(status, method, path, body, token(method.equals("GET") ? reader : scope));
     }
 
     String send(int status, String method, String path, String body, String token)

@@ -131,7 +131,11 @@ class SecurityIT {
           "--ca",
           ca,
           "--token",
-          Files.readString(read).strip());
+          Files.readString(secrets.token(Scope.REPLAY)).strip());
+      assertFails(
+          Cli.run(
+              "replay", "--from", to, "--to", to, "--url", url, "--ca", ca, "--token-file", read),
+          "lacks the scope replay");
 
       Path ingest = secrets.token(Scope.INGEST);
       Credentials credentials = Credentials.NONE.withCa(ca).withTokenFile(ingest);

@@ -8,11 +8,13 @@ import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 
 /** Checks published results against an exact replay of the saved events, groups in parallel. */
 public final class ReplayVerifier implements AutoCloseable {
@@ -31,12 +33,15 @@ public final class ReplayVerifier implements AutoCloseable {
     return layout;
   }
 
-  /** Throws if the window is not published, or cannot be replayed: that is never a pass. */
+  /** Throws if the window is not published, or none of it can be replayed: that is never a pass. */
   public Verdict verify(long window) throws IOException, InterruptedException {
     return verify(resultOf(window));
   }
 
   public Verdict verify(WindowResult result) throws IOException, InterruptedException {
+    if (!includesAnyShard(result)) {
+      throw new IOException("the result of window " + result.window() + " lacks every shard");
+    }
     List<String> violations = new ArrayList<>();
     return ResultChecker.check(layout, result, tally(result, violations)).with(violations);
   }
@@ -45,16 +50,27 @@ public final class ReplayVerifier implements AutoCloseable {
   public Verdict verify(Rollup rollup) throws IOException, InterruptedException {
     RollupChecker checker = new RollupChecker(layout, rollup);
     List<String> violations = new ArrayList<>();
+    boolean anyShard = false;
     for (long window = rollup.from(); window <= rollup.to(); window++) {
       if (checker.includes(window)) {
         WindowResult result = resultOf(window);
         checker.add(result, tally(result, violations));
+        anyShard |= includesAnyShard(result);
       }
+    }
+    if (!anyShard) {
+      throw new IOException("the rollup lacks every shard of every window");
     }
     return checker.verdict().with(violations);
   }
 
-  private WindowResult resultOf(long window) throws IOException, InterruptedException {
+  private boolean includesAnyShard(WindowResult result) {
+    Set<Integer> missing = Set.copyOf(result.missingShards());
+    return IntStream.range(0, layout.shards()).anyMatch(shard -> !missing.contains(shard));
+  }
+
+  /** Throws if the window is not published. */
+  public WindowResult resultOf(long window) throws IOException, InterruptedException {
     WindowResult result =
         cluster
             .read(node -> node.result(window))

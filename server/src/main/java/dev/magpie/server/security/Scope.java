@@ -5,7 +5,10 @@ import java.util.Locale;
 /** What a token allows. None includes another. */
 public enum Scope {
   INGEST,
+  /** Results, status and metrics, which tell of no single request. */
   READ,
+  /** The saved events themselves. */
+  REPLAY,
   ADMIN;
 
   public static Scope parse(String name) {
@@ -14,7 +17,7 @@ public enum Scope {
         return scope;
       }
     }
-    throw new IllegalArgumentException("'" + name + "' is not ingest, read or admin");
+    throw new IllegalArgumentException("'" + name + "' is not ingest, read, replay or admin");
   }
 
   @Override

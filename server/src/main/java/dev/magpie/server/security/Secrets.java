@@ -38,7 +38,13 @@ public final class Secrets {
     }
     if (!Files.exists(secrets.tokens())) {
       for (Scope scope : Scope.values()) {
-        Set<Scope> scopes = scope == Scope.ADMIN ? EnumSet.allOf(Scope.class) : Set.of(scope);
+        Set<Scope> scopes =
+            switch (scope) {
+              case ADMIN -> EnumSet.allOf(Scope.class);
+              // The commands that replay events first ask for the status and the results.
+              case REPLAY -> EnumSet.of(Scope.REPLAY, Scope.READ);
+              default -> EnumSet.of(scope);
+            };
         String token = TokenFile.add(secrets.tokens(), scope.toString(), scopes);
         write(secrets.token(scope), token + "\n", PRIVATE);
       }

@@ -6,6 +6,7 @@ import static dev.magpie.server.api.BinaryTest.frame;
 import static dev.magpie.server.api.BinaryTest.read;
 import static dev.magpie.server.api.BinaryTest.say;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -30,7 +31,9 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.zip.GZIPOutputStream;
@@ -53,12 +56,14 @@ class SecuredApiTest extends ServedApi {
   private Secrets secrets;
   private ApiSecurity guard;
   private SSLContext trusting;
-  private String adminOnly;
+  private final Map<Scope, String> onlyFor = new EnumMap<>(Scope.class);
 
   @BeforeEach
   void secure() throws Exception {
     secrets = Secrets.open(dir);
-    adminOnly = TokenFile.add(secrets.tokens(), "admin-only", Set.of(Scope.ADMIN));
+    for (Scope scope : Scope.values()) {
+      onlyFor.put(scope, TokenFile.add(secrets.tokens(), scope + "-only", Set.of(scope)));
+    }
     guard = ApiSecurity.open(secrets.certify("n1", List.of("127.0.0.1")));
     security = guard;
     restartWith(QUICK);
@@ -80,6 +85,8 @@ class SecuredApiTest extends ServedApi {
     "GET /not/yet/written, read",
     "GET /assets/../v1/status, read",
     "GET http://x/v1/windows/1, read",
+    "GET /v1/replay, replay",
+    "HEAD /v1/replay, replay",
     "POST /v1/events, ingest",
     "POST /v1/withdrawals, ingest",
     "POST /v1/traces, ingest",
@@ -92,7 +99,7 @@ class SecuredApiTest extends ServedApi {
     assertThat(ask(request, "")).startsWith("HTTP/1.1 401").contains("WWW-Authenticate: Bearer");
     assertThat(ask(request, bearer("magpie_guessed"))).startsWith("HTTP/1.1 401");
     for (Scope scope : Scope.values()) {
-      String answer = ask(request, bearer(scope == Scope.ADMIN ? adminOnly : token(scope)));
+      String answer = ask(request, bearer(requireNonNull(onlyFor.get(scope))));
       if (scope == Scope.parse(needed)) {
         assertThat(answer).startsWith("HTTP/1.1").doesNotContain("HTTP/1.1 401", "HTTP/1.1 403");
       } else {
@@ -199,7 +206,7 @@ class SecuredApiTest extends ServedApi {
     String replay = "GET /v1/replay?from=0&to=0&group=0&format=binary";
     Socket slow =
         sayOverTls(
-            replay + " HTTP/1.1\r\nConnection: close\r\n" + bearer(token(Scope.READ)) + "\r\n");
+            replay + " HTTP/1.1\r\nConnection: close\r\n" + bearer(token(Scope.REPLAY)) + "\r\n");
     Thread.sleep(500);
     assertThat(readToEnd(slow).endsWith("\r\n0\r\n\r\n")).as("it came to its end").isTrue();
   }

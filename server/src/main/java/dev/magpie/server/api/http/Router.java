@@ -35,6 +35,10 @@ public final class Router {
     add("GET", path, Scope.READ, handler);
   }
 
+  public void replay(String path, Handler handler) {
+    add("GET", path, Scope.REPLAY, handler);
+  }
+
   public void admin(String method, String path, Handler handler) {
     add(method, path, Scope.ADMIN, handler);
   }

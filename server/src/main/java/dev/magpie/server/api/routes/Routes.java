@@ -72,7 +72,7 @@ public final class Routes {
     router.read("/v1/series", (request, none) -> ranges.series(request));
     router.read("/v1/merchants", ranges::merchant);
     router.read("/v1/merchants/*", ranges::merchant);
-    router.read(
+    router.replay(
         "/v1/replay", (request, none) -> ReplayBody.open(request, backend, workers, replays));
   }
 

@@ -86,7 +86,7 @@ function ranking(scene) {
           now.certain
             ? h(
                 "span.yes",
-                { role: "img", "aria-label": "certain", title: "Proven to be in the top 100" },
+                { role: "img", "aria-label": "certain", title: "Proven to be in the top 100 of the included shards" },
                 "✓",
               )
             : h(

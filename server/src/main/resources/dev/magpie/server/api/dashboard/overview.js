@@ -60,13 +60,16 @@ function tiles({ answer, layout }) {
     [
       [
         top_merchants.filter((merchant) => merchant.certain).length,
-        small(`of ${top_merchants.length} certain`),
+        small(`of ${top_merchants.length} certain${gaps.length ? " in this part" : ""}`),
       ],
-      countAccuracy(top_merchants),
+      // The bounds say nothing of what is missing, so the real traffic may be anything above them.
+      gaps.length ? "true counts may be higher" : countAccuracy(top_merchants),
+      gaps.length ? "partial" : "",
     ],
     [
       accuracy(regions.flatMap((region) => PERCENTILES.map(({ of }) => of(region)))),
-      `at worst, in ${counted(regions.length, "region")}`,
+      gaps.length ? "for the included events only" : `at worst, in ${counted(regions.length, "region")}`,
+      gaps.length ? "partial" : "",
     ],
     [
       percent(events ? redated_events / events : 0),

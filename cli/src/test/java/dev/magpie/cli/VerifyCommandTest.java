@@ -1,0 +1,116 @@
+package dev.magpie.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.WindowResult;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What {@code verify} says of windows that it cannot check, against a node that is scripted. */
+class VerifyCommandTest {
+  private static final Layout LAYOUT = Layout.of(10_000, 256, 16);
+  private static final long EXPIRED = 1;
+
+  private final HttpServer node =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final Map<String, Object> documents = new HashMap<>();
+  private final StringWriter out = new StringWriter();
+
+  VerifyCommandTest() throws IOException {
+    ClusterSettings settings = new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 60_000);
+    documents.put("/v1/status", Map.of("node", "n1", "nodes", List.of(), "settings", settings));
+    publishEmpty(EXPIRED, 0);
+    publishEmpty(2, 0);
+    publishEmpty(3, 16);
+    publishEmpty(4, LAYOUT.shards());
+    node.createContext("/", this::answer);
+    node.start();
+  }
+
+  @AfterEach
+  void stop() {
+    node.stop(0);
+  }
+
+  @Test
+  void aResultThatLacksEveryShardIsNoPass() {
+    assertThat(verify(4, 4)).isEqualTo(1);
+    assertThat(out.toString()).contains("window 4 NOT CHECKED", "lacks every shard");
+  }
+
+  @Test
+  void aPartialResultPassesAndItsMissingShardsAreNamed() {
+    assertThat(verify(2, 3)).isZero();
+    assertThat(out.toString()).contains("window 3 ok: partial", "not checked: shards 0-15");
+  }
+
+  @Test
+  void itChecksWhatItCanAndNamesTheRest() {
+    assertThat(verify(EXPIRED, 1_000_000)).isEqualTo(1);
+    assertThat(out.toString())
+        .containsSubsequence(
+            "window 1 NOT CHECKED",
+            "expired",
+            "window 2 ok",
+            "windows 5 to 1000000 NOT CHECKED",
+            "not published",
+            "FAILED: 2 windows (1 partial)",
+            "999998 not checked");
+  }
+
+  private int verify(long from, long to) {
+    String url = "http://127.0.0.1:" + node.getAddress().getPort();
+    return Magpie.commandLine()
+        .setOut(new PrintWriter(out))
+        .setErr(new PrintWriter(new StringWriter()))
+        .execute("verify", "--url", url, "--from", "" + from, "--to", "" + to);
+  }
+
+  private void publishEmpty(long window, int missingShards) {
+    documents.put(
+        "/v1/windows/" + window,
+        Map.of(
+            "window", window,
+            "start_ms", LAYOUT.startOf(window),
+            "end_ms", LAYOUT.endOf(window),
+            "status", missingShards == 0 ? WindowResult.COMPLETE : WindowResult.PARTIAL,
+            "missing_shards", IntStream.range(0, missingShards).boxed().toList(),
+            "top_merchants", List.of(),
+            "regions", List.of()));
+  }
+
+  private void answer(HttpExchange request) throws IOException {
+    String path = request.getRequestURI().getPath();
+    if (documents.containsKey(path)) {
+      send(request, 200, Json.toBytes(documents.get(path)));
+    } else if (!path.equals("/v1/replay")) {
+      send(request, 404, "{}".getBytes(UTF_8));
+    } else if (request.getRequestURI().getQuery().endsWith("to=" + EXPIRED)) {
+      send(request, 410, "{\"detail\": \"its events have expired\"}".getBytes(UTF_8));
+    } else {
+      send(request, 200, new byte[Integer.BYTES]); // The mark that ends a replay.
+    }
+  }
+
+  private static void send(HttpExchange request, int status, byte[] body) throws IOException {
+    try (request) {
+      request.sendResponseHeaders(status, body.length);
+      request.getResponseBody().write(body);
+    }
+  }
+}
