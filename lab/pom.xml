@@ -29,4 +29,20 @@
       <artifactId>HdrHistogram</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- Local nodes are started by the release's launcher, so that they get its JVM options. -->
+      <resource>
+        <directory>../cli/src/release</directory>
+        <includes>
+          <include>magpie</include>
+        </includes>
+        <targetPath>dev/magpie/lab/local</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -57,11 +57,19 @@ record Cli(int exit, String out, String err) {
 
   static ProcessBuilder command(List<String> javaOptions, Object... arguments) throws IOException {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("--enable-native-access=ALL-UNNAMED");
-    command.addAll(javaOptions);
-    command.addAll(
-        List.of("-cp", Path.of("target/lib").toRealPath() + "/*", Magpie.class.getName()));
+    Path lib = Path.of("target/lib").toRealPath();
+    if (arguments.length > 0 && arguments[0].equals("node")) {
+      command.add("env");
+      command.add("JAVA_HOME=" + System.getProperty("java.home"));
+      command.add("MAGPIE_LIB=" + lib);
+      command.add("MAGPIE_JAVA_OPTS=" + String.join(" ", javaOptions));
+      command.add(Path.of("src/release/magpie").toRealPath().toString());
+    } else {
+      command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+      command.add("--enable-native-access=ALL-UNNAMED");
+      command.addAll(javaOptions);
+      command.addAll(List.of("-cp", lib + "/*", Magpie.class.getName()));
+    }
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     ProcessBuilder builder = new ProcessBuilder(command);
     // The poorest locale, in which output must still be UTF-8.

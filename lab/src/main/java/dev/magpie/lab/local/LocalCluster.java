@@ -54,6 +54,7 @@ public final class LocalCluster {
   private final Path dir;
   private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
   private volatile List<String> moreJavaOptions = List.of();
+  private volatile boolean sharesMemory = true;
   private boolean destroyed;
 
   private LocalCluster(Path dir) throws IOException {
@@ -169,9 +170,18 @@ public final class LocalCluster {
     return nodes.stream().map(LocalNode::url).toList();
   }
 
-  /** JVM options for nodes started from now on. They overrule those chosen for this machine. */
+  /**
+   * JVM options for nodes started from now on, as an operator would give them to the launcher. They
+   * overrule its heap and collector, and must have no spaces.
+   */
   public void setJavaOptions(List<String> options) {
     moreJavaOptions = List.copyOf(options);
+  }
+
+  /** Nodes started from now on get the launcher's heap and compiler, however small the machine. */
+  public void useLauncherDefaults() {
+    moreJavaOptions = List.of();
+    sharesMemory = false;
   }
 
   /**
@@ -267,7 +277,10 @@ public final class LocalCluster {
   }
 
   List<String> javaOptions() {
-    List<String> options = new ArrayList<>(Processes.nodeOptions(nodes.size()));
+    List<String> options = new ArrayList<>(List.of(Processes.coreShare(nodes.size())));
+    if (sharesMemory) {
+      Processes.heapShare(nodes.size()).ifPresent(options::add);
+    }
     options.addAll(moreJavaOptions);
     return options;
   }

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class LocalNode {
   private volatile @Nullable ProcessHandle process;
   private volatile long logStart;
   private volatile List<String> wrapper = List.of();
+  private volatile Map<String, String> environment = Map.of();
   private volatile List<String> program = List.of(MAIN_CLASS, "node", "--config");
 
   LocalNode(LocalCluster cluster, Path folder) {
@@ -94,12 +96,17 @@ public final class LocalNode {
   /**
    * Changes how this object starts the node.
    *
-   * @param command replaces itself with the JVM, whose command line follows it
+   * @param command replaces itself with the launcher, whose command line follows it
    * @param javaArguments more options, and a main class, to which the configuration's path is added
    */
   public void launchWith(List<String> command, List<String> javaArguments) {
     wrapper = List.copyOf(command);
     program = List.copyOf(javaArguments);
+  }
+
+  /** More environment variables for the processes that this object starts from now on. */
+  public void setEnvironment(Map<String, String> variables) {
+    environment = Map.copyOf(variables);
   }
 
   /** Starts the process if there is none, and does not wait for it to be ready. */
@@ -179,11 +186,11 @@ public final class LocalNode {
     Folders.delete(temporary);
     Files.createDirectory(temporary);
     List<String> arguments = new ArrayList<>(List.of(marker(), "-Djava.io.tmpdir=" + temporary));
-    arguments.addAll(cluster.javaOptions());
     arguments.addAll(program);
     arguments.add(configFile().toString());
-    ProcessBuilder java = Processes.detachedJava(arguments);
+    ProcessBuilder java = Processes.detachedNode(configFile(), cluster.javaOptions(), arguments);
     java.command().addAll(0, wrapper);
+    java.environment().putAll(environment);
     // Its log is read by people, though it is a file.
     java.environment().putIfAbsent("MAGPIE_LOG_FORMAT", "text");
     logStart = logFile().toFile().length();

@@ -1,8 +1,11 @@
 package dev.magpie.lab.local;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
@@ -18,9 +21,8 @@ import java.util.stream.Stream;
 /** What a local cluster needs of the operating system. */
 final class Processes {
   private static final long MIN_HEAP_MB = 512;
-  // The collector takes what it is allowed. Under a fault, the limit is what keeps memory flat.
-  private static final long USUAL_HEAP_MB = 1024;
-  private static final long CLUSTER_HEAP_MB = 4096;
+  // A machine that cannot give each node this much gets smaller heaps than the launcher's.
+  private static final long ROOMY_HEAP_MB = 1024;
 
   private Processes() {}
 
@@ -29,16 +31,39 @@ final class Processes {
    * terminal or process group do not reach it, and holds none of this process's streams.
    */
   static ProcessBuilder detachedJava(List<String> arguments) {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    return detached(List.of(java), arguments);
+  }
+
+  /**
+   * The same, started by the release's launcher with the JVM options that it gives this node.
+   *
+   * @param options what an operator would put into MAGPIE_JAVA_OPTS. MAGPIE_NODE_JAVA_OPTS follows
+   */
+  static ProcessBuilder detachedNode(Path config, List<String> options, List<String> arguments)
+      throws IOException {
+    String launcher;
+    try (InputStream in = requireNonNull(Processes.class.getResourceAsStream("magpie"))) {
+      launcher = new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    }
+    ProcessBuilder builder =
+        detached(
+            List.of("sh", "-c", launcher, "magpie", "--java-for", config.toString()), arguments);
+    String overrides = System.getenv().getOrDefault("MAGPIE_NODE_JAVA_OPTS", "");
+    builder.environment().put("MAGPIE_JAVA_OPTS", String.join(" ", options) + " " + overrides);
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return builder;
+  }
+
+  private static ProcessBuilder detached(List<String> java, List<String> arguments) {
     List<String> command = new ArrayList<>();
     Stream.of("/usr/bin/setsid", "/bin/setsid")
         .filter(file -> Files.isExecutable(Path.of(file)))
         .limit(1)
         .forEach(command::add);
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(java);
     // These counters live in a file under /tmp, which a killed JVM leaves behind.
     command.add("-XX:-UsePerfData");
-    command.add("--enable-native-access=ALL-UNNAMED");
-    command.add("-Dsun.misc.unsafe.memory.access=allow");
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);
     builder
@@ -51,39 +76,19 @@ final class Processes {
     return builder.redirectErrorStream(true).redirectOutput(Redirect.DISCARD);
   }
 
-  /** Gives each of this many nodes a share of the machine. MAGPIE_NODE_JAVA_OPTS overrules it. */
-  static List<String> nodeOptions(int nodes) {
+  /** The JVM option that gives each of this many nodes a share of the cores. */
+  static String coreShare(int nodes) {
+    int cores = Math.max(2, Runtime.getRuntime().availableProcessors() / nodes);
+    return "-XX:ActiveProcessorCount=" + cores;
+  }
+
+  /** A smaller heap than the launcher's, if this machine is too small for so many nodes. */
+  static Optional<String> heapShare(int nodes) {
     long memoryMb =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     // A node needs about as much again outside its heap, and the load needs room too.
-    long wantedMb = Math.max(USUAL_HEAP_MB, CLUSTER_HEAP_MB / nodes);
-    long heapMb = Math.max(MIN_HEAP_MB, Math.min(wantedMb, memoryMb / 3 / nodes));
-    int cores = Math.max(2, Runtime.getRuntime().availableProcessors() / nodes);
-    List<String> options = new ArrayList<>();
-    options.add("-Xms" + MIN_HEAP_MB / 2 + "m");
-    options.add("-Xmx" + heapMb + "m");
-    options.add("-XX:ActiveProcessorCount=" + cores);
-    // A pause of some hundred milliseconds looks like a failure and costs a takeover.
-    options.add("-XX:+UseG1GC");
-    options.add("-XX:MaxGCPauseMillis=50");
-    if (hasHugePages()) {
-      // The summaries are touched at random, and on a virtual machine a miss in the TLB is dear.
-      options.add("-XX:+UseTransparentHugePages");
-    }
-    options.add("-XX:+ExitOnOutOfMemoryError");
-    Arrays.stream(System.getenv().getOrDefault("MAGPIE_NODE_JAVA_OPTS", "").split("\\s+"))
-        .filter(option -> !option.isEmpty())
-        .forEach(options::add);
-    return options;
-  }
-
-  private static boolean hasHugePages() {
-    try {
-      return !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
-          .contains("[never]");
-    } catch (IOException notLinux) {
-      return false;
-    }
+    long heapMb = Math.max(MIN_HEAP_MB, memoryMb / 3 / nodes);
+    return heapMb < ROOMY_HEAP_MB ? Optional.of("-Xmx" + heapMb + "m") : Optional.empty();
   }
 
   /** The running process that has exactly this argument. A zombie has no arguments. */
