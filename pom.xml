@@ -19,6 +19,7 @@
     <module>summary</module>
     <module>protocol</module>
     <module>client</module>
+    <module>lab/disk</module>
     <module>server</module>
     <module>lab</module>
     <module>bridge</module>
@@ -56,6 +57,11 @@
       <dependency>
         <groupId>dev.magpie</groupId>
         <artifactId>magpie-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.magpie</groupId>
+        <artifactId>magpie-lab-disk</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

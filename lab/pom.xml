@@ -25,6 +25,10 @@
       <artifactId>magpie-server</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.magpie</groupId>
+      <artifactId>magpie-lab-disk</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

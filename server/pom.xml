@@ -28,6 +28,11 @@
       <artifactId>magpie-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.magpie</groupId>
+      <artifactId>magpie-lab-disk</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>
