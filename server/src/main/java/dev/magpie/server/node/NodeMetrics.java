@@ -133,6 +133,10 @@ final class NodeMetrics {
           "storage_short_segments",
           "Closed segments of which it should hold a whole copy, and does not yet.",
           copies.shortSegments());
+      page.gauge(
+          "storage_scrub_age_seconds",
+          "Every whole copy has been written, or read and checked, within this time.",
+          copies.uncheckedMs() / 1e3);
     }
     page.gauge(
         "storage_problems",

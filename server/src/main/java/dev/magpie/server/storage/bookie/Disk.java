@@ -68,6 +68,11 @@ public final class Disk implements AutoCloseable {
     return folder.resolve("damaged");
   }
 
+  /** Whether this disk is known to have lost entries, which may not have been fetched again yet. */
+  boolean hasSetAside() {
+    return Files.exists(setAside());
+  }
+
   Path scratch() {
     return folder.resolve("scratch");
   }

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It takes appends only for ledgers that were created while it has been running. For those it
  * keeps the fence, and which entries it has taken, in memory; "never had it" is said from there
  * alone. Of an older ledger it serves what it finds intact, and otherwise says that it cannot know.
+ * Where it has reason to think that it had the entry, it says that its copy is damaged.
  */
 final class GuardedBookie extends BookieImpl {
 
@@ -155,8 +156,10 @@ final class GuardedBookie extends BookieImpl {
 
   /** Needs no disk, and so works on a full one: a restart stops the ledger's writer as well. */
   @Override
-  public CompletableFuture<Boolean> fenceLedger(long ledger, byte[] to) throws BookieException {
-    checkAddressee(to);
+  public CompletableFuture<Boolean> fenceLedger(long ledger, byte[] to) throws IOException {
+    if (!isAddressee(to)) {
+      throw new IOException("the fence is meant for another node, or a later run");
+    }
     Witness witness = witnessOf(ledger);
     if (witness != null) {
       synchronized (witness) {
@@ -186,6 +189,11 @@ final class GuardedBookie extends BookieImpl {
     ByteBuf entry = readIntact(ledger, entryId);
     if (entry == null) {
       foundWanting.merge(ledger, Math.max(0, entryId), Math::min);
+      if (entryId != Bookies.LAST_ENTRY
+          && (witness != null || disk.hasSetAside() || isIndexed(ledger, entryId))) {
+        // This reaches the client as "damaged".
+        throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
+      }
       // The protocol's own "unknown" reaches a client as an I/O error, like no answer at all.
       throw new Bookie.NoLedgerException(ledger);
     }
@@ -270,14 +278,25 @@ final class GuardedBookie extends BookieImpl {
     }
   }
 
-  private void checkAddressee(byte[] to) throws BookieException {
-    if (!self.isNamedIn(to) || hearOf(Addressee.runIn(to))) {
-      throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
+  private boolean isAddressee(byte[] to) {
+    return self.isNamedIn(to) && !hearOf(Addressee.runIn(to));
+  }
+
+  private boolean isIndexed(long ledger, long entryId) throws IOException {
+    try {
+      return storage.entryExists(ledger, entryId);
+    } catch (Bookie.NoLedgerException e) {
+      return false;
+    } catch (IOException | BookieException | RuntimeException unreadable) {
+      checkRunning();
+      return true;
     }
   }
 
   private void admit(ByteBuf entry, byte[] to) throws IOException, BookieException {
-    checkAddressee(to);
+    if (!isAddressee(to)) {
+      throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
+    }
     if (storage.failure() != null || !disk.admit(entry.readableBytes())) {
       throw new IOException("the disk is full or failing");
     }

@@ -21,8 +21,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,7 +47,6 @@ final class Repair implements AutoCloseable {
   private static final long ROUND_MS = 1000;
   private static final long RETRY_MS = 3000;
   private static final long BYTES_PER_SECOND = 64 << 20;
-  private static final long SCRUB_BYTES_PER_ROUND = 1 << 20;
   // Each fetch waits for a read and a sync, so one at a time is far below that rate.
   private static final int SEGMENTS_AT_ONCE = 6;
   private static final long SHORTEST_PAUSE_MS = 20;
@@ -71,6 +72,8 @@ final class Repair implements AutoCloseable {
   private final GuardedBookie bookie;
   private final Disk disk;
   private final Duration replaceAfter;
+  private final long startedAt = System.nanoTime();
+  private final Scrubber scrubber;
   private final Thread thread = Threads.daemon("storage-repair", this::run);
   private final ExecutorService workers =
       Executors.newFixedThreadPool(
@@ -85,8 +88,6 @@ final class Repair implements AutoCloseable {
   private volatile long roundBegan;
   private long deletedAt = System.nanoTime();
 
-  private long scrubLedger;
-  private long scrubEntry;
   private volatile int shortSegments = 1;
   private volatile List<String> problems = List.of();
 
@@ -101,11 +102,16 @@ final class Repair implements AutoCloseable {
     this.bookie = bookie;
     this.disk = disk;
     this.replaceAfter = replaceAfter;
+    this.scrubber = new Scrubber(bookie::check, 0);
     thread.start();
   }
 
   int shortSegments() {
     return shortSegments;
+  }
+
+  long uncheckedMs() {
+    return scrubber.uncheckedMs(Futures.millisSince(startedAt));
   }
 
   List<String> problems() {
@@ -367,31 +373,16 @@ final class Repair implements AutoCloseable {
     return store.health().of(node).isAwayFor(writeOffs.isGone(node) ? Duration.ZERO : replaceAfter);
   }
 
-  /** Reads a little more of what it holds in each round, to find damage that no reader has met. */
   private void scrub(List<Closed> mine) throws IOException {
-    Closed segment =
-        mine.stream().filter(c -> c.ledger() <= scrubLedger && isWhole(c)).findFirst().orElse(null);
-    if (segment == null) {
-      scrubLedger = Long.MAX_VALUE;
-      return;
-    }
-    if (segment.ledger() != scrubLedger) {
-      scrubLedger = segment.ledger();
-      scrubEntry = 0;
-    }
-    for (long read = 0; read < SCRUB_BYTES_PER_ROUND && scrubEntry < segment.entries(); ) {
-      int size = bookie.check(scrubLedger, scrubEntry);
-      if (size < 0) {
-        LOG.warn("Found damage in this node's copy of log {}; fetching it again", segment.log());
-        intactBelow.put(scrubLedger, 0L);
-        return;
-      }
-      scrubEntry++;
-      read += Math.max(size, 4096);
-    }
-    if (scrubEntry == segment.entries()) {
-      scrubLedger--;
-    }
+    NavigableMap<Long, Long> whole = new TreeMap<>();
+    mine.stream().filter(this::isWhole).forEach(copy -> whole.put(copy.ledger(), copy.entries()));
+    scrubber
+        .step(whole, disk.storedBytes(), Futures.millisSince(startedAt))
+        .ifPresent(
+            ledger -> {
+              LOG.warn("Found damage in this node's copy of ledger {}; fetching it again", ledger);
+              intactBelow.put(ledger, 0L);
+            });
   }
 
   private boolean hasTime() {

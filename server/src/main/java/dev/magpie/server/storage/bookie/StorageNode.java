@@ -77,6 +77,12 @@ public final class StorageNode implements AutoCloseable {
     return running == null ? 1 : running.shortSegments();
   }
 
+  /** Every whole copy here has been written, or read and checked, within this time. */
+  public long uncheckedMs() {
+    Repair running = repair;
+    return running == null ? 0 : running.uncheckedMs();
+  }
+
   /** What holds this node's storage up, in plain words. Empty when all is well. */
   public List<String> waitingFor() {
     Repair running = repair;

@@ -64,6 +64,8 @@ public final class Bookies implements AutoCloseable {
     NEVER_HAD_IT,
     /** It does not have it, and will not take it, but may have had it once. */
     MAY_HAVE_LOST_IT,
+    /** The same, from a bookie that knows of damage where the entry is or may have been. */
+    DAMAGED,
     NO_ANSWER
   }
 
@@ -306,6 +308,8 @@ public final class Bookies implements AutoCloseable {
         switch (code) {
           case BKException.Code.NoSuchEntryException -> Knows.NEVER_HAD_IT;
           case BKException.Code.NoSuchLedgerExistsException -> Knows.MAY_HAVE_LOST_IT;
+          // The protocol has no code for damage, and a bookie of ours refuses no read otherwise.
+          case BKException.Code.UnauthorizedAccessException -> Knows.DAMAGED;
           default -> Knows.NO_ANSWER;
         },
         null);

@@ -12,6 +12,7 @@ import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,8 @@ final class Recovery {
   private final int quorum;
   // Every entry up to this one is durable, on the word of a later entry.
   private final AtomicLong confirmed = new AtomicLong(-1);
+  // By member, the answer to the question for its last entry.
+  private final Map<String, CompletableFuture<Answer>> tails = new ConcurrentHashMap<>();
 
   Recovery(Bookies bookies, Segment segment, WriteOffs.Listing writeOffs) {
     this.bookies = bookies;
@@ -47,18 +50,19 @@ final class Recovery {
   CompletableFuture<Long> run() {
     // Any last entry will do for a start. A better one that comes later lets the walk skip ahead.
     CompletableFuture<Void> started = new CompletableFuture<>();
-    List<CompletableFuture<Void>> tails = new ArrayList<>();
+    List<CompletableFuture<Void>> heard = new ArrayList<>();
     for (String node : segment.members()) {
-      tails.add(
-          ask(node, Bookies.LAST_ENTRY)
-              .thenAccept(
-                  answer -> {
-                    if (answer.knows() == Knows.HAS_IT) {
-                      started.complete(null);
-                    }
-                  }));
+      CompletableFuture<Answer> tail = ask(node, Bookies.LAST_ENTRY);
+      tails.put(node, tail);
+      heard.add(
+          tail.thenAccept(
+              answer -> {
+                if (answer.knows() == Knows.HAS_IT) {
+                  started.complete(null);
+                }
+              }));
     }
-    Futures.all(tails).thenRun(() -> started.complete(null));
+    Futures.all(heard).thenRun(() -> started.complete(null));
     return started
         .completeOnTimeout(null, 100, MILLISECONDS)
         .thenCompose(unused -> walkFrom(0))
@@ -108,40 +112,72 @@ final class Recovery {
   /** The entry, or nothing if its writer was never told that it is durable and never will be. */
   private CompletableFuture<Optional<LedgerEntry>> find(long entryId) {
     CompletableFuture<Optional<LedgerEntry>> verdict = new CompletableFuture<>();
-    Set<String> silent = ConcurrentHashMap.newKeySet();
-    silent.addAll(segment.members());
+    Map<String, Knows> lacking = new ConcurrentHashMap<>();
     AtomicInteger stillPossible = new AtomicInteger(segment.members().size());
     List<CompletableFuture<Void>> asked = new ArrayList<>();
     for (String node : segment.members()) {
       asked.add(
           ask(node, entryId)
-              .thenAccept(
+              .thenApply(
                   answer -> {
                     if (answer.entry() != null) {
                       verdict.complete(Optional.of(answer.entry()));
                     } else if (answer.knows() == Knows.NEVER_HAD_IT
                         && stillPossible.decrementAndGet() < quorum) {
                       verdict.complete(Optional.empty());
-                    } else if (answer.knows() != Knows.NO_ANSWER) {
-                      silent.remove(node);
+                    }
+                    return answer.knows();
+                  })
+              // A member's last entry may lie beyond a gap, and confirm what is missing there.
+              .thenAcceptBoth(
+                  tails.get(node),
+                  (knows, tail) -> {
+                    if (knows != Knows.NO_ANSWER && tail.knows() != Knows.NO_ANSWER) {
+                      lacking.put(node, knows);
                     }
                   }));
     }
     Futures.all(asked)
         .completeOnTimeout(null, PATIENCE_MS, MILLISECONDS)
         .thenRun(
-            () -> {
-              List<String> awaited = silent.stream().filter(n -> !isWrittenOff(n)).toList();
-              if (awaited.isEmpty()) {
-                verdict.complete(Optional.empty());
-              } else {
-                verdict.completeExceptionally(
-                    new LogException(
-                        "waiting for storage node %s, which may hold acknowledged entries"
-                            .formatted(String.join(" or ", awaited))));
-              }
-            });
+            () ->
+                whyWait(entryId, Map.copyOf(lacking))
+                    .ifPresentOrElse(
+                        why -> verdict.completeExceptionally(new LogException(why)),
+                        () -> verdict.complete(Optional.empty())));
     return verdict;
+  }
+
+  /**
+   * Why the log may not end at an entry that nobody has produced.
+   *
+   * <p>One damaged member is the one bad disk that is allowed for, so the others are believed. But
+   * if the members that are damaged or given up make a quorum, they may be the very ones that took
+   * the entry.
+   *
+   * @param lacking what those members said that have answered
+   */
+  private Optional<String> whyWait(long entryId, Map<String, Knows> lacking) {
+    List<String> unsure =
+        segment.members().stream()
+            .filter(node -> lacking.getOrDefault(node, Knows.DAMAGED) == Knows.DAMAGED)
+            .sorted()
+            .toList();
+    List<String> awaited = unsure.stream().filter(node -> !isWrittenOff(node)).toList();
+    List<String> silent = awaited.stream().filter(node -> !lacking.containsKey(node)).toList();
+    if (!silent.isEmpty()) {
+      return Optional.of(
+          "waiting for storage node %s, which may hold acknowledged entries"
+              .formatted(String.join(" or ", silent)));
+    }
+    if (awaited.isEmpty() || unsure.size() < quorum) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("entry %d may have been acknowledged, but is damaged on %s and no node has it intact;"
+                + " restore one of those disks, or accept the loss with `magpie give-up` for each")
+            .formatted(
+                Math.max(segment.first(), segment.indexOf(entryId)), String.join(", ", awaited)));
   }
 
   private CompletableFuture<Void> copy(LedgerEntry entry) {

@@ -1,0 +1,131 @@
+package dev.magpie.server.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.storage.StorageCluster.Client;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The last entry of a log rots, so that no later entry tells that it was acknowledged. */
+@Tag("slow")
+class DamagedCopiesTest extends StorageFixture {
+  private static final String LAST = "the last entry of the log";
+
+  private final Written written = new Written(LOG, 1000);
+
+  @Test
+  void damageOnEveryCopyHoldsRecoveryUntilAnOperatorGivesThemUp() throws Exception {
+    writeAndStop("a", "b", "c");
+    for (String node : List.of("a", "b", "c")) {
+      rot(node);
+    }
+    cluster.start("a", "b", "c");
+
+    Client next = cluster.client();
+    assertThatThrownBy(next.store.takeOver(LOG, 2)::join).hasMessageContaining("entry 10");
+    assertThat(next.store.waitingFor()).singleElement().asString().contains("damaged on a, b, c");
+    next.store.declareLost("a").join();
+    next.store.declareLost("b").join();
+    assertThatThrownBy(next.store.takeOver(LOG, 2)::join).hasMessageContaining("damaged on c");
+    next.store.declareLost("c").join();
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(10);
+    written.check(next.store, 0);
+  }
+
+  @Test
+  void soDoesDamageOnTheOnlyTwoCopies() throws Exception {
+    writeAndStop("a", "b");
+    rot("a");
+    rot("b");
+    cluster.start("a", "b", "c");
+    assertThatThrownBy(cluster.client().store.takeOver(LOG, 2)::join)
+        .hasMessageContaining("damaged on a, b");
+  }
+
+  @Test
+  void oneIntactCopyIsEnough() throws Exception {
+    writeAndStop("a", "b", "c");
+    rot("a");
+    rot("b");
+    cluster.start("a", "b", "c");
+    assertThat(cluster.client().takeOver(LOG, 2).start()).isEqualTo(11);
+  }
+
+  @Test
+  void oneDamagedCopyOfWhatWasNeverAcknowledgedHoldsNothingUp() throws Exception {
+    writeAndStop("a");
+    rot("a");
+    cluster.start("a", "b", "c");
+    assertThat(cluster.client().takeOver(LOG, 2).start()).isEqualTo(10);
+  }
+
+  @Test
+  void aStoreThatWasSetAsideCountsAsDamagedAcrossRestarts() throws Exception {
+    cluster.start("a", "b", "c");
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      client.documents.out = true;
+      client.to("c").pause();
+      written.append(writer, 1);
+      cluster.stop("a", "b", "c");
+    }
+    for (String node : List.of("a", "b")) {
+      Path folder = cluster.node(node).disk.resolve("cluster-test");
+      Files.move(
+          folder.resolve("store"), Files.createDirectory(folder.resolve("damaged")).resolve("old"));
+    }
+    for (int start = 0; start < 2; start++) {
+      cluster.start("a", "b", "c");
+      assertThatThrownBy(cluster.client().store.takeOver(LOG, 2)::join)
+          .hasMessageContaining("damaged on a, b");
+      cluster.stop("a", "b", "c");
+    }
+  }
+
+  /** Ten entries go to all, and one more to these nodes. */
+  private void writeAndStop(String... holders) throws Exception {
+    cluster.start("a", "b", "c");
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      client.documents.out = true;
+      client.links.keySet().stream()
+          .filter(node -> !List.of(holders).contains(node))
+          .forEach(node -> client.to(node).pause());
+      writer.append(LAST.getBytes(ISO_8859_1));
+      for (String node : holders) {
+        StorageCluster.await(() -> !filesWithLastEntry(node).isEmpty());
+      }
+      cluster.stop("a", "b", "c");
+    }
+  }
+
+  private void rot(String node) throws IOException {
+    for (Path file : filesWithLastEntry(node)) {
+      String rotten = Files.readString(file, ISO_8859_1).replace(LAST, LAST.replace('y', 'x'));
+      Files.writeString(file, rotten, ISO_8859_1);
+    }
+  }
+
+  private List<Path> filesWithLastEntry(String node) {
+    return cluster.node(node).files("").stream()
+        .filter(file -> !file.endsWith("ballast") && holdsLastEntry(file))
+        .toList();
+  }
+
+  private static boolean holdsLastEntry(Path file) {
+    try {
+      return Files.readString(file, ISO_8859_1).contains(LAST);
+    } catch (IOException aFolderOrGone) {
+      return false;
+    }
+  }
+}
