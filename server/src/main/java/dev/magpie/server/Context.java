@@ -6,6 +6,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.log.LogStore;
+import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.summary.FoldSettings;
 import java.util.List;
@@ -31,7 +32,8 @@ public record Context(
     LogStore logs,
     Peers peers,
     LongSupplier clock,
-    Executor compute) {
+    Executor compute,
+    HeapShares heap) {
   public static final String RESULTS_LOG = "results";
 
   /** The publisher also writes these two, for rollups. They have no owner of their own. */

@@ -15,6 +15,7 @@ import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.net.NettyPeers;
+import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.security.ApiSecurity;
@@ -133,7 +134,8 @@ public final class Node implements AutoCloseable {
             storage.logs(),
             peers,
             clock::timeMs,
-            compute);
+            compute,
+            HeapShares.ofThisProcess());
     List<Loop> groupLoops = IntStream.range(0, threads).mapToObj(i -> loop("groups-" + i)).toList();
     Core core =
         new Core(

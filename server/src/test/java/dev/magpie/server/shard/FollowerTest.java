@@ -13,6 +13,7 @@ import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.DirectLoop;
+import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.session.Sessions;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
@@ -29,7 +30,8 @@ class FollowerTest {
 
   @SuppressWarnings("NullAway")
   private final Context context =
-      new Context("n", settings, 0, null, log, null, () -> 0, Runnable::run);
+      new Context(
+          "n", settings, 0, null, log, null, () -> 0, Runnable::run, new HeapShares(2L << 30));
 
   private final GroupState owner = new GroupState(context, 0, 0);
   private final Follower follower = new Follower(context, 0, () -> -1);

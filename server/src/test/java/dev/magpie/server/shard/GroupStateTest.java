@@ -8,6 +8,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
+import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.session.Fingerprints;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +24,17 @@ class GroupStateTest {
   void aBurstOfSealsDoesNotMakeAnExportOld(long windowMs) {
     Layout layout = Layout.of(windowMs, 16, 16);
     ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 0, 8000, 3_600_000);
-    Context context = new Context("n", settings, 94, null, null, null, () -> nowMs, Runnable::run);
+    Context context =
+        new Context(
+            "n",
+            settings,
+            94,
+            null,
+            null,
+            null,
+            () -> nowMs,
+            Runnable::run,
+            new HeapShares(2L << 30));
     GroupState state = new GroupState(context, 0, 94);
     long savedMs = layout.endOf(100) - 1;
     nowMs = savedMs;

@@ -3,6 +3,7 @@ package dev.magpie.server.sim;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.node.Core;
+import dev.magpie.server.runtime.HeapShares;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ final class Host {
   final Spell noLogs;
   final Spell noDirectory;
   final Spell wrongClock;
+
+  /** Of its next life. */
+  HeapShares heap = new HeapShares(2L << 30);
 
   /** Its folds never end, while all else works. */
   boolean computeHangs;

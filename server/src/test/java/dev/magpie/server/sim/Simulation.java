@@ -135,7 +135,8 @@ final class Simulation {
             logs.storeOf(life),
             peers,
             clock::timeMs,
-            life::compute);
+            life::compute,
+            life.host.heap);
     life.core =
         new Core(
             context,

@@ -16,6 +16,7 @@ import dev.magpie.server.log.LogStore;
 import dev.magpie.server.placement.Placement;
 import dev.magpie.server.placement.Room;
 import dev.magpie.server.runtime.DirectLoop;
+import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import java.lang.reflect.Proxy;
@@ -63,7 +64,8 @@ class StandbyTest {
             answering(LogStore.class, (expectReads, args) -> null),
             peers,
             () -> 0,
-            Runnable::run);
+            Runnable::run,
+            new HeapShares(2L << 30));
     TreeMap<String, Member> members = new TreeMap<>();
     for (String id : List.of("self", "owner", "deposed")) {
       members.put(id, new Member(id, id, null, Set.of(Role.values()), id, id, id, false));

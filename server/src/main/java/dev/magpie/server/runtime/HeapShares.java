@@ -1,0 +1,76 @@
+package dev.magpie.server.runtime;
+
+/**
+ * Divides a node's heap among everything that input can make grow. Each user of a share refuses or
+ * evicts when it is full, so the sum holds even if all are full at once.
+ *
+ * <p>The shares add up to 72%. The rest is for the storage and metadata engines, for what a thread
+ * holds during one step of its work, and for the collector, which needs free space to be quick.
+ */
+public record HeapShares(long heapBytes) {
+  public static HeapShares ofThisProcess() {
+    return new HeapShares(Runtime.getRuntime().maxMemory());
+  }
+
+  /** The windows, sealed parts and sessions of all groups that the node runs or replays. */
+  public long groups() {
+    return percent(40);
+  }
+
+  /**
+   * The most that one group's sessions may take, with all that they remember. It is a part of
+   * {@link #groups}, and does not depend on the size of the cluster.
+   */
+  public long sessionsOfGroup() {
+    return percent(1);
+  }
+
+  /** Batches that this node has taken from clients and not yet answered. */
+  public long ingest() {
+    return percent(5);
+  }
+
+  /** Batches that wait for an entry in the logs of this node's groups. */
+  public long inboxes() {
+    return percent(3);
+  }
+
+  /** The parts of the windows that the publisher is gathering. */
+  public long publishing() {
+    return percent(6);
+  }
+
+  /** Published results that are kept at hand. */
+  public long results() {
+    return percent(2);
+  }
+
+  /** Stored summaries that are cached or being folded for a range. */
+  public long rollups() {
+    return percent(4);
+  }
+
+  /** Requests that are arriving or being parsed. */
+  public long requests() {
+    return percent(4);
+  }
+
+  /** Answers that their readers have not yet taken. */
+  public long answers() {
+    return percent(3);
+  }
+
+  /** What open connections hold, even when they are idle. */
+  public long connections() {
+    return percent(2);
+  }
+
+  /** Saved events on their way from the logs to a reader. */
+  public long replays() {
+    return percent(3);
+  }
+
+  private long percent(int percent) {
+    return heapBytes / 100 * percent;
+  }
+}
