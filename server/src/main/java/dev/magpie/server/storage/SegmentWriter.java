@@ -1,10 +1,11 @@
 package dev.magpie.server.storage;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
-import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
@@ -15,6 +16,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * two ledgers a successor would read. So it writes to both, and an entry counts when it is durable
  * in both. Nothing waits for the metadata store.
  *
- * <p>All state is confined to the store's loop.
+ * <p>All state is confined to the store's thread.
  */
 final class SegmentWriter implements LogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
@@ -44,7 +48,7 @@ final class SegmentWriter implements LogWriter {
       Manifests manifests,
       LedgerOpener opener,
       Fleet fleet,
-      Loop loop,
+      ScheduledExecutorService thread,
       Set<SegmentWriter> writers) {}
 
   private record Append(byte[] entry, CompletableFuture<Void> durable) {}
@@ -60,7 +64,7 @@ final class SegmentWriter implements LogWriter {
   private final long takenLedger;
   private final long start;
   private final Duration maxAge;
-
+  private final ScheduledFuture<?> ticker;
   // The entries from index `reported` on.
   private final Deque<Append> pending = new ArrayDeque<>();
   private long reported;
@@ -86,7 +90,8 @@ final class SegmentWriter implements LogWriter {
     this.mark = new DurableMark(segment.ledger(), start, segment.ledger());
     this.hasRoom = ledger.hasRoom();
     this.copies = ledger.reachedMembers();
-    shared.loop().schedule(TICK_MS, this::tick);
+    this.ticker =
+        shared.thread().scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, MILLISECONDS);
     ledger.onChange(this::report);
     shared.writers().add(this);
   }
@@ -98,12 +103,12 @@ final class SegmentWriter implements LogWriter {
 
   @Override
   public CompletableFuture<Void> append(byte[] entry) {
-    LogException failed = failure;
-    if (failed != null) {
-      return CompletableFuture.failedFuture(failed);
-    }
     Append append = new Append(entry, new CompletableFuture<>());
-    shared.loop().execute(() -> add(append));
+    try {
+      shared.thread().execute(() -> add(append));
+    } catch (RejectedExecutionException e) {
+      return LogException.failed("the log store is closed");
+    }
     return append.durable();
   }
 
@@ -129,7 +134,11 @@ final class SegmentWriter implements LogWriter {
 
   @Override
   public void close() {
-    shared.loop().execute(() -> fail("was closed"));
+    try {
+      shared.thread().execute(() -> fail("was closed"));
+    } catch (RejectedExecutionException e) {
+      LOG.debug("The store has closed the writer of {} already", log);
+    }
   }
 
   private void add(Append append) {
@@ -168,10 +177,6 @@ final class SegmentWriter implements LogWriter {
   }
 
   private void tick() {
-    if (failure != null) {
-      return;
-    }
-    shared.loop().schedule(TICK_MS, this::tick);
     LedgerWriter ledger = current.ledger();
     ledger.tick();
     if (next != null) {
@@ -189,19 +194,20 @@ final class SegmentWriter implements LogWriter {
       ticksSinceRoll = 0;
       BiPredicate<Manifest, List<String>> admission = shared.fleet().admission();
       shared
-          .loop()
-          .after(
-              shared.opener().open(log),
-              fresh -> opened(fresh, admission),
-              problem -> {
-                LOG.debug("Log {} cannot roll over yet", log, problem);
-                rolling = false;
-              });
+          .opener()
+          .open(log)
+          .whenCompleteAsync(
+              (fresh, problem) -> opened(fresh, admission, problem), shared.thread());
     }
   }
 
-  private void opened(LedgerWriter ledger, BiPredicate<Manifest, List<String>> admission) {
-    if (failure != null) {
+  private void opened(
+      @Nullable LedgerWriter ledger,
+      BiPredicate<Manifest, List<String>> admission,
+      @Nullable Throwable problem) {
+    if (ledger == null || failure != null) {
+      LOG.debug("Log {} cannot roll over yet", log, problem);
+      rolling = false;
       return;
     }
     Open successor = new Open(new Segment(ledger.ledger(), reported, ledger.members()), ledger);
@@ -224,34 +230,37 @@ final class SegmentWriter implements LogWriter {
     if (failure != null) {
       return;
     }
-    CompletableFuture<Manifest> updated =
-        shared
-            .manifests()
-            .update(
-                log,
-                manifest ->
-                    manifest.openLedger() == old.ledger() && admits.test(manifest)
-                        ? manifest.continuedBy(successor.segment(), manifest.epoch())
-                        : manifest);
-    Loop loop = shared.loop();
-    loop.after(
-        updated,
-        manifest -> recorded(manifest, successor, inDoubt),
-        problem -> loop.schedule(TICK_MS, () -> record(old, successor, admits, true)));
-  }
-
-  private void recorded(Manifest manifest, Open successor, boolean inDoubt) {
-    if (manifest.openLedger() == successor.segment().ledger()) {
-      current = successor;
-      shared.fleet().changed(log, manifest);
-    } else if (manifest.openLedger() != current.segment().ledger() || inDoubt) {
-      fail("was taken over");
-      return;
-    }
-    // Otherwise a member has begun to drain since it was chosen, and no manifest will list it.
-    next = null;
-    rolling = false;
-    report();
+    shared
+        .manifests()
+        .update(
+            log,
+            manifest ->
+                manifest.openLedger() == old.ledger() && admits.test(manifest)
+                    ? manifest.continuedBy(successor.segment(), manifest.epoch())
+                    : manifest)
+        .whenCompleteAsync(
+            (manifest, problem) -> {
+              if (manifest == null) {
+                shared
+                    .thread()
+                    .schedule(() -> record(old, successor, admits, true), TICK_MS, MILLISECONDS);
+              } else if (manifest.openLedger() == old.ledger() && !inDoubt) {
+                // A member has begun to drain since it was chosen. No manifest will list this
+                // ledger.
+                next = null;
+                rolling = false;
+                report();
+              } else if (manifest.openLedger() != successor.segment().ledger()) {
+                fail("was taken over");
+              } else {
+                current = successor;
+                next = null;
+                rolling = false;
+                report();
+                shared.fleet().changed(log, manifest);
+              }
+            },
+            shared.thread());
   }
 
   private void fail(String what) {
@@ -260,7 +269,7 @@ final class SegmentWriter implements LogWriter {
     }
     LogException problem = new LogException("the writer of log " + log + " " + what);
     failure = problem;
-
+    ticker.cancel(false);
     shared.writers().remove(this);
     while (!pending.isEmpty()) {
       pending.remove().durable().completeExceptionally(problem);

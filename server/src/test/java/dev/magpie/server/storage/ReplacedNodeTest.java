@@ -9,7 +9,6 @@ import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.StorageCluster.Node;
-import dev.magpie.server.storage.fleet.OwnFleet;
 import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Segment;
 import java.util.stream.IntStream;
@@ -100,7 +99,7 @@ class ReplacedNodeTest extends StorageFixture {
   void theNewProcessRecoversIfTheOldOneStartsItsBookieOnceMore() throws Exception {
     Node old = cluster.replace("a");
     old.stop();
-    LedgerIds ids = ((OwnFleet) cluster.client().store.fleet()).ids();
+    LedgerIds ids = new LedgerIds(cluster.metadata.documents());
     long oldOnesRun = ids.beginRun("a", 0).join();
     await(() -> ids.read(true).join().runs().getOrDefault("a", 0L) > oldOnesRun);
 

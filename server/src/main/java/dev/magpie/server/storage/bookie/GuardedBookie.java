@@ -3,20 +3,24 @@ package dev.magpie.server.storage.bookie;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Json;
-import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Fleet.Report;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.fleet.OwnFleet;
+import dev.magpie.server.storage.manifest.LedgerIds;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
@@ -27,7 +31,6 @@ import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.jspecify.annotations.Nullable;
 
-<<<<<<< HEAD
 /**
  * A bookie that does not trust its disk to remember.
  *
@@ -38,19 +41,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class GuardedBookie extends BookieImpl {
 
-=======
-/** BookKeeper's bookie, which takes and says only what its {@link BookieGuard} allows. */
-final class GuardedBookie extends BookieImpl implements LocalStore {
-  private static final long QUIET_MS = 20_000;
->>>>>>> d9c1f8e (Give the storage protocol its time, threads and chance from outside)
   private static final byte[] NO_KEY = {};
+
+  /** What this run has seen of a ledger. Its lock orders appends and fences. */
+  private static final class Witness {
+    final BitSet taken = new BitSet();
+    boolean fenced;
+  }
 
   private final FailStopStorage storage;
   private final Disk disk;
   private final Addressee self;
 
-  private final BookieGuard guard = new BookieGuard();
-  private volatile long deletedAt = System.nanoTime();
+  private final Map<Long, Witness> witnessed = new ConcurrentHashMap<>();
+  // By log number, the newest ledger that was deleted. Its fence has gone with it.
+  private final Map<Integer, Long> deletedUpTo = new ConcurrentHashMap<>();
+  private final Map<Long, Long> foundWanting = new ConcurrentHashMap<>();
+  private volatile long trustedFrom = Long.MAX_VALUE;
+  private volatile long run;
+  private volatile boolean superseded;
   private boolean started;
 
   GuardedBookie(
@@ -75,8 +84,27 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
     this.self = self;
   }
 
-  BookieGuard guard() {
-    return guard;
+  /** Called before it listens, with the boundary that is recorded as this run. */
+  void begin(long boundary) {
+    run = boundary;
+    trustedFrom = boundary;
+  }
+
+  /** Takes note of a run of this node, and says whether that or another has come after this one. */
+  boolean hearOf(long otherRun) {
+    if (otherRun > run) {
+      superseded = true;
+    }
+    return superseded;
+  }
+
+  boolean isSuperseded() {
+    return superseded;
+  }
+
+  /** Gives up the ledgers below this later boundary. */
+  void trustFrom(long ledger) {
+    trustedFrom = ledger;
   }
 
   /** Only once, though the server calls it again. */
@@ -94,16 +122,17 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
       throws IOException, BookieException, InterruptedException {
     try {
       admit(entry, to);
-      BookieGuard.Verdict verdict =
-          guard.append(
-              LedgerEntry.ledgerOf(entry),
-              LedgerEntry.idOf(entry),
-              () -> store(entry, callback, context));
-      if (verdict != BookieGuard.Verdict.TAKEN) {
-        throw BookieException.create(
-            verdict == BookieGuard.Verdict.FENCED
-                ? BookieException.Code.LedgerFencedException
-                : BookieException.Code.UnauthorizedAccessException);
+      long ledger = LedgerEntry.ledgerOf(entry);
+      Witness witness = Objects.requireNonNullElseGet(witnessOf(ledger), Witness::new);
+      synchronized (witness) {
+        // Under the lock, because trust can end, and a fence then need not leave a witness.
+        if (!isTrusted(ledger)) {
+          throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
+        }
+        if (witness.fenced) {
+          throw BookieException.create(BookieException.Code.LedgerFencedException);
+        }
+        store(witness, entry, callback, context);
       }
     } finally {
       entry.release();
@@ -115,17 +144,18 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
       throws IOException, BookieException, InterruptedException {
     try {
       admit(entry, to);
-      guard.restore(
-          LedgerEntry.ledgerOf(entry),
-          LedgerEntry.idOf(entry),
-          () -> store(entry, callback, context));
+      Witness witness =
+          Objects.requireNonNullElseGet(witnessOf(LedgerEntry.ledgerOf(entry)), Witness::new);
+      synchronized (witness) {
+        store(witness, entry, callback, context);
+      }
     } finally {
       entry.release();
     }
   }
 
+  /** Needs no disk, and so works on a full one: a restart stops the ledger's writer as well. */
   @Override
-<<<<<<< HEAD
   public CompletableFuture<Boolean> fenceLedger(long ledger, byte[] to) throws IOException {
     if (!isAddressee(to)) {
       throw new IOException("the fence is meant for another node, or a later run");
@@ -136,11 +166,6 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
         witness.fenced = true;
       }
     }
-=======
-  public CompletableFuture<Boolean> fenceLedger(long ledger, byte[] to) throws BookieException {
-    checkAddressee(to);
-    guard.fence(ledger);
->>>>>>> d9c1f8e (Give the storage protocol its time, threads and chance from outside)
     return completedFuture(true);
   }
 
@@ -148,32 +173,51 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
   public ByteBuf readEntry(long ledger, long entryId) throws IOException, BookieException {
     checkRunning();
     if (ledger == OwnFleet.REPORT_LEDGER) {
-      byte[] report = Json.toBytes(new Report(guard.trustedFrom(), disk.hasRoom()));
+      byte[] report = Json.toBytes(new Report(trustedFrom, disk.hasRoom()));
       return LedgerEntry.of(ledger, entryId, -1, 0, report).writeTo(Unpooled.buffer());
     }
-    if (guard.neverHad(ledger, entryId)) {
-      throw new Bookie.NoEntryException(ledger, entryId);
+    Witness witness = isTrusted(ledger) ? witnessed.get(ledger) : null;
+    if (witness != null) {
+      synchronized (witness) {
+        if (entryId == Bookies.LAST_ENTRY
+            ? witness.taken.isEmpty()
+            : !witness.taken.get(Math.toIntExact(entryId))) {
+          throw new Bookie.NoEntryException(ledger, entryId);
+        }
+      }
     }
     ByteBuf entry = readIntact(ledger, entryId);
     if (entry == null) {
-<<<<<<< HEAD
       foundWanting.merge(ledger, Math.max(0, entryId), Math::min);
       if (entryId != Bookies.LAST_ENTRY
           && (witness != null || disk.hasSetAside() || isIndexed(ledger, entryId))) {
         // This reaches the client as "damaged".
         throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
       }
-=======
-      guard.reportMissing(ledger, entryId);
->>>>>>> d9c1f8e (Give the storage protocol its time, threads and chance from outside)
       // The protocol's own "unknown" reaches a client as an I/O error, like no answer at all.
       throw new Bookie.NoLedgerException(ledger);
     }
     return entry;
   }
 
-  @Override
-  public int check(long ledger, long entryId) throws IOException {
+  boolean isTrusted(long ledger) {
+    return ledger >= trustedFrom
+        && ledger > deletedUpTo.getOrDefault(LedgerIds.logNumberOf(ledger), 0L);
+  }
+
+  /** Whether this run has itself taken all of the ledger's first entries. */
+  boolean hasTakenAll(long ledger, long entries) {
+    Witness witness = witnessed.get(ledger);
+    if (witness == null) {
+      return false;
+    }
+    synchronized (witness) {
+      return witness.taken.nextClearBit(0) >= entries;
+    }
+  }
+
+  /** The size of the entry on this disk, or -1 if it is missing or damaged. */
+  int check(long ledger, long entryId) throws IOException {
     ByteBuf entry = readIntact(ledger, entryId);
     if (entry == null) {
       return -1;
@@ -183,9 +227,15 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
     return size;
   }
 
-  @Override
-  public Set<Long> ledgers() throws IOException {
-    Set<Long> ledgers = new HashSet<>();
+  /** By ledger, the first entry that a reader has asked for and that is not intact here. */
+  Map<Long, Long> takeFoundWanting() {
+    Map<Long, Long> found = Map.copyOf(foundWanting);
+    found.forEach(foundWanting::remove);
+    return found;
+  }
+
+  Set<Long> ledgers() throws IOException {
+    Set<Long> ledgers = new HashSet<>(witnessed.keySet());
     storage.getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(ledgers::add);
     return ledgers;
   }
@@ -200,32 +250,25 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
     return 0;
   }
 
-  @Override
-  public void delete(long ledger) throws IOException {
+  void delete(long ledger) throws IOException {
+    deletedUpTo.merge(LedgerIds.logNumberOf(ledger), ledger, Math::max);
+    witnessed.remove(ledger);
     storage.deleteLedger(ledger);
-    deletedAt = System.nanoTime();
   }
 
-  /** Deletes files that hold nothing, rewrites nearly empty ones, and at times half-empty ones. */
-  @Override
-  public void reclaim() {
-    // While trims keep coming, a half-empty file will soon be empty, and is not worth rewriting.
-    // Garbage that piles up all the same shares its files with a log that is kept for longer.
-    long quietMs = Futures.millisSince(deletedAt);
-    if (quietMs < 2 * QUIET_MS) {
-      boolean due = quietMs > QUIET_MS || storage.fileUse().isMostlyGarbage() || !disk.hasRoom();
-      storage.forceGC(due && !disk.isNearlyFull(), true);
-    }
+  /**
+   * Deletes files that hold nothing, and rewrites nearly empty ones; if thorough, half-empty too.
+   */
+  void reclaim(boolean thorough) {
+    storage.forceGC(thorough, true);
   }
 
-  @Override
-  public void discardSetAside() throws IOException {
-    Disk.delete(disk.setAside());
+  boolean isMostlyGarbage() {
+    return storage.fileUse().isMostlyGarbage();
   }
 
-  @Override
-  public boolean hasRoom() {
-    return disk.hasRoom();
+  private @Nullable Witness witnessOf(long ledger) {
+    return witnessed.computeIfAbsent(ledger, id -> isTrusted(id) ? new Witness() : null);
   }
 
   /** The bookie says that it is stopping before it closes its storage. */
@@ -235,7 +278,6 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
     }
   }
 
-<<<<<<< HEAD
   private boolean isAddressee(byte[] to) {
     return self.isNamedIn(to) && !hearOf(Addressee.runIn(to));
   }
@@ -248,11 +290,6 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
     } catch (IOException | BookieException | RuntimeException unreadable) {
       checkRunning();
       return true;
-=======
-  private void checkAddressee(byte[] to) throws BookieException {
-    if (!self.isNamedIn(to) || guard.hearOf(Addressee.runIn(to))) {
-      throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
->>>>>>> d9c1f8e (Give the storage protocol its time, threads and chance from outside)
     }
   }
 
@@ -268,14 +305,12 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
     }
   }
 
-  private void store(ByteBuf entry, WriteCallback callback, Object context)
-      throws IOException, InterruptedException {
-    try {
-      // A recovery add is a synced add that leaves fencing to its caller.
-      super.recoveryAddEntry(entry.retain(), callback, context, NO_KEY);
-    } catch (BookieException e) {
-      throw new IOException(e);
-    }
+  private void store(Witness witness, ByteBuf entry, WriteCallback callback, Object context)
+      throws IOException, BookieException, InterruptedException {
+    int id = Math.toIntExact(LedgerEntry.idOf(entry));
+    // A recovery add is a synced add that leaves fencing to its caller.
+    super.recoveryAddEntry(entry.retain(), callback, context, NO_KEY);
+    witness.taken.set(id);
   }
 
   /** Null says that the disk does not have it, which a passing failure must not be taken for. */

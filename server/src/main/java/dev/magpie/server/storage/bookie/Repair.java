@@ -1,10 +1,8 @@
 package dev.magpie.server.storage.bookie;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
-import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.LedgerLogStore;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Fleet.Site;
@@ -15,28 +13,24 @@ import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-<<<<<<< HEAD
 import java.util.TreeMap;
-=======
-import java.util.TreeSet;
->>>>>>> d9c1f8e (Give the storage protocol its time, threads and chance from outside)
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -46,29 +40,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes one bookie's disk agree with the manifests: deletes what no log needs, and sees to a whole,
  * intact copy of every closed segment of which the node is a member. It remembers nothing across a
- * restart, so then it checks every entry again.
- *
- * <p>Its state belongs to its loop, and it stops when that does. Only the workers touch the disk.
+ * restart, so then it checks every entry again. Runs on its own thread.
  */
-public final class Repair {
-  // Each fetch waits for a read and a sync, so one at a time is far below the rate that is allowed.
-  static final int SEGMENTS_AT_ONCE = 6;
-
+final class Repair implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
   private static final long ROUND_MS = 1000;
   private static final long RETRY_MS = 3000;
   private static final long BYTES_PER_SECOND = 64 << 20;
-<<<<<<< HEAD
   // Each fetch waits for a read and a sync, so one at a time is far below that rate.
   private static final int SEGMENTS_AT_ONCE = 6;
-=======
-  private static final long SCRUB_BYTES_PER_ROUND = 1 << 20;
-  private static final long BYTES_A_CHECK = 1 << 20;
-  // What reading an entry costs, however small it is.
-  private static final int PAGE_BYTES = 4096;
->>>>>>> d9c1f8e (Give the storage protocol its time, threads and chance from outside)
   private static final long SHORTEST_PAUSE_MS = 20;
-
+  private static final long QUIET_MS = 20_000;
   private static final int READS_A_ROUND_BY_ALL = 1000;
   private static final int MAX_SHARES = 30;
 
@@ -85,28 +67,11 @@ public final class Repair {
 
   private record Setback(String message, long at) {}
 
-  /**
-   * What was found by reading some of a ledger's entries from the disk.
-   *
-   * @param end those that were read are intact up to this one
-   * @param lacksNext the entry {@code end} is missing or damaged
-   */
-  private record Checked(long end, long bytes, boolean lacksNext) {}
-
-  private interface DiskCall<T> {
-    T run() throws IOException;
-  }
-
-  private interface DiskTask {
-    void run() throws IOException;
-  }
-
   private final LedgerLogStore store;
   private final OwnFleet fleet;
-  private final BookieGuard guard;
-  private final LocalStore disk;
+  private final GuardedBookie bookie;
+  private final Disk disk;
   private final Duration replaceAfter;
-<<<<<<< HEAD
   private final long startedAt = System.nanoTime();
   private final Scrubber scrubber;
   private final Thread thread = Threads.daemon("storage-repair", this::run);
@@ -114,150 +79,120 @@ public final class Repair {
       Executors.newFixedThreadPool(
           SEGMENTS_AT_ONCE, new DefaultThreadFactory("storage-copy", true));
   private final CompletableFuture<Void> closing = new CompletableFuture<>();
-=======
-  private final Loop loop;
-  private final Executor workers;
-
->>>>>>> d9c1f8e (Give the storage protocol its time, threads and chance from outside)
   // By ledger: its entries below this id are known to be intact here.
-  private final Map<Long, Long> intactBelow = new HashMap<>();
-  private final Map<Long, Setback> setbacks = new HashMap<>();
+  private final Map<Long, Long> intactBelow = new ConcurrentHashMap<>();
+  private final Map<Long, Setback> setbacks = new ConcurrentHashMap<>();
   private boolean surveyed;
   private long rounds;
-<<<<<<< HEAD
   private final AtomicLong bytesThisRound = new AtomicLong();
   private volatile long roundBegan;
   private long deletedAt = System.nanoTime();
-=======
-  private long bytesThisRound;
-  private long roundBeganMs;
-  private long scrubLedger;
-  private long scrubEntry;
->>>>>>> d9c1f8e (Give the storage protocol its time, threads and chance from outside)
 
   private volatile int shortSegments = 1;
   private volatile List<String> problems = List.of();
 
-  /** Begins at once. */
-  public Repair(
+  Repair(
       LedgerLogStore store,
       OwnFleet fleet,
-      BookieGuard guard,
-      LocalStore disk,
-      Duration replaceAfter,
-      Loop loop,
-      Executor workers) {
+      GuardedBookie bookie,
+      Disk disk,
+      Duration replaceAfter) {
     this.store = store;
     this.fleet = fleet;
-    this.guard = guard;
+    this.bookie = bookie;
     this.disk = disk;
     this.replaceAfter = replaceAfter;
-<<<<<<< HEAD
     this.scrubber = new Scrubber(bookie::check, 0);
     thread.start();
-=======
-    this.loop = loop;
-    this.workers = workers;
-    loop.execute(this::round);
->>>>>>> d9c1f8e (Give the storage protocol its time, threads and chance from outside)
   }
 
-  public int shortSegments() {
+  int shortSegments() {
     return shortSegments;
   }
 
-<<<<<<< HEAD
   long uncheckedMs() {
     return scrubber.uncheckedMs(Futures.millisSince(startedAt));
   }
 
   List<String> problems() {
-=======
-  public List<String> problems() {
->>>>>>> d9c1f8e (Give the storage protocol its time, threads and chance from outside)
     return problems;
   }
 
-  private void round() {
-    roundBeganMs = loop.nowMs();
-    loop.after(
-        then(fleet.ids().read(!surveyed), counter -> survey(counter.logs())),
-        done -> awaitNextRound(),
-        failure -> {
-          LOG.debug("Repair is held up", failure);
-          problems = List.of("cannot repair: " + Futures.messageOf(failure));
-          awaitNextRound();
-        });
-  }
-
-  private void awaitNextRound() {
-    loop.schedule(roundBeganMs + ROUND_MS - loop.nowMs(), this::round);
-  }
-
-  private CompletableFuture<Void> survey(List<String> logs) {
-    return then(
-        Futures.valuesOf(readManifests(logs)),
-        manifests -> {
-          surveyed = true;
-          CompletableFuture<WriteOffs.Listing> writeOffs =
-              runOnDisk(() -> collectGarbage(manifests))
-                  .thenCompose(deleted -> fleet.writeOffs().read())
-                  .thenCompose(listing -> endOwnWriteOff(listing).thenApply(ended -> listing));
-          return then(writeOffs, listing -> mend(logs, manifests, listing));
-        });
-  }
-
-  /** Nobody will wait for its copies of the older ledgers, so it must take no more of them. */
-  private CompletableFuture<Void> endOwnWriteOff(WriteOffs.Listing writeOffs) {
-    if (!writeOffs.isGone(fleet.self())) {
-      return completedFuture(null);
+  /** Does not interrupt the thread, which would close the file that it is reading. */
+  @Override
+  public void close() {
+    closing.complete(null);
+    try {
+      thread.join();
+      workers.shutdown();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
-    return then(
-        fleet.ids().boundary(),
-        boundary -> {
-          if (guard.hearOf(fleet.ids().runOf(fleet.self()))) {
-            return LogException.failed("a later run must end the write-off");
-          }
-          guard.trustFrom(boundary);
-          return fleet.writeOffs().set(fleet.self(), boundary);
-        });
   }
 
-  private CompletableFuture<Void> mend(
-      List<String> logs, List<Manifest> manifests, WriteOffs.Listing writeOffs) {
-    // However long the survey took, the copying gets a round of its own.
-    roundBeganMs = loop.nowMs();
-    bytesThisRound = 0;
+  private void run() {
+    while (!closing.isDone()) {
+      roundBegan = System.nanoTime();
+      bytesThisRound.set(0);
+      try {
+        round();
+      } catch (IOException | RuntimeException e) {
+        LOG.debug("Repair is held up", e);
+        problems = List.of("cannot repair: " + Futures.messageOf(e));
+      }
+      pause(ROUND_MS - Futures.millisSince(roundBegan));
+    }
+  }
 
+  private void round() throws IOException {
+    List<String> logs = await(fleet.ids().read(!surveyed)).logs();
+    List<Manifest> manifests = readManifests(logs).stream().map(this::await).toList();
+    surveyed = true;
+    collectGarbage(manifests);
+    WriteOffs.Listing writeOffs = await(fleet.writeOffs().read());
+    if (writeOffs.isGone(fleet.self())) {
+      // Nobody will wait for its copies of the older ledgers, so it must take no more of them.
+      long boundary = await(fleet.ids().boundary());
+      if (bookie.hearOf(fleet.ids().runOf(fleet.self()))) {
+        throw new LogException("a later run must end the write-off");
+      }
+      bookie.trustFrom(boundary);
+      await(fleet.writeOffs().set(fleet.self(), boundary));
+    }
+
+    // However long that took, the copying gets a round of its own.
+    roundBegan = System.nanoTime();
     List<Closed> closed = closedSegments(logs, manifests);
     Set<Long> listed = closed.stream().map(Closed::ledger).collect(Collectors.toSet());
     intactBelow.keySet().retainAll(listed);
     setbacks.keySet().retainAll(listed);
     List<Closed> mine = closed.stream().filter(c -> isMine(c.segment())).toList();
     // Damage seldom comes alone, so one bad entry casts doubt on those before it too.
-    guard
-        .takeMissing()
+    bookie
+        .takeFoundWanting()
         .forEach(
             (ledger, entry) -> intactBelow.computeIfPresent(ledger, (id, n) -> entry < n ? 0 : n));
     for (Closed segment : mine) {
       intactBelow.computeIfAbsent(
-          segment.ledger(), id -> guard.hasTakenAll(id, segment.entries()) ? segment.entries() : 0);
+          segment.ledger(),
+          id -> bookie.hasTakenAll(id, segment.entries()) ? segment.entries() : 0);
     }
     // Said before the copying as well: an operator who sees 0 may touch the next disk.
-    shortSegments = Math.max(shortSegments, notWhole(mine).size());
-
-    return then(
-        then(complete(mine), completed -> adopt(closed, writeOffs)),
-        orphans ->
-            then(scrub(mine), scrubbed -> report(manifests, notWhole(mine).size() + orphans)));
-  }
-
-  private CompletableFuture<Void> report(List<Manifest> manifests, int closedAndShort) {
     shortSegments =
-        closedAndShort
-            + (int) manifests.stream().map(Manifest::open).filter(this::isOpenAndDoubtful).count();
+        Math.max(shortSegments, (int) mine.stream().filter(segment -> !isWhole(segment)).count());
+    complete(mine);
+    List<Closed> orphans = adopt(closed, writeOffs);
+    scrub(mine);
+
+    long missing =
+        mine.stream().filter(segment -> !isWhole(segment)).count()
+            + orphans.size()
+            + manifests.stream().map(Manifest::open).filter(this::isOpenAndDoubtful).count();
+    shortSegments = (int) missing;
     problems = setbacks.values().stream().map(Setback::message).sorted().limit(3).toList();
-    return shortSegments > 0 ? completedFuture(null) : runOnDisk(disk::discardSetAside);
+    if (missing == 0) {
+      Disk.delete(disk.setAside());
+    }
   }
 
   /**
@@ -281,26 +216,27 @@ public final class Repair {
           due
               ? (surveyed ? all.read(log) : all.readLatest(log))
                   .thenApply(Manifests.Versioned::manifest)
-              : completedFuture(known));
+              : CompletableFuture.completedFuture(known));
     }
     return reads;
   }
 
-  /** Runs on a worker. */
   private void collectGarbage(List<Manifest> manifests) throws IOException {
     List<LongPredicate> garbage = manifests.stream().map(Manifest::garbage).toList();
-    Set<Long> ledgers = new TreeSet<>(disk.ledgers());
-    ledgers.addAll(guard.ledgers());
-    ledgers.removeIf(
-        ledger -> {
-          int log = LedgerIds.logNumberOf(ledger);
-          return log >= garbage.size() || !garbage.get(log).test(ledger);
-        });
-    for (long ledger : ledgers) {
-      guard.forget(ledger);
-      disk.delete(ledger);
+    for (long ledger : bookie.ledgers()) {
+      int log = LedgerIds.logNumberOf(ledger);
+      if (log < garbage.size() && garbage.get(log).test(ledger)) {
+        bookie.delete(ledger);
+        deletedAt = System.nanoTime();
+      }
     }
-    disk.reclaim();
+    // While trims keep coming, a half-empty file will soon be empty, and is not worth rewriting.
+    // Garbage that piles up all the same shares its files with a log that is kept for longer.
+    long quietMs = Futures.millisSince(deletedAt);
+    if (quietMs < 2 * QUIET_MS) {
+      boolean due = quietMs > QUIET_MS || bookie.isMostlyGarbage() || !disk.hasRoom();
+      bookie.reclaim(due && !disk.isNearlyFull());
+    }
   }
 
   /** Newest first, since those are the likeliest to be missing and the first to be read. */
@@ -322,7 +258,7 @@ public final class Repair {
   }
 
   private boolean isOpenAndDoubtful(@Nullable Segment open) {
-    return open != null && isMine(open) && !guard.isTrusted(open.ledger());
+    return open != null && isMine(open) && !bookie.isTrusted(open.ledger());
   }
 
   private long failedAt(Closed segment) {
@@ -334,106 +270,62 @@ public final class Repair {
     return intactBelow.getOrDefault(segment.ledger(), 0L) >= segment.entries();
   }
 
-  private List<Closed> notWhole(Collection<Closed> segments) {
-    return segments.stream().filter(segment -> !isWhole(segment)).toList();
-  }
-
   /** Checks and fetches until the copies are whole, or the round's time is up. */
-  private CompletableFuture<Void> complete(Collection<Closed> segments) {
+  private void complete(List<Closed> segments) {
     // Those that failed go last and in turns, so that their timeouts starve no other.
-    Iterator<Closed> queue =
-        notWhole(segments).stream()
-            .filter(segment -> failedAt(segment) <= loop.nowMs() - RETRY_MS)
-            .sorted(Comparator.comparing(this::failedAt))
-            .iterator();
-    List<CompletableFuture<Void>> lanes = new ArrayList<>();
-    while (lanes.size() < SEGMENTS_AT_ONCE && queue.hasNext()) {
-      CompletableFuture<Void> lane = new CompletableFuture<>();
-      lanes.add(lane);
-      completeNext(queue, lane);
-    }
-    return Futures.all(lanes);
+    Futures.all(
+            segments.stream()
+                .filter(segment -> !isWhole(segment))
+                .sorted(Comparator.comparing(this::failedAt))
+                .map(segment -> CompletableFuture.runAsync(() -> complete(segment), workers))
+                .toList())
+        .join();
   }
 
-  private void completeNext(Iterator<Closed> queue, CompletableFuture<Void> done) {
-    if (queue.hasNext() && hasTime()) {
-      complete(queue.next(), () -> completeNext(queue, done));
-    } else {
-      done.complete(null);
-    }
-  }
-
-  private void complete(Closed segment, Runnable next) {
-    if (isWhole(segment) || !hasTime()) {
-      next.run();
+  private void complete(Closed segment) {
+    long ledger = segment.ledger();
+    Setback setback = setbacks.get(ledger);
+    if (setback != null && Futures.millisSince(setback.at()) < RETRY_MS) {
       return;
     }
-    long from = intactBelow.getOrDefault(segment.ledger(), 0L);
-    loop.after(
-        then(
-            check(segment, from, BYTES_A_CHECK),
-            checked -> {
-              intactBelow.put(segment.ledger(), checked.end());
-              bytesThisRound += checked.bytes();
-              return checked.lacksNext() ? fetch(segment, checked.end()) : completedFuture(null);
-            }),
-        advanced -> {
-          setbacks.remove(segment.ledger());
-          loop.schedule(pauseMs(), () -> complete(segment, next));
-        },
-        failure -> {
-          String message = "cannot repair log " + segment.log() + ": " + Futures.messageOf(failure);
-          setbacks.put(segment.ledger(), new Setback(message, loop.nowMs()));
-          next.run();
-        });
-  }
-
-  /** Reads about so many bytes from this entry on, and stops at one that is not intact. */
-  private CompletableFuture<Checked> check(Closed segment, long from, long maxBytes) {
-    return onDisk(
-        () -> {
-          long entry = from;
-          long bytes = 0;
-          for (long cost = 0; entry < segment.entries() && cost < maxBytes; entry++) {
-            int size = disk.check(segment.ledger(), entry);
-            if (size < 0) {
-              return new Checked(entry, bytes, true);
-            }
-            bytes += size;
-            cost += Math.max(size, PAGE_BYTES);
-          }
-          return new Checked(entry, bytes, false);
-        });
-  }
-
-  /** Copies some entries from another member. */
-  private CompletableFuture<Void> fetch(Closed segment, long from) {
-    if (!disk.hasRoom()) {
-      return LogException.failed("the disk has no room");
+    try {
+      while (!isWhole(segment) && hasTime()) {
+        long entry = intactBelow.getOrDefault(ledger, 0L);
+        int size = bookie.check(ledger, entry);
+        intactBelow.put(ledger, entry + (size < 0 ? fetch(segment, entry) : 1));
+        setbacks.remove(ledger);
+        spend(Math.max(0, size));
+      }
+    } catch (IOException | CompletionException | LogException e) {
+      String message = "cannot repair log " + segment.log() + ": " + Futures.messageOf(e);
+      setbacks.put(ledger, new Setback(message, System.nanoTime()));
     }
-    return then(
-        store.reader().readFromOthers(fleet.self(), segment.segment(), from, segment.entries()),
-        entries ->
-            then(
-                Futures.valuesOf(
-                    entries.stream()
-                        .map(entry -> fleet.bookies().restore(fleet.self(), entry))
-                        .toList()),
-                answers -> {
-                  if (!answers.stream().allMatch(Bookies.Added.SYNCED::equals)) {
-                    return LogException.failed("the disk does not take the copy");
-                  }
-                  intactBelow.put(segment.ledger(), from + entries.size());
-                  bytesThisRound += entries.stream().mapToLong(LedgerEntry::size).sum();
-                  return completedFuture(null);
-                }));
+  }
+
+  /** Copies some entries from another member, and says how many. */
+  private int fetch(Closed segment, long from) {
+    if (!disk.hasRoom()) {
+      throw new LogException("the disk has no room");
+    }
+    List<LedgerEntry> entries =
+        await(
+            store
+                .reader()
+                .readFromOthers(fleet.self(), segment.segment(), from, segment.entries()));
+    List<CompletableFuture<Bookies.Added>> copies =
+        entries.stream().map(entry -> fleet.bookies().restore(fleet.self(), entry)).toList();
+    if (!copies.stream().allMatch(copy -> await(copy) == Bookies.Added.SYNCED)) {
+      throw new LogException("the disk does not take the copy");
+    }
+    spend(entries.stream().mapToLong(LedgerEntry::size).sum());
+    return entries.size();
   }
 
   /**
-   * Takes the place of members that are gone or draining: copy first, manifest second. Says how
-   * many such segments are left.
+   * Takes the place of members that are gone or draining: copy first, manifest second. Gives those
+   * left.
    */
-  private CompletableFuture<Integer> adopt(List<Closed> closed, WriteOffs.Listing writeOffs) {
+  private List<Closed> adopt(List<Closed> closed, WriteOffs.Listing writeOffs) {
     Map<Closed, List<String>> newMembers = new LinkedHashMap<>();
     for (Closed orphan : closed) {
       if (isMine(orphan.segment())) {
@@ -458,23 +350,13 @@ public final class Repair {
         setbacks.remove(orphan.ledger());
       }
     }
-    return then(
-        complete(newMembers.keySet()),
-        completed -> {
-          List<Closed> left = notWhole(newMembers.keySet());
-          left.forEach(newMembers::remove);
-          List<CompletableFuture<Manifest>> entered =
-              newMembers.keySet().stream()
-                  .map(Closed::log)
-                  .distinct()
-                  .map(
-                      log ->
-                          store
-                              .manifests()
-                              .update(log, manifest -> enter(manifest, log, newMembers)))
-                  .toList();
-          return Futures.all(entered).thenApply(all -> left.size());
-        });
+    complete(List.copyOf(newMembers.keySet()));
+    List<Closed> left = newMembers.keySet().stream().filter(orphan -> !isWhole(orphan)).toList();
+    left.forEach(newMembers::remove);
+    for (String log : newMembers.keySet().stream().map(Closed::log).distinct().toList()) {
+      await(store.manifests().update(log, manifest -> enter(manifest, log, newMembers)));
+    }
+    return left;
   }
 
   private Manifest enter(Manifest manifest, String log, Map<Closed, List<String>> newMembers) {
@@ -491,7 +373,6 @@ public final class Repair {
     return store.health().of(node).isAwayFor(writeOffs.isGone(node) ? Duration.ZERO : replaceAfter);
   }
 
-<<<<<<< HEAD
   private void scrub(List<Closed> mine) throws IOException {
     NavigableMap<Long, Long> whole = new TreeMap<>();
     mine.stream().filter(this::isWhole).forEach(copy -> whole.put(copy.ledger(), copy.entries()));
@@ -502,69 +383,35 @@ public final class Repair {
               LOG.warn("Found damage in this node's copy of ledger {}; fetching it again", ledger);
               intactBelow.put(ledger, 0L);
             });
-=======
-  /** Reads a little more of what it holds in each round, to find damage that no reader has met. */
-  private CompletableFuture<Void> scrub(List<Closed> mine) {
-    Closed segment =
-        mine.stream().filter(c -> c.ledger() <= scrubLedger && isWhole(c)).findFirst().orElse(null);
-    if (segment == null) {
-      scrubLedger = Long.MAX_VALUE;
-      return completedFuture(null);
-    }
-    if (segment.ledger() != scrubLedger) {
-      scrubLedger = segment.ledger();
-      scrubEntry = 0;
-    }
-    return check(segment, scrubEntry, SCRUB_BYTES_PER_ROUND)
-        .thenAcceptAsync(
-            checked -> {
-              scrubEntry = checked.end();
-              if (checked.lacksNext()) {
-                LOG.warn(
-                    "Found damage in this node's copy of log {}; fetching it again", segment.log());
-                intactBelow.put(scrubLedger, 0L);
-              } else if (scrubEntry == segment.entries()) {
-                scrubLedger--;
-              }
-            },
-            loop);
->>>>>>> d9c1f8e (Give the storage protocol its time, threads and chance from outside)
   }
 
   private boolean hasTime() {
-    return loop.nowMs() - roundBeganMs < ROUND_MS;
+    return !closing.isDone() && Futures.millisSince(roundBegan) < ROUND_MS;
   }
 
-  /** How long to wait, so as to keep to the rate. */
-  private long pauseMs() {
-    long aheadMs = roundBeganMs + bytesThisRound * 1000 / BYTES_PER_SECOND - loop.nowMs();
-    return aheadMs < SHORTEST_PAUSE_MS ? 0 : aheadMs;
+  private void spend(long bytes) {
+    long dueMs = bytesThisRound.addAndGet(bytes) * 1000 / BYTES_PER_SECOND;
+    long aheadMs = dueMs - Futures.millisSince(roundBegan);
+    if (aheadMs >= SHORTEST_PAUSE_MS) {
+      pause(aheadMs);
+    }
   }
 
-  /** Takes the next step on the loop. */
-  private <T, U> CompletableFuture<U> then(
-      CompletableFuture<T> future, Function<T, CompletableFuture<U>> step) {
-    return future.thenComposeAsync(step, loop);
+  private void pause(long millis) {
+    if (millis > 0) {
+      await(Futures.after(millis), closing);
+    }
   }
 
-  private CompletableFuture<Void> runOnDisk(DiskTask task) {
-    return onDisk(
-            () -> {
-              task.run();
-              return task;
-            })
-        .thenAccept(done -> {});
+  private <T> T await(CompletableFuture<T> future) {
+    await(future, closing);
+    if (!future.isDone()) {
+      throw new LogException("the node is stopping");
+    }
+    return future.join();
   }
 
-  private <T> CompletableFuture<T> onDisk(DiskCall<T> call) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            return call.run();
-          } catch (IOException e) {
-            throw new CompletionException(e);
-          }
-        },
-        workers);
+  private static void await(CompletableFuture<?> one, CompletableFuture<?> other) {
+    CompletableFuture.anyOf(one, other).join();
   }
 }

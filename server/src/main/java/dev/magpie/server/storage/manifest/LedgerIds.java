@@ -7,13 +7,12 @@ import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
-import dev.magpie.server.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,17 +46,13 @@ public final class LedgerIds {
       @Nullable String log, @Nullable String starting, long above, CompletableFuture<Long> id) {}
 
   private final Documents documents;
-  private final Loop loop;
-  private final Random random;
   private volatile Counter newest = Counter.FIRST;
   // One write serves all who are waiting: a node takes over many logs at once.
   private List<Request> waiting = new ArrayList<>();
   private boolean writing;
 
-  public LedgerIds(Documents documents, Loop loop, Random random) {
+  public LedgerIds(Documents documents) {
     this.documents = documents;
-    this.loop = loop;
-    this.random = random;
   }
 
   public static int logNumberOf(long ledger) {
@@ -171,7 +166,7 @@ public final class LedgerIds {
                 // Hundreds may be trying at once, and each lost try costs the store a vote.
                 int longestMs =
                     (int) Math.min(MAX_BACK_OFF_MS, Math.pow(BACK_OFF_GROWTH, attempt) + 1);
-                return Futures.after(loop, random.nextInt(longestMs))
+                return Futures.after(ThreadLocalRandom.current().nextInt(longestMs))
                     .thenCompose(unused -> serve(requests, attempt + 1));
               }
               learn(advanced);
