@@ -18,6 +18,24 @@ public final class Futures {
         () -> {}, CompletableFuture.delayedExecutor(millis, MILLISECONDS, Runnable::run));
   }
 
+  /** Completes on the loop, by its time. */
+  public static CompletableFuture<Void> after(Loop loop, long millis) {
+    CompletableFuture<Void> due = new CompletableFuture<>();
+    loop.schedule(millis, () -> due.complete(null));
+    return due;
+  }
+
+  /**
+   * Completes when the future has, well or not, or when the time is up. The timer does not keep the
+   * future's value alive.
+   */
+  public static CompletableFuture<Void> doneOrAfter(
+      CompletableFuture<?> future, Loop loop, long millis) {
+    CompletableFuture<Void> due = after(loop, millis);
+    future.whenComplete((value, failure) -> due.complete(null));
+    return due;
+  }
+
   /** Completes when all have, and then fails if any did. */
   public static CompletableFuture<Void> all(Collection<? extends CompletableFuture<?>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));

@@ -2,7 +2,6 @@ package dev.magpie.server.storage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Documents;
@@ -11,21 +10,24 @@ import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.Futures;
-import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.ThreadLoop;
+import dev.magpie.server.storage.fleet.BookieConnections;
 import dev.magpie.server.storage.fleet.ExternalFleet;
 import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.fleet.Health;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.fleet.OwnFleet;
+import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -51,19 +53,34 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private final Health health;
   private final Manifests manifests;
   private final SegmentReader reader;
-  private final ScheduledExecutorService thread = Threads.scheduler("log");
+  private final Loop loop;
+  private final Runnable endThreads;
   private final SegmentWriter.Shared shared;
   private final Map<String, Problem> problems = new ConcurrentHashMap<>();
 
-  private LedgerLogStore(Fleet fleet, Documents documents, LogSettings settings) {
+  /**
+   * Takes all time and chance from its caller, so that the simulation can run it.
+   *
+   * @param loop runs the writers, and all timers
+   * @param endThreads runs when the store is closed
+   */
+  public LedgerLogStore(
+      Fleet fleet,
+      Health health,
+      Documents documents,
+      LogSettings settings,
+      Loop loop,
+      Runnable endThreads) {
     this.fleet = fleet;
-    this.health = new Health(fleet);
+    this.health = health;
+    this.loop = loop;
+    this.endThreads = endThreads;
     this.manifests = new Manifests(documents);
-    this.reader = new SegmentReader(fleet, health);
-    LedgerOpener opener = new LedgerOpener(fleet, health, settings, thread);
+    this.reader = new SegmentReader(fleet, health, loop);
+    LedgerOpener opener = new LedgerOpener(fleet, health, settings, loop);
     this.shared =
         new SegmentWriter.Shared(
-            settings, manifests, opener, fleet, thread, ConcurrentHashMap.newKeySet());
+            settings, manifests, opener, fleet, loop, ConcurrentHashMap.newKeySet());
   }
 
   /** Keeps the logs on the cluster's own storage nodes. */
@@ -73,27 +90,53 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
       Directory directory,
       Documents documents,
       LogSettings settings) {
-    return new LedgerLogStore(
-        new OwnFleet(nodeId, clusterId, directory, documents), documents, settings);
+    ThreadLoop loop = new ThreadLoop("log", ThreadLoop.HALT);
+    LedgerIds ids = new LedgerIds(documents, loop, new Random());
+    BookieConnections bookies = BookieConnections.toMembers(clusterId, directory, ids);
+    return start(
+        new OwnFleet(nodeId, clusterId, directory::view, documents, ids, bookies, loop),
+        documents,
+        settings,
+        loop);
   }
 
   /** Keeps them in the BookKeeper with this metadata URI, such as {@code zk://host/ledgers}. */
   public static LedgerLogStore external(
       String metadataUri, String clusterId, Documents documents, LogSettings settings)
       throws IOException {
-    return new LedgerLogStore(new ExternalFleet(metadataUri, clusterId), documents, settings);
+    return start(
+        new ExternalFleet(metadataUri, clusterId),
+        documents,
+        settings,
+        new ThreadLoop("log", ThreadLoop.HALT));
+  }
+
+  private static LedgerLogStore start(
+      Fleet fleet, Documents documents, LogSettings settings, ThreadLoop loop) {
+    ThreadLoop probes = new ThreadLoop("log-probes", ThreadLoop.HALT);
+    Runnable endThreads =
+        () -> {
+          probes.close();
+          // Behind the tasks that close the writers.
+          loop.execute(loop::close);
+        };
+    return new LedgerLogStore(
+        fleet, new Health(fleet, probes, new Random()), documents, settings, loop, endThreads);
   }
 
   @Override
   public CompletableFuture<LogWriter> takeOver(String log, long epoch) {
-    CompletableFuture<LogWriter> attempt = takeOver(log, epoch, System.nanoTime());
-    return LogException.unlessWithin(GIVE_UP_MS, attempt, "waiting for slow storage nodes")
+    CompletableFuture<LogWriter> attempt = takeOver(log, epoch, loop.nowMs());
+    return Futures.doneOrAfter(attempt, loop, GIVE_UP_MS)
+        .thenCompose(
+            due ->
+                attempt.isDone() ? attempt : LogException.failed("waiting for slow storage nodes"))
         .whenComplete((writer, failure) -> problems.remove(log))
         .exceptionallyCompose(
             failure -> {
               String message = "log " + log + ": " + Futures.messageOf(failure);
               attempt.thenAccept(LogWriter::close);
-              problems.put(log, new Problem(message, System.nanoTime()));
+              problems.put(log, new Problem(message, loop.nowMs()));
               return LogException.failed(message);
             });
   }
@@ -128,10 +171,12 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     Manifest known = manifests.known(log);
     CompletableFuture<Long> read =
         manifests.read(log).thenApply(now -> now.manifest().firstIndex());
-    return known.open() == null
-        ? read
-        : read.exceptionally(failure -> known.firstIndex())
-            .completeOnTimeout(known.firstIndex(), FIRST_INDEX_MS, MILLISECONDS);
+    if (known.open() == null) {
+      return read;
+    }
+    CompletableFuture<Long> best = read.exceptionally(failure -> known.firstIndex());
+    return Futures.doneOrAfter(best, loop, FIRST_INDEX_MS)
+        .thenApply(due -> best.getNow(known.firstIndex()));
   }
 
   @Override
@@ -185,15 +230,14 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
 
   /** Why this node's recent takeovers have failed, in plain words. */
   public List<String> waitingFor() {
-    problems.values().removeIf(problem -> Futures.millisSince(problem.at()) > PROBLEM_SHOWN_MS);
+    problems.values().removeIf(problem -> loop.nowMs() - problem.at() > PROBLEM_SHOWN_MS);
     return problems.values().stream().map(Problem::message).sorted().toList();
   }
 
   @Override
   public void close() {
     shared.writers().forEach(SegmentWriter::close);
-    thread.shutdown();
-    health.close();
+    endThreads.run();
     fleet.close();
   }
 
@@ -230,7 +274,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
 
   private CompletableFuture<LogWriter> retry(
       String log, long epoch, long began, @Nullable LogWriter writer, @Nullable Throwable failure) {
-    long tookMs = Futures.millisSince(began);
+    long tookMs = loop.nowMs() - began;
     if (writer != null) {
       if (tookMs > SLOW_MS) {
         LOG.info("Fencing and reopening log {} took {} ms", log, tookMs);
@@ -240,7 +284,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     if (failure != null && tookMs > RETRY_FOR_MS) {
       return failedFuture(failure);
     }
-    return Futures.after(failure == null ? 0 : RETRY_AFTER_MS)
+    return Futures.after(loop, failure == null ? 0 : RETRY_AFTER_MS)
         .thenCompose(unused -> takeOver(log, epoch, began));
   }
 
@@ -266,7 +310,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
                                       && admission.test(now, segment.members())
                                   ? now.continuedBy(segment, epoch)
                                   : now)
-                      .thenApplyAsync(now -> writerOf(log, old, now, segment, ledger), thread);
+                      .thenApplyAsync(now -> writerOf(log, old, now, segment, ledger), loop);
                 }));
   }
 

@@ -1,17 +1,13 @@
 package dev.magpie.server.storage;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.magpie.server.log.LogException;
-import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.fleet.Health;
 import dev.magpie.server.storage.manifest.Segment;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledFuture;
 import java.util.function.Function;
 
 /** Starts ledgers on the best members. */
@@ -23,14 +19,14 @@ final class LedgerOpener {
   private final Health health;
   private final int copies;
   private final Function<String, Optional<String>> heir;
-  private final ScheduledExecutorService thread;
+  private final Loop loop;
 
-  LedgerOpener(Fleet fleet, Health health, LogSettings settings, ScheduledExecutorService thread) {
+  LedgerOpener(Fleet fleet, Health health, LogSettings settings, Loop loop) {
     this.fleet = fleet;
     this.health = health;
     this.copies = settings.copies();
     this.heir = settings.heir();
-    this.thread = thread;
+    this.loop = loop;
   }
 
   /** Gives a ledger whose marker is durable. If no manifest comes to list it, it is garbage. */
@@ -43,8 +39,7 @@ final class LedgerOpener {
     return fleet
         .create(log, members)
         .thenComposeAsync(
-            id -> await(new LedgerWriter(log, id, members, fleet.bookies(), health, thread)),
-            thread);
+            id -> await(new LedgerWriter(log, id, members, fleet.bookies(), health, loop)), loop);
   }
 
   /** Whether a new ledger would be better off than this one. */
@@ -59,22 +54,25 @@ final class LedgerOpener {
   }
 
   private CompletableFuture<LedgerWriter> await(LedgerWriter ledger) {
-    long began = System.nanoTime();
-    CompletableFuture<Void> opened = ledger.opened();
-    Runnable tick =
-        () -> {
-          ledger.tick();
-          if (Futures.millisSince(began) > OPEN_MS
-              || ledger.liveMembers() < Segment.quorumOf(copies)) {
-            opened.completeExceptionally(
-                new LogException(
-                    "waiting for storage node %s to accept writes"
-                        .formatted(String.join(" or ", ledger.laggards()))));
-          }
-        };
-    ScheduledFuture<?> ticks = thread.scheduleWithFixedDelay(tick, TICK_MS, TICK_MS, MILLISECONDS);
-    return opened
-        .whenComplete((unused, failure) -> ticks.cancel(false))
-        .thenApply(unused -> ledger);
+    long deadlineMs = loop.nowMs() + OPEN_MS;
+    loop.schedule(TICK_MS, () -> tick(ledger, deadlineMs));
+    return ledger.opened().thenApply(unused -> ledger);
+  }
+
+  private void tick(LedgerWriter ledger, long deadlineMs) {
+    if (ledger.opened().isDone()) {
+      return;
+    }
+    ledger.tick();
+    if (loop.nowMs() > deadlineMs || ledger.liveMembers() < Segment.quorumOf(copies)) {
+      ledger
+          .opened()
+          .completeExceptionally(
+              new LogException(
+                  "waiting for storage node %s to accept writes"
+                      .formatted(String.join(" or ", ledger.laggards()))));
+    } else {
+      loop.schedule(TICK_MS, () -> tick(ledger, deadlineMs));
+    }
   }
 }

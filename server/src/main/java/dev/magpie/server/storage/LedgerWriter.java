@@ -3,7 +3,7 @@ package dev.magpie.server.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.fleet.Health;
@@ -15,13 +15,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 
 /**
  * Sends one ledger's entries to its members, and counts how many are durable. Each member is fed at
  * its own pace, so a slow one holds up nothing; one that falls too far behind is left to repair.
- * Confined to the store's thread.
+ * Confined to the store's loop.
  */
 final class LedgerWriter {
   private static final int IN_FLIGHT_BYTES = 4 << 20;
@@ -55,10 +54,10 @@ final class LedgerWriter {
   private final long ledger;
   private final Bookies bookies;
   private final Health health;
-  private final Executor thread;
+  private final Loop loop;
   private final List<Copy> copies;
   private final int quorum;
-  private final long createdAt = System.nanoTime();
+  private final long createdMs;
   private final TreeMap<Long, LedgerEntry> kept = new TreeMap<>();
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
   private Runnable onChange = () -> {};
@@ -69,16 +68,12 @@ final class LedgerWriter {
 
   /** Begins with the marker. */
   LedgerWriter(
-      String log,
-      long ledger,
-      List<String> members,
-      Bookies bookies,
-      Health health,
-      Executor thread) {
+      String log, long ledger, List<String> members, Bookies bookies, Health health, Loop loop) {
     this.ledger = ledger;
     this.bookies = bookies;
     this.health = health;
-    this.thread = thread;
+    this.loop = loop;
+    this.createdMs = loop.nowMs();
     this.copies = members.stream().map(node -> new Copy(node, health.of(node))).toList();
     this.quorum = Segment.quorumOf(members.size());
     add(log.getBytes(UTF_8));
@@ -112,7 +107,7 @@ final class LedgerWriter {
   }
 
   boolean isDue(long maxBytes, Duration maxAge) {
-    return added > 1 && (bytes >= maxBytes || Futures.millisSince(createdAt) >= maxAge.toMillis());
+    return added > 1 && (bytes >= maxBytes || loop.nowMs() - createdMs >= maxAge.toMillis());
   }
 
   /** A member that has restarted cannot vouch for this ledger in a recovery. */
@@ -184,7 +179,9 @@ final class LedgerWriter {
       int size = entry.size();
       copy.entriesInFlight++;
       copy.bytesInFlight += size;
-      bookies.append(copy.node, entry).thenAcceptAsync(a -> answered(copy, id, size, a), thread);
+      bookies
+          .append(copy.node, entry)
+          .thenAccept(answer -> loop.execute(() -> answered(copy, id, size, answer)));
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.magpie.server.storage;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.magpie.server.log.LogException;
+import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.fleet.Health;
 import dev.magpie.server.storage.fleet.LedgerEntry;
@@ -17,10 +17,12 @@ public final class SegmentReader {
 
   private final Fleet fleet;
   private final Health health;
+  private final Loop loop;
 
-  SegmentReader(Fleet fleet, Health health) {
+  SegmentReader(Fleet fleet, Health health, Loop loop) {
     this.fleet = fleet;
     this.health = health;
+    this.loop = loop;
   }
 
   /** One or more of the ledger's entries {@code [from, to)}, from the first on. */
@@ -44,7 +46,7 @@ public final class SegmentReader {
     private final List<String> holders;
     private final long from;
     private final long to;
-    private final AtomicInteger asked = new AtomicInteger();
+
     private final AtomicInteger emptyHanded = new AtomicInteger();
     private final CompletableFuture<List<LedgerEntry>> result = new CompletableFuture<>();
 
@@ -61,15 +63,12 @@ public final class SegmentReader {
     }
 
     private void ask(int turn) {
-      if (turn >= holders.size() || result.isDone() || !asked.compareAndSet(turn, turn + 1)) {
+      if (turn >= holders.size() || result.isDone()) {
         return;
       }
       CompletableFuture<List<LedgerEntry>> answer =
           fleet.bookies().read(holders.get(turn), segment.ledger(), from, to);
-      answer
-          .thenAccept(this::answered)
-          .copy()
-          .completeOnTimeout(null, ASK_ANOTHER_MS, MILLISECONDS)
+      Futures.doneOrAfter(answer.thenAccept(this::answered), loop, ASK_ANOTHER_MS)
           .thenRun(() -> ask(turn + 1));
     }
 

@@ -1,11 +1,10 @@
 package dev.magpie.server.storage;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
@@ -16,9 +15,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * two ledgers a successor would read. So it writes to both, and an entry counts when it is durable
  * in both. Nothing waits for the metadata store.
  *
- * <p>All state is confined to the store's thread.
+ * <p>All state is confined to the store's loop.
  */
 final class SegmentWriter implements LogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
@@ -48,7 +44,7 @@ final class SegmentWriter implements LogWriter {
       Manifests manifests,
       LedgerOpener opener,
       Fleet fleet,
-      ScheduledExecutorService thread,
+      Loop loop,
       Set<SegmentWriter> writers) {}
 
   private record Append(byte[] entry, CompletableFuture<Void> durable) {}
@@ -64,7 +60,7 @@ final class SegmentWriter implements LogWriter {
   private final long takenLedger;
   private final long start;
   private final Duration maxAge;
-  private final ScheduledFuture<?> ticker;
+
   // The entries from index `reported` on.
   private final Deque<Append> pending = new ArrayDeque<>();
   private long reported;
@@ -90,8 +86,7 @@ final class SegmentWriter implements LogWriter {
     this.mark = new DurableMark(segment.ledger(), start, segment.ledger());
     this.hasRoom = ledger.hasRoom();
     this.copies = ledger.reachedMembers();
-    this.ticker =
-        shared.thread().scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, MILLISECONDS);
+    shared.loop().schedule(TICK_MS, this::tick);
     ledger.onChange(this::report);
     shared.writers().add(this);
   }
@@ -103,12 +98,12 @@ final class SegmentWriter implements LogWriter {
 
   @Override
   public CompletableFuture<Void> append(byte[] entry) {
-    Append append = new Append(entry, new CompletableFuture<>());
-    try {
-      shared.thread().execute(() -> add(append));
-    } catch (RejectedExecutionException e) {
-      return LogException.failed("the log store is closed");
+    LogException failed = failure;
+    if (failed != null) {
+      return CompletableFuture.failedFuture(failed);
     }
+    Append append = new Append(entry, new CompletableFuture<>());
+    shared.loop().execute(() -> add(append));
     return append.durable();
   }
 
@@ -134,11 +129,7 @@ final class SegmentWriter implements LogWriter {
 
   @Override
   public void close() {
-    try {
-      shared.thread().execute(() -> fail("was closed"));
-    } catch (RejectedExecutionException e) {
-      LOG.debug("The store has closed the writer of {} already", log);
-    }
+    shared.loop().execute(() -> fail("was closed"));
   }
 
   private void add(Append append) {
@@ -177,6 +168,10 @@ final class SegmentWriter implements LogWriter {
   }
 
   private void tick() {
+    if (failure != null) {
+      return;
+    }
+    shared.loop().schedule(TICK_MS, this::tick);
     LedgerWriter ledger = current.ledger();
     ledger.tick();
     if (next != null) {
@@ -194,20 +189,19 @@ final class SegmentWriter implements LogWriter {
       ticksSinceRoll = 0;
       BiPredicate<Manifest, List<String>> admission = shared.fleet().admission();
       shared
-          .opener()
-          .open(log)
-          .whenCompleteAsync(
-              (fresh, problem) -> opened(fresh, admission, problem), shared.thread());
+          .loop()
+          .after(
+              shared.opener().open(log),
+              fresh -> opened(fresh, admission),
+              problem -> {
+                LOG.debug("Log {} cannot roll over yet", log, problem);
+                rolling = false;
+              });
     }
   }
 
-  private void opened(
-      @Nullable LedgerWriter ledger,
-      BiPredicate<Manifest, List<String>> admission,
-      @Nullable Throwable problem) {
-    if (ledger == null || failure != null) {
-      LOG.debug("Log {} cannot roll over yet", log, problem);
-      rolling = false;
+  private void opened(LedgerWriter ledger, BiPredicate<Manifest, List<String>> admission) {
+    if (failure != null) {
       return;
     }
     Open successor = new Open(new Segment(ledger.ledger(), reported, ledger.members()), ledger);
@@ -230,37 +224,34 @@ final class SegmentWriter implements LogWriter {
     if (failure != null) {
       return;
     }
-    shared
-        .manifests()
-        .update(
-            log,
-            manifest ->
-                manifest.openLedger() == old.ledger() && admits.test(manifest)
-                    ? manifest.continuedBy(successor.segment(), manifest.epoch())
-                    : manifest)
-        .whenCompleteAsync(
-            (manifest, problem) -> {
-              if (manifest == null) {
-                shared
-                    .thread()
-                    .schedule(() -> record(old, successor, admits, true), TICK_MS, MILLISECONDS);
-              } else if (manifest.openLedger() == old.ledger() && !inDoubt) {
-                // A member has begun to drain since it was chosen. No manifest will list this
-                // ledger.
-                next = null;
-                rolling = false;
-                report();
-              } else if (manifest.openLedger() != successor.segment().ledger()) {
-                fail("was taken over");
-              } else {
-                current = successor;
-                next = null;
-                rolling = false;
-                report();
-                shared.fleet().changed(log, manifest);
-              }
-            },
-            shared.thread());
+    CompletableFuture<Manifest> updated =
+        shared
+            .manifests()
+            .update(
+                log,
+                manifest ->
+                    manifest.openLedger() == old.ledger() && admits.test(manifest)
+                        ? manifest.continuedBy(successor.segment(), manifest.epoch())
+                        : manifest);
+    Loop loop = shared.loop();
+    loop.after(
+        updated,
+        manifest -> recorded(manifest, successor, inDoubt),
+        problem -> loop.schedule(TICK_MS, () -> record(old, successor, admits, true)));
+  }
+
+  private void recorded(Manifest manifest, Open successor, boolean inDoubt) {
+    if (manifest.openLedger() == successor.segment().ledger()) {
+      current = successor;
+      shared.fleet().changed(log, manifest);
+    } else if (manifest.openLedger() != current.segment().ledger() || inDoubt) {
+      fail("was taken over");
+      return;
+    }
+    // Otherwise a member has begun to drain since it was chosen, and no manifest will list it.
+    next = null;
+    rolling = false;
+    report();
   }
 
   private void fail(String what) {
@@ -269,7 +260,7 @@ final class SegmentWriter implements LogWriter {
     }
     LogException problem = new LogException("the writer of log " + log + " " + what);
     failure = problem;
-    ticker.cancel(false);
+
     shared.writers().remove(this);
     while (!pending.isEmpty()) {
       pending.remove().durable().completeExceptionally(problem);

@@ -9,6 +9,7 @@ import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.StorageCluster.Node;
+import dev.magpie.server.storage.fleet.OwnFleet;
 import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Segment;
 import java.util.stream.IntStream;
@@ -99,7 +100,7 @@ class ReplacedNodeTest extends StorageFixture {
   void theNewProcessRecoversIfTheOldOneStartsItsBookieOnceMore() throws Exception {
     Node old = cluster.replace("a");
     old.stop();
-    LedgerIds ids = new LedgerIds(cluster.metadata.documents());
+    LedgerIds ids = ((OwnFleet) cluster.client().store.fleet()).ids();
     long oldOnesRun = ids.beginRun("a", 0).join();
     await(() -> ids.read(true).join().runs().getOrDefault("a", 0L) > oldOnesRun);
 

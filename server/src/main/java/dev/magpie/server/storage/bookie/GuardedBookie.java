@@ -3,24 +3,20 @@ package dev.magpie.server.storage.bookie;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Fleet.Report;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.fleet.OwnFleet;
-import dev.magpie.server.storage.manifest.LedgerIds;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.HashSet;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
@@ -31,35 +27,17 @@ import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A bookie that does not trust its disk to remember.
- *
- * <p>It takes appends only for ledgers that were created while it has been running. For those it
- * keeps the fence, and which entries it has taken, in memory; "never had it" is said from there
- * alone. Of an older ledger it serves what it finds intact, and otherwise says that it cannot know.
- * Where it has reason to think that it had the entry, it says that its copy is damaged.
- */
-final class GuardedBookie extends BookieImpl {
-
+/** BookKeeper's bookie, which takes and says only what its {@link BookieGuard} allows. */
+final class GuardedBookie extends BookieImpl implements LocalStore {
+  private static final long QUIET_MS = 20_000;
   private static final byte[] NO_KEY = {};
-
-  /** What this run has seen of a ledger. Its lock orders appends and fences. */
-  private static final class Witness {
-    final BitSet taken = new BitSet();
-    boolean fenced;
-  }
 
   private final FailStopStorage storage;
   private final Disk disk;
   private final Addressee self;
 
-  private final Map<Long, Witness> witnessed = new ConcurrentHashMap<>();
-  // By log number, the newest ledger that was deleted. Its fence has gone with it.
-  private final Map<Integer, Long> deletedUpTo = new ConcurrentHashMap<>();
-  private final Map<Long, Long> foundWanting = new ConcurrentHashMap<>();
-  private volatile long trustedFrom = Long.MAX_VALUE;
-  private volatile long run;
-  private volatile boolean superseded;
+  private final BookieGuard guard = new BookieGuard();
+  private volatile long deletedAt = System.nanoTime();
   private boolean started;
 
   GuardedBookie(
@@ -84,27 +62,8 @@ final class GuardedBookie extends BookieImpl {
     this.self = self;
   }
 
-  /** Called before it listens, with the boundary that is recorded as this run. */
-  void begin(long boundary) {
-    run = boundary;
-    trustedFrom = boundary;
-  }
-
-  /** Takes note of a run of this node, and says whether that or another has come after this one. */
-  boolean hearOf(long otherRun) {
-    if (otherRun > run) {
-      superseded = true;
-    }
-    return superseded;
-  }
-
-  boolean isSuperseded() {
-    return superseded;
-  }
-
-  /** Gives up the ledgers below this later boundary. */
-  void trustFrom(long ledger) {
-    trustedFrom = ledger;
+  BookieGuard guard() {
+    return guard;
   }
 
   /** Only once, though the server calls it again. */
@@ -122,17 +81,16 @@ final class GuardedBookie extends BookieImpl {
       throws IOException, BookieException, InterruptedException {
     try {
       admit(entry, to);
-      long ledger = LedgerEntry.ledgerOf(entry);
-      Witness witness = Objects.requireNonNullElseGet(witnessOf(ledger), Witness::new);
-      synchronized (witness) {
-        // Under the lock, because trust can end, and a fence then need not leave a witness.
-        if (!isTrusted(ledger)) {
-          throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
-        }
-        if (witness.fenced) {
-          throw BookieException.create(BookieException.Code.LedgerFencedException);
-        }
-        store(witness, entry, callback, context);
+      BookieGuard.Verdict verdict =
+          guard.append(
+              LedgerEntry.ledgerOf(entry),
+              LedgerEntry.idOf(entry),
+              () -> store(entry, callback, context));
+      if (verdict != BookieGuard.Verdict.TAKEN) {
+        throw BookieException.create(
+            verdict == BookieGuard.Verdict.FENCED
+                ? BookieException.Code.LedgerFencedException
+                : BookieException.Code.UnauthorizedAccessException);
       }
     } finally {
       entry.release();
@@ -144,28 +102,21 @@ final class GuardedBookie extends BookieImpl {
       throws IOException, BookieException, InterruptedException {
     try {
       admit(entry, to);
-      Witness witness =
-          Objects.requireNonNullElseGet(witnessOf(LedgerEntry.ledgerOf(entry)), Witness::new);
-      synchronized (witness) {
-        store(witness, entry, callback, context);
-      }
+      guard.restore(
+          LedgerEntry.ledgerOf(entry),
+          LedgerEntry.idOf(entry),
+          () -> store(entry, callback, context));
     } finally {
       entry.release();
     }
   }
 
-  /** Needs no disk, and so works on a full one: a restart stops the ledger's writer as well. */
   @Override
   public CompletableFuture<Boolean> fenceLedger(long ledger, byte[] to) throws IOException {
     if (!isAddressee(to)) {
       throw new IOException("the fence is meant for another node, or a later run");
     }
-    Witness witness = witnessOf(ledger);
-    if (witness != null) {
-      synchronized (witness) {
-        witness.fenced = true;
-      }
-    }
+    guard.fence(ledger);
     return completedFuture(true);
   }
 
@@ -173,24 +124,19 @@ final class GuardedBookie extends BookieImpl {
   public ByteBuf readEntry(long ledger, long entryId) throws IOException, BookieException {
     checkRunning();
     if (ledger == OwnFleet.REPORT_LEDGER) {
-      byte[] report = Json.toBytes(new Report(trustedFrom, disk.hasRoom()));
+      byte[] report = Json.toBytes(new Report(guard.trustedFrom(), disk.hasRoom()));
       return LedgerEntry.of(ledger, entryId, -1, 0, report).writeTo(Unpooled.buffer());
     }
-    Witness witness = isTrusted(ledger) ? witnessed.get(ledger) : null;
-    if (witness != null) {
-      synchronized (witness) {
-        if (entryId == Bookies.LAST_ENTRY
-            ? witness.taken.isEmpty()
-            : !witness.taken.get(Math.toIntExact(entryId))) {
-          throw new Bookie.NoEntryException(ledger, entryId);
-        }
-      }
+    if (guard.neverHad(ledger, entryId)) {
+      throw new Bookie.NoEntryException(ledger, entryId);
     }
     ByteBuf entry = readIntact(ledger, entryId);
     if (entry == null) {
-      foundWanting.merge(ledger, Math.max(0, entryId), Math::min);
+      guard.reportMissing(ledger, entryId);
       if (entryId != Bookies.LAST_ENTRY
-          && (witness != null || disk.hasSetAside() || isIndexed(ledger, entryId))) {
+          && (guard.hasTaken(ledger, entryId)
+              || disk.hasSetAside()
+              || isIndexed(ledger, entryId))) {
         // This reaches the client as "damaged".
         throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
       }
@@ -200,24 +146,8 @@ final class GuardedBookie extends BookieImpl {
     return entry;
   }
 
-  boolean isTrusted(long ledger) {
-    return ledger >= trustedFrom
-        && ledger > deletedUpTo.getOrDefault(LedgerIds.logNumberOf(ledger), 0L);
-  }
-
-  /** Whether this run has itself taken all of the ledger's first entries. */
-  boolean hasTakenAll(long ledger, long entries) {
-    Witness witness = witnessed.get(ledger);
-    if (witness == null) {
-      return false;
-    }
-    synchronized (witness) {
-      return witness.taken.nextClearBit(0) >= entries;
-    }
-  }
-
-  /** The size of the entry on this disk, or -1 if it is missing or damaged. */
-  int check(long ledger, long entryId) throws IOException {
+  @Override
+  public int check(long ledger, long entryId) throws IOException {
     ByteBuf entry = readIntact(ledger, entryId);
     if (entry == null) {
       return -1;
@@ -227,15 +157,9 @@ final class GuardedBookie extends BookieImpl {
     return size;
   }
 
-  /** By ledger, the first entry that a reader has asked for and that is not intact here. */
-  Map<Long, Long> takeFoundWanting() {
-    Map<Long, Long> found = Map.copyOf(foundWanting);
-    found.forEach(foundWanting::remove);
-    return found;
-  }
-
-  Set<Long> ledgers() throws IOException {
-    Set<Long> ledgers = new HashSet<>(witnessed.keySet());
+  @Override
+  public Set<Long> ledgers() throws IOException {
+    Set<Long> ledgers = new HashSet<>();
     storage.getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(ledgers::add);
     return ledgers;
   }
@@ -250,25 +174,37 @@ final class GuardedBookie extends BookieImpl {
     return 0;
   }
 
-  void delete(long ledger) throws IOException {
-    deletedUpTo.merge(LedgerIds.logNumberOf(ledger), ledger, Math::max);
-    witnessed.remove(ledger);
+  @Override
+  public void delete(long ledger) throws IOException {
     storage.deleteLedger(ledger);
+    deletedAt = System.nanoTime();
   }
 
-  /**
-   * Deletes files that hold nothing, and rewrites nearly empty ones; if thorough, half-empty too.
-   */
-  void reclaim(boolean thorough) {
-    storage.forceGC(thorough, true);
+  /** Deletes files that hold nothing, rewrites nearly empty ones, and at times half-empty ones. */
+  @Override
+  public void reclaim() {
+    // While trims keep coming, a half-empty file will soon be empty, and is not worth rewriting.
+    // Garbage that piles up all the same shares its files with a log that is kept for longer.
+    long quietMs = Futures.millisSince(deletedAt);
+    if (quietMs < 2 * QUIET_MS) {
+      boolean due = quietMs > QUIET_MS || storage.fileUse().isMostlyGarbage() || !disk.hasRoom();
+      storage.forceGC(due && !disk.isNearlyFull(), true);
+    }
   }
 
-  boolean isMostlyGarbage() {
-    return storage.fileUse().isMostlyGarbage();
+  @Override
+  public void discardSetAside() throws IOException {
+    Disk.delete(disk.setAside());
   }
 
-  private @Nullable Witness witnessOf(long ledger) {
-    return witnessed.computeIfAbsent(ledger, id -> isTrusted(id) ? new Witness() : null);
+  @Override
+  public long storedBytes() {
+    return disk.storedBytes();
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return disk.hasRoom();
   }
 
   /** The bookie says that it is stopping before it closes its storage. */
@@ -279,7 +215,7 @@ final class GuardedBookie extends BookieImpl {
   }
 
   private boolean isAddressee(byte[] to) {
-    return self.isNamedIn(to) && !hearOf(Addressee.runIn(to));
+    return self.isNamedIn(to) && !guard.hearOf(Addressee.runIn(to));
   }
 
   private boolean isIndexed(long ledger, long entryId) throws IOException {
@@ -305,12 +241,14 @@ final class GuardedBookie extends BookieImpl {
     }
   }
 
-  private void store(Witness witness, ByteBuf entry, WriteCallback callback, Object context)
-      throws IOException, BookieException, InterruptedException {
-    int id = Math.toIntExact(LedgerEntry.idOf(entry));
-    // A recovery add is a synced add that leaves fencing to its caller.
-    super.recoveryAddEntry(entry.retain(), callback, context, NO_KEY);
-    witness.taken.set(id);
+  private void store(ByteBuf entry, WriteCallback callback, Object context)
+      throws IOException, InterruptedException {
+    try {
+      // A recovery add is a synced add that leaves fencing to its caller.
+      super.recoveryAddEntry(entry.retain(), callback, context, NO_KEY);
+    } catch (BookieException e) {
+      throw new IOException(e);
+    }
   }
 
   /** Null says that the disk does not have it, which a passing failure must not be taken for. */

@@ -1,8 +1,10 @@
 package dev.magpie.server.storage.bookie;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
-import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.LedgerLogStore;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Fleet.Site;
@@ -13,11 +15,13 @@ import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +29,11 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -40,17 +43,24 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes one bookie's disk agree with the manifests: deletes what no log needs, and sees to a whole,
  * intact copy of every closed segment of which the node is a member. It remembers nothing across a
- * restart, so then it checks every entry again. Runs on its own thread.
+ * restart, so then it checks every entry again.
+ *
+ * <p>Its state belongs to its loop, and it stops when that does. Only the workers touch the disk.
  */
-final class Repair implements AutoCloseable {
+public final class Repair {
+  // Each fetch waits for a read and a sync, so one at a time is far below the rate that is allowed.
+  static final int SEGMENTS_AT_ONCE = 6;
+
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
   private static final long ROUND_MS = 1000;
   private static final long RETRY_MS = 3000;
   private static final long BYTES_PER_SECOND = 64 << 20;
-  // Each fetch waits for a read and a sync, so one at a time is far below that rate.
-  private static final int SEGMENTS_AT_ONCE = 6;
+
+  private static final long BYTES_A_CHECK = 1 << 20;
+  // What reading an entry costs, however small it is.
+  private static final int PAGE_BYTES = 4096;
   private static final long SHORTEST_PAUSE_MS = 20;
-  private static final long QUIET_MS = 20_000;
+
   private static final int READS_A_ROUND_BY_ALL = 1000;
   private static final int MAX_SHARES = 30;
 
@@ -67,132 +77,156 @@ final class Repair implements AutoCloseable {
 
   private record Setback(String message, long at) {}
 
+  /**
+   * What was found by reading some of a ledger's entries from the disk.
+   *
+   * @param end those that were read are intact up to this one
+   * @param lacksNext the entry {@code end} is missing or damaged
+   */
+  private record Checked(long end, long bytes, boolean lacksNext) {}
+
+  private interface DiskCall<T> {
+    T run() throws IOException;
+  }
+
+  private interface DiskTask {
+    void run() throws IOException;
+  }
+
   private final LedgerLogStore store;
   private final OwnFleet fleet;
-  private final GuardedBookie bookie;
-  private final Disk disk;
+  private final BookieGuard guard;
+  private final LocalStore disk;
   private final Duration replaceAfter;
-  private final long startedAt = System.nanoTime();
+  private final Loop loop;
+  private final Executor workers;
+  private final long startedMs;
   private final Scrubber scrubber;
-  private final Thread thread = Threads.daemon("storage-repair", this::run);
-  private final ExecutorService workers =
-      Executors.newFixedThreadPool(
-          SEGMENTS_AT_ONCE, new DefaultThreadFactory("storage-copy", true));
-  private final CompletableFuture<Void> closing = new CompletableFuture<>();
+
   // By ledger: its entries below this id are known to be intact here.
-  private final Map<Long, Long> intactBelow = new ConcurrentHashMap<>();
-  private final Map<Long, Setback> setbacks = new ConcurrentHashMap<>();
+  private final Map<Long, Long> intactBelow = new HashMap<>();
+  private final Map<Long, Setback> setbacks = new HashMap<>();
   private boolean surveyed;
   private long rounds;
-  private final AtomicLong bytesThisRound = new AtomicLong();
-  private volatile long roundBegan;
-  private long deletedAt = System.nanoTime();
+  private long bytesThisRound;
+  private long roundBeganMs;
 
   private volatile int shortSegments = 1;
   private volatile List<String> problems = List.of();
 
-  Repair(
+  /** Begins at once. */
+  public Repair(
       LedgerLogStore store,
       OwnFleet fleet,
-      GuardedBookie bookie,
-      Disk disk,
-      Duration replaceAfter) {
+      BookieGuard guard,
+      LocalStore disk,
+      Duration replaceAfter,
+      Loop loop,
+      Executor workers) {
     this.store = store;
     this.fleet = fleet;
-    this.bookie = bookie;
+    this.guard = guard;
     this.disk = disk;
     this.replaceAfter = replaceAfter;
-    this.scrubber = new Scrubber(bookie::check, 0);
-    thread.start();
+    this.loop = loop;
+    this.workers = workers;
+    this.startedMs = loop.nowMs();
+    this.scrubber = new Scrubber(disk::check, 0);
+    loop.execute(this::round);
   }
 
-  int shortSegments() {
+  public int shortSegments() {
     return shortSegments;
   }
 
   long uncheckedMs() {
-    return scrubber.uncheckedMs(Futures.millisSince(startedAt));
+    return scrubber.uncheckedMs(loop.nowMs() - startedMs);
   }
 
-  List<String> problems() {
+  public List<String> problems() {
     return problems;
   }
 
-  /** Does not interrupt the thread, which would close the file that it is reading. */
-  @Override
-  public void close() {
-    closing.complete(null);
-    try {
-      thread.join();
-      workers.shutdown();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+  private void round() {
+    roundBeganMs = loop.nowMs();
+    loop.after(
+        then(fleet.ids().read(!surveyed), counter -> survey(counter.logs())),
+        done -> awaitNextRound(),
+        failure -> {
+          LOG.debug("Repair is held up", failure);
+          problems = List.of("cannot repair: " + Futures.messageOf(failure));
+          awaitNextRound();
+        });
   }
 
-  private void run() {
-    while (!closing.isDone()) {
-      roundBegan = System.nanoTime();
-      bytesThisRound.set(0);
-      try {
-        round();
-      } catch (IOException | RuntimeException e) {
-        LOG.debug("Repair is held up", e);
-        problems = List.of("cannot repair: " + Futures.messageOf(e));
-      }
-      pause(ROUND_MS - Futures.millisSince(roundBegan));
-    }
+  private void awaitNextRound() {
+    loop.schedule(roundBeganMs + ROUND_MS - loop.nowMs(), this::round);
   }
 
-  private void round() throws IOException {
-    List<String> logs = await(fleet.ids().read(!surveyed)).logs();
-    List<Manifest> manifests = readManifests(logs).stream().map(this::await).toList();
-    surveyed = true;
-    collectGarbage(manifests);
-    WriteOffs.Listing writeOffs = await(fleet.writeOffs().read());
-    if (writeOffs.isGone(fleet.self())) {
-      // Nobody will wait for its copies of the older ledgers, so it must take no more of them.
-      long boundary = await(fleet.ids().boundary());
-      if (bookie.hearOf(fleet.ids().runOf(fleet.self()))) {
-        throw new LogException("a later run must end the write-off");
-      }
-      bookie.trustFrom(boundary);
-      await(fleet.writeOffs().set(fleet.self(), boundary));
-    }
+  private CompletableFuture<Void> survey(List<String> logs) {
+    return then(
+        Futures.valuesOf(readManifests(logs)),
+        manifests -> {
+          surveyed = true;
+          CompletableFuture<WriteOffs.Listing> writeOffs =
+              runOnDisk(() -> collectGarbage(manifests))
+                  .thenCompose(deleted -> fleet.writeOffs().read())
+                  .thenCompose(listing -> endOwnWriteOff(listing).thenApply(ended -> listing));
+          return then(writeOffs, listing -> mend(logs, manifests, listing));
+        });
+  }
 
-    // However long that took, the copying gets a round of its own.
-    roundBegan = System.nanoTime();
+  /** Nobody will wait for its copies of the older ledgers, so it must take no more of them. */
+  private CompletableFuture<Void> endOwnWriteOff(WriteOffs.Listing writeOffs) {
+    if (!writeOffs.isGone(fleet.self())) {
+      return completedFuture(null);
+    }
+    return then(
+        fleet.ids().boundary(),
+        boundary -> {
+          if (guard.hearOf(fleet.ids().runOf(fleet.self()))) {
+            return LogException.failed("a later run must end the write-off");
+          }
+          guard.trustFrom(boundary);
+          return fleet.writeOffs().set(fleet.self(), boundary);
+        });
+  }
+
+  private CompletableFuture<Void> mend(
+      List<String> logs, List<Manifest> manifests, WriteOffs.Listing writeOffs) {
+    // However long the survey took, the copying gets a round of its own.
+    roundBeganMs = loop.nowMs();
+    bytesThisRound = 0;
+
     List<Closed> closed = closedSegments(logs, manifests);
     Set<Long> listed = closed.stream().map(Closed::ledger).collect(Collectors.toSet());
     intactBelow.keySet().retainAll(listed);
     setbacks.keySet().retainAll(listed);
     List<Closed> mine = closed.stream().filter(c -> isMine(c.segment())).toList();
     // Damage seldom comes alone, so one bad entry casts doubt on those before it too.
-    bookie
-        .takeFoundWanting()
+    guard
+        .takeMissing()
         .forEach(
             (ledger, entry) -> intactBelow.computeIfPresent(ledger, (id, n) -> entry < n ? 0 : n));
     for (Closed segment : mine) {
       intactBelow.computeIfAbsent(
-          segment.ledger(),
-          id -> bookie.hasTakenAll(id, segment.entries()) ? segment.entries() : 0);
+          segment.ledger(), id -> guard.hasTakenAll(id, segment.entries()) ? segment.entries() : 0);
     }
     // Said before the copying as well: an operator who sees 0 may touch the next disk.
-    shortSegments =
-        Math.max(shortSegments, (int) mine.stream().filter(segment -> !isWhole(segment)).count());
-    complete(mine);
-    List<Closed> orphans = adopt(closed, writeOffs);
-    scrub(mine);
+    shortSegments = Math.max(shortSegments, notWhole(mine).size());
 
-    long missing =
-        mine.stream().filter(segment -> !isWhole(segment)).count()
-            + orphans.size()
-            + manifests.stream().map(Manifest::open).filter(this::isOpenAndDoubtful).count();
-    shortSegments = (int) missing;
+    return then(
+        then(complete(mine), completed -> adopt(closed, writeOffs)),
+        orphans ->
+            then(scrub(mine), scrubbed -> report(manifests, notWhole(mine).size() + orphans)));
+  }
+
+  private CompletableFuture<Void> report(List<Manifest> manifests, int closedAndShort) {
+    shortSegments =
+        closedAndShort
+            + (int) manifests.stream().map(Manifest::open).filter(this::isOpenAndDoubtful).count();
     problems = setbacks.values().stream().map(Setback::message).sorted().limit(3).toList();
-    if (missing == 0) {
-      Disk.delete(disk.setAside());
-    }
+    return shortSegments > 0 ? completedFuture(null) : runOnDisk(disk::discardSetAside);
   }
 
   /**
@@ -216,27 +250,26 @@ final class Repair implements AutoCloseable {
           due
               ? (surveyed ? all.read(log) : all.readLatest(log))
                   .thenApply(Manifests.Versioned::manifest)
-              : CompletableFuture.completedFuture(known));
+              : completedFuture(known));
     }
     return reads;
   }
 
+  /** Runs on a worker. */
   private void collectGarbage(List<Manifest> manifests) throws IOException {
     List<LongPredicate> garbage = manifests.stream().map(Manifest::garbage).toList();
-    for (long ledger : bookie.ledgers()) {
-      int log = LedgerIds.logNumberOf(ledger);
-      if (log < garbage.size() && garbage.get(log).test(ledger)) {
-        bookie.delete(ledger);
-        deletedAt = System.nanoTime();
-      }
+    Set<Long> ledgers = new TreeSet<>(disk.ledgers());
+    ledgers.addAll(guard.ledgers());
+    ledgers.removeIf(
+        ledger -> {
+          int log = LedgerIds.logNumberOf(ledger);
+          return log >= garbage.size() || !garbage.get(log).test(ledger);
+        });
+    for (long ledger : ledgers) {
+      guard.forget(ledger);
+      disk.delete(ledger);
     }
-    // While trims keep coming, a half-empty file will soon be empty, and is not worth rewriting.
-    // Garbage that piles up all the same shares its files with a log that is kept for longer.
-    long quietMs = Futures.millisSince(deletedAt);
-    if (quietMs < 2 * QUIET_MS) {
-      boolean due = quietMs > QUIET_MS || bookie.isMostlyGarbage() || !disk.hasRoom();
-      bookie.reclaim(due && !disk.isNearlyFull());
-    }
+    disk.reclaim();
   }
 
   /** Newest first, since those are the likeliest to be missing and the first to be read. */
@@ -258,7 +291,7 @@ final class Repair implements AutoCloseable {
   }
 
   private boolean isOpenAndDoubtful(@Nullable Segment open) {
-    return open != null && isMine(open) && !bookie.isTrusted(open.ledger());
+    return open != null && isMine(open) && !guard.isTrusted(open.ledger());
   }
 
   private long failedAt(Closed segment) {
@@ -270,62 +303,106 @@ final class Repair implements AutoCloseable {
     return intactBelow.getOrDefault(segment.ledger(), 0L) >= segment.entries();
   }
 
-  /** Checks and fetches until the copies are whole, or the round's time is up. */
-  private void complete(List<Closed> segments) {
-    // Those that failed go last and in turns, so that their timeouts starve no other.
-    Futures.all(
-            segments.stream()
-                .filter(segment -> !isWhole(segment))
-                .sorted(Comparator.comparing(this::failedAt))
-                .map(segment -> CompletableFuture.runAsync(() -> complete(segment), workers))
-                .toList())
-        .join();
+  private List<Closed> notWhole(Collection<Closed> segments) {
+    return segments.stream().filter(segment -> !isWhole(segment)).toList();
   }
 
-  private void complete(Closed segment) {
-    long ledger = segment.ledger();
-    Setback setback = setbacks.get(ledger);
-    if (setback != null && Futures.millisSince(setback.at()) < RETRY_MS) {
+  /** Checks and fetches until the copies are whole, or the round's time is up. */
+  private CompletableFuture<Void> complete(Collection<Closed> segments) {
+    // Those that failed go last and in turns, so that their timeouts starve no other.
+    Iterator<Closed> queue =
+        notWhole(segments).stream()
+            .filter(segment -> failedAt(segment) <= loop.nowMs() - RETRY_MS)
+            .sorted(Comparator.comparing(this::failedAt))
+            .iterator();
+    List<CompletableFuture<Void>> lanes = new ArrayList<>();
+    while (lanes.size() < SEGMENTS_AT_ONCE && queue.hasNext()) {
+      CompletableFuture<Void> lane = new CompletableFuture<>();
+      lanes.add(lane);
+      completeNext(queue, lane);
+    }
+    return Futures.all(lanes);
+  }
+
+  private void completeNext(Iterator<Closed> queue, CompletableFuture<Void> done) {
+    if (queue.hasNext() && hasTime()) {
+      complete(queue.next(), () -> completeNext(queue, done));
+    } else {
+      done.complete(null);
+    }
+  }
+
+  private void complete(Closed segment, Runnable next) {
+    if (isWhole(segment) || !hasTime()) {
+      next.run();
       return;
     }
-    try {
-      while (!isWhole(segment) && hasTime()) {
-        long entry = intactBelow.getOrDefault(ledger, 0L);
-        int size = bookie.check(ledger, entry);
-        intactBelow.put(ledger, entry + (size < 0 ? fetch(segment, entry) : 1));
-        setbacks.remove(ledger);
-        spend(Math.max(0, size));
-      }
-    } catch (IOException | CompletionException | LogException e) {
-      String message = "cannot repair log " + segment.log() + ": " + Futures.messageOf(e);
-      setbacks.put(ledger, new Setback(message, System.nanoTime()));
-    }
+    long from = intactBelow.getOrDefault(segment.ledger(), 0L);
+    loop.after(
+        then(
+            check(segment, from),
+            checked -> {
+              intactBelow.put(segment.ledger(), checked.end());
+              bytesThisRound += checked.bytes();
+              return checked.lacksNext() ? fetch(segment, checked.end()) : completedFuture(null);
+            }),
+        advanced -> {
+          setbacks.remove(segment.ledger());
+          loop.schedule(pauseMs(), () -> complete(segment, next));
+        },
+        failure -> {
+          String message = "cannot repair log " + segment.log() + ": " + Futures.messageOf(failure);
+          setbacks.put(segment.ledger(), new Setback(message, loop.nowMs()));
+          next.run();
+        });
   }
 
-  /** Copies some entries from another member, and says how many. */
-  private int fetch(Closed segment, long from) {
+  /** Reads some entries from this one on, and stops at one that is not intact. */
+  private CompletableFuture<Checked> check(Closed segment, long from) {
+    return onDisk(
+        () -> {
+          long entry = from;
+          long bytes = 0;
+          for (long cost = 0; entry < segment.entries() && cost < BYTES_A_CHECK; entry++) {
+            int size = disk.check(segment.ledger(), entry);
+            if (size < 0) {
+              return new Checked(entry, bytes, true);
+            }
+            bytes += size;
+            cost += Math.max(size, PAGE_BYTES);
+          }
+          return new Checked(entry, bytes, false);
+        });
+  }
+
+  /** Copies some entries from another member. */
+  private CompletableFuture<Void> fetch(Closed segment, long from) {
     if (!disk.hasRoom()) {
-      throw new LogException("the disk has no room");
+      return LogException.failed("the disk has no room");
     }
-    List<LedgerEntry> entries =
-        await(
-            store
-                .reader()
-                .readFromOthers(fleet.self(), segment.segment(), from, segment.entries()));
-    List<CompletableFuture<Bookies.Added>> copies =
-        entries.stream().map(entry -> fleet.bookies().restore(fleet.self(), entry)).toList();
-    if (!copies.stream().allMatch(copy -> await(copy) == Bookies.Added.SYNCED)) {
-      throw new LogException("the disk does not take the copy");
-    }
-    spend(entries.stream().mapToLong(LedgerEntry::size).sum());
-    return entries.size();
+    return then(
+        store.reader().readFromOthers(fleet.self(), segment.segment(), from, segment.entries()),
+        entries ->
+            then(
+                Futures.valuesOf(
+                    entries.stream()
+                        .map(entry -> fleet.bookies().restore(fleet.self(), entry))
+                        .toList()),
+                answers -> {
+                  if (!answers.stream().allMatch(Bookies.Added.SYNCED::equals)) {
+                    return LogException.failed("the disk does not take the copy");
+                  }
+                  intactBelow.put(segment.ledger(), from + entries.size());
+                  bytesThisRound += entries.stream().mapToLong(LedgerEntry::size).sum();
+                  return completedFuture(null);
+                }));
   }
 
   /**
-   * Takes the place of members that are gone or draining: copy first, manifest second. Gives those
-   * left.
+   * Takes the place of members that are gone or draining: copy first, manifest second. Says how
+   * many such segments are left.
    */
-  private List<Closed> adopt(List<Closed> closed, WriteOffs.Listing writeOffs) {
+  private CompletableFuture<Integer> adopt(List<Closed> closed, WriteOffs.Listing writeOffs) {
     Map<Closed, List<String>> newMembers = new LinkedHashMap<>();
     for (Closed orphan : closed) {
       if (isMine(orphan.segment())) {
@@ -350,13 +427,23 @@ final class Repair implements AutoCloseable {
         setbacks.remove(orphan.ledger());
       }
     }
-    complete(List.copyOf(newMembers.keySet()));
-    List<Closed> left = newMembers.keySet().stream().filter(orphan -> !isWhole(orphan)).toList();
-    left.forEach(newMembers::remove);
-    for (String log : newMembers.keySet().stream().map(Closed::log).distinct().toList()) {
-      await(store.manifests().update(log, manifest -> enter(manifest, log, newMembers)));
-    }
-    return left;
+    return then(
+        complete(newMembers.keySet()),
+        completed -> {
+          List<Closed> left = notWhole(newMembers.keySet());
+          left.forEach(newMembers::remove);
+          List<CompletableFuture<Manifest>> entered =
+              newMembers.keySet().stream()
+                  .map(Closed::log)
+                  .distinct()
+                  .map(
+                      log ->
+                          store
+                              .manifests()
+                              .update(log, manifest -> enter(manifest, log, newMembers)))
+                  .toList();
+          return Futures.all(entered).thenApply(all -> left.size());
+        });
   }
 
   private Manifest enter(Manifest manifest, String log, Map<Closed, List<String>> newMembers) {
@@ -373,45 +460,56 @@ final class Repair implements AutoCloseable {
     return store.health().of(node).isAwayFor(writeOffs.isGone(node) ? Duration.ZERO : replaceAfter);
   }
 
-  private void scrub(List<Closed> mine) throws IOException {
+  private CompletableFuture<Void> scrub(List<Closed> mine) {
     NavigableMap<Long, Long> whole = new TreeMap<>();
     mine.stream().filter(this::isWhole).forEach(copy -> whole.put(copy.ledger(), copy.entries()));
-    scrubber
-        .step(whole, disk.storedBytes(), Futures.millisSince(startedAt))
-        .ifPresent(
-            ledger -> {
-              LOG.warn("Found damage in this node's copy of ledger {}; fetching it again", ledger);
-              intactBelow.put(ledger, 0L);
-            });
+    return onDisk(() -> scrubber.step(whole, disk.storedBytes(), loop.nowMs() - startedMs))
+        .thenAcceptAsync(
+            damaged ->
+                damaged.ifPresent(
+                    ledger -> {
+                      LOG.warn(
+                          "Found damage in this node's copy of ledger {}; fetching it again",
+                          ledger);
+                      intactBelow.put(ledger, 0L);
+                    }),
+            loop);
   }
 
   private boolean hasTime() {
-    return !closing.isDone() && Futures.millisSince(roundBegan) < ROUND_MS;
+    return loop.nowMs() - roundBeganMs < ROUND_MS;
   }
 
-  private void spend(long bytes) {
-    long dueMs = bytesThisRound.addAndGet(bytes) * 1000 / BYTES_PER_SECOND;
-    long aheadMs = dueMs - Futures.millisSince(roundBegan);
-    if (aheadMs >= SHORTEST_PAUSE_MS) {
-      pause(aheadMs);
-    }
+  /** How long to wait, so as to keep to the rate. */
+  private long pauseMs() {
+    long aheadMs = roundBeganMs + bytesThisRound * 1000 / BYTES_PER_SECOND - loop.nowMs();
+    return aheadMs < SHORTEST_PAUSE_MS ? 0 : aheadMs;
   }
 
-  private void pause(long millis) {
-    if (millis > 0) {
-      await(Futures.after(millis), closing);
-    }
+  /** Takes the next step on the loop. */
+  private <T, U> CompletableFuture<U> then(
+      CompletableFuture<T> future, Function<T, CompletableFuture<U>> step) {
+    return future.thenComposeAsync(step, loop);
   }
 
-  private <T> T await(CompletableFuture<T> future) {
-    await(future, closing);
-    if (!future.isDone()) {
-      throw new LogException("the node is stopping");
-    }
-    return future.join();
+  private CompletableFuture<Void> runOnDisk(DiskTask task) {
+    return onDisk(
+            () -> {
+              task.run();
+              return task;
+            })
+        .thenAccept(done -> {});
   }
 
-  private static void await(CompletableFuture<?> one, CompletableFuture<?> other) {
-    CompletableFuture.anyOf(one, other).join();
+  private <T> CompletableFuture<T> onDisk(DiskCall<T> call) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return call.run();
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        workers);
   }
 }

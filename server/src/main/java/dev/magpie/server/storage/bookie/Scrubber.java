@@ -11,7 +11,8 @@ import java.util.OptionalLong;
  *
  * <p>A pass goes from the newest ledger to the oldest, at the pace that would cover all that was
  * stored at its start within {@link #PASS}. A copy that just misses one pass is read by the next,
- * so none goes unchecked for more than two. Confined to one thread, except {@link #uncheckedMs}.
+ * so none goes unchecked for more than two. Steps must not overlap; any thread may ask for {@link
+ * #uncheckedMs}.
  */
 final class Scrubber {
   static final Duration PASS = Duration.ofHours(1);

@@ -3,10 +3,12 @@ package dev.magpie.server.storage.bookie;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.LedgerLogStore;
 import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.OwnFleet;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,15 +135,29 @@ public final class StorageNode implements AutoCloseable {
     }
     try (BookieRun run = open()) {
       // An earlier run, dead or alive, is sent no ledger above this boundary.
-      run.bookie().begin(fleet.ids().beginRun(fleet.self(), run.bookie().newestLedger()).join());
+      run.bookie()
+          .guard()
+          .begin(fleet.ids().beginRun(fleet.self(), run.bookie().newestLedger()).join());
       run.listen();
       problem = "is stopping";
-      try (Repair running = new Repair(store, fleet, run.bookie(), disk, settings.replaceAfter())) {
-        repair = running;
-        watch(run);
-      } finally {
-        repair = null;
-      }
+      repairWhileRunning(run);
+    }
+  }
+
+  private void repairWhileRunning(BookieRun run) throws IOException, InterruptedException {
+    GuardedBookie bookie = run.bookie();
+    ExecutorService workers =
+        Executors.newFixedThreadPool(
+            Repair.SEGMENTS_AT_ONCE, new DefaultThreadFactory("storage-copy", true));
+    try (ThreadLoop loop = new ThreadLoop("storage-repair", ThreadLoop.HALT)) {
+      repair =
+          new Repair(store, fleet, bookie.guard(), bookie, settings.replaceAfter(), loop, workers);
+      watch(run);
+    } finally {
+      repair = null;
+      // They are not interrupted, which would close the files that they are reading.
+      workers.shutdown();
+      workers.awaitTermination(Long.MAX_VALUE, MILLISECONDS);
     }
   }
 

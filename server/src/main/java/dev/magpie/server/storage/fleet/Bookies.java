@@ -1,54 +1,20 @@
 package dev.magpie.server.storage.fleet;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import dev.magpie.server.log.LogStore;
-import dev.magpie.server.runtime.Futures;
-import dev.magpie.server.runtime.Threads;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import dev.magpie.server.storage.fleet.Fleet.Report;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import org.apache.bookkeeper.client.BKException;
-import org.apache.bookkeeper.client.api.WriteFlag;
-import org.apache.bookkeeper.common.util.OrderedExecutor;
-import org.apache.bookkeeper.conf.ClientConfiguration;
-import org.apache.bookkeeper.net.BookieId;
-import org.apache.bookkeeper.proto.BookieAddressResolver;
-import org.apache.bookkeeper.proto.BookieClient;
-import org.apache.bookkeeper.proto.BookieClientImpl;
 import org.apache.bookkeeper.proto.BookieProtocol;
-import org.apache.bookkeeper.proto.PerChannelBookieClientPool;
-import org.apache.bookkeeper.stats.NullStatsLogger;
-import org.apache.bookkeeper.util.ByteBufList;
-import org.apache.bookkeeper.util.EventLoopUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Requests to single bookies, through BookKeeper's client. Thread-safe. No future fails, and each
- * completes within a few seconds.
+ * Requests to single bookies. Thread-safe. Each future completes within a few seconds, and only a
+ * probe's can fail.
  */
-public final class Bookies implements AutoCloseable {
-  public static final int MAX_FRAME_BYTES = LogStore.MAX_ENTRY_BYTES + (1 << 20);
-  public static final long LAST_ENTRY = BookieProtocol.LAST_ADD_CONFIRMED;
-  private static final int READ_BYTES = 2 << 20;
-  private static final int TIMEOUT_SECONDS = 4;
-  private static final long RESTORE_RETRY_FOR_MS = 400;
-  private static final long RESTORE_PAUSE_MS = 50;
+public interface Bookies extends AutoCloseable {
+  long LAST_ENTRY = BookieProtocol.LAST_ADD_CONFIRMED;
 
   /** What became of an append. */
-  public enum Added {
+  enum Added {
     SYNCED,
     /** The ledger is being taken over. */
     FENCED,
@@ -59,7 +25,7 @@ public final class Bookies implements AutoCloseable {
   }
 
   /** What a fenced bookie knows of an entry. */
-  public enum Knows {
+  enum Knows {
     HAS_IT,
     NEVER_HAD_IT,
     /** It does not have it, and will not take it, but may have had it once. */
@@ -69,261 +35,25 @@ public final class Bookies implements AutoCloseable {
     NO_ANSWER
   }
 
-  public record Answer(Knows knows, @Nullable LedgerEntry entry) {}
+  record Answer(Knows knows, @Nullable LedgerEntry entry) {}
 
-  private record Target(BookieId id, byte[] key) {}
+  CompletableFuture<Added> append(String node, LedgerEntry entry);
 
-  private final Function<String, byte[]> keyOf;
-  private final UnaryOperator<String> bookieOf;
-  private final Map<String, BookieId> ids = new ConcurrentHashMap<>();
-  private final EventLoopGroup sockets;
-  private final OrderedExecutor callbacks;
-  private final ScheduledExecutorService timeouts;
-  private final BookieClientImpl client;
-  // Answers to adds are matched by entry alone. On a shared connection, a fenced writer could be
-  // given the answer to the restoring of the same entry.
-  private final BookieClientImpl restorer;
+  /** Stores an entry that was read from another copy, in spite of fences. */
+  CompletableFuture<Added> restore(String node, LedgerEntry entry);
 
-  /** The client keeps one connection for each name that {@code bookieOf} gives a node. */
-  Bookies(
-      BookieAddressResolver resolver,
-      UnaryOperator<String> bookieOf,
-      Function<String, byte[]> keyOf) {
-    this.bookieOf = bookieOf;
-    this.keyOf = keyOf;
-    ClientConfiguration conf = configuration();
-    // The client leaks a batch that comes after its own timeout, so we time reads ourselves.
-    conf.setReadEntryTimeout(600);
-    sockets = EventLoopUtil.getClientEventLoopGroup(conf, new DefaultThreadFactory("log-io", true));
-    callbacks =
-        OrderedExecutor.newBuilder()
-            .name("log-answers")
-            .threadFactory(new DefaultThreadFactory("log-answers", true))
-            .numThreads(socketThreads())
-            .build();
-    timeouts = Threads.scheduler("log-timeouts");
-    client = connect(conf, resolver);
-    restorer = connect(conf, resolver);
-  }
-
-  /** Few, since entries come in bursts, and a thread that takes a whole burst wakes only once. */
-  public static int socketThreads() {
-    return Math.min(4, (Runtime.getRuntime().availableProcessors() + 3) / 4);
-  }
-
-  static ClientConfiguration configuration() {
-    ClientConfiguration conf = new ClientConfiguration();
-    conf.setUseV2WireProtocol(true);
-    conf.setNettyMaxFrameSizeBytes(MAX_FRAME_BYTES);
-    conf.setNumIOThreads(socketThreads());
-    conf.setAddEntryTimeout(TIMEOUT_SECONDS);
-    conf.setReadEntryTimeout(TIMEOUT_SECONDS);
-    conf.setTimeoutMonitorIntervalSec(1);
-    conf.setClientConnectTimeoutMillis(1000);
-    // After a partition, a new connection works sooner than the old one's next retransmission.
-    conf.setTcpUserTimeoutMillis(TIMEOUT_SECONDS * 1000);
-    // Appends fail at once above this mark, which bounds what a paused bookie costs in memory.
-    conf.setClientWriteBufferLowWaterMark(24 << 20);
-    conf.setClientWriteBufferHighWaterMark(32 << 20);
-    return conf;
-  }
-
-  public CompletableFuture<Added> append(String node, LedgerEntry entry) {
-    return add(client, node, entry, BookieProtocol.FLAG_NONE);
-  }
-
-  /**
-   * Stores an entry that was read from another copy, in spite of fences. This connection is seldom
-   * used, so it may lead to a machine that has lost power since; a quick failure is tried again.
-   */
-  public CompletableFuture<Added> restore(String node, LedgerEntry entry) {
-    return restore(node, entry, System.nanoTime());
-  }
-
-  private CompletableFuture<Added> restore(String node, LedgerEntry entry, long began) {
-    return add(restorer, node, entry, BookieProtocol.FLAG_RECOVERY_ADD)
-        .thenCompose(
-            added ->
-                added == Added.FAILED && Futures.millisSince(began) < RESTORE_RETRY_FOR_MS
-                    ? Futures.after(RESTORE_PAUSE_MS)
-                        .thenCompose(unused -> restore(node, entry, began))
-                    : CompletableFuture.completedFuture(added));
-  }
-
-  /**
-   * Every single-entry read that we send fences. The protocol matches answers by entry alone, so
-   * the late answer to a read that did not could be taken for the answer to one that did.
-   */
-  public CompletableFuture<Answer> fenceAndRead(String node, long ledger, long entryId) {
-    Target target = targetOf(node);
-    CompletableFuture<Answer> answer = new CompletableFuture<>();
-    client.readEntry(
-        target.id(),
-        ledger,
-        entryId,
-        (code, l, e, bytes, context) -> answer.complete(answerOf(code, ledger, entryId, bytes)),
-        null,
-        BookieProtocol.FLAG_DO_FENCING,
-        target.key());
-    return answer.completeOnTimeout(new Answer(Knows.NO_ANSWER, null), TIMEOUT_SECONDS, SECONDS);
-  }
-
-  /**
-   * Reads an entry that the bookie makes up at once, and hangs up if the time runs out. After heavy
-   * loss the bookie's end of a connection can put off sending for minutes. It still acknowledges
-   * what we send, so the socket's own timeout never ends it.
-   */
-  CompletableFuture<Answer> probe(String node, long ledger) {
-    long began = System.nanoTime();
-    return fenceAndRead(node, ledger, 0)
-        .whenComplete(
-            (answer, never) -> {
-              if (answer.entry() == null
-                  && Futures.millisSince(began) >= SECONDS.toMillis(TIMEOUT_SECONDS)) {
-                hangUp(node);
-              }
-            });
-  }
+  /** Once the bookie has answered, it takes no more appends to the ledger. */
+  CompletableFuture<Answer> fenceAndRead(String node, long ledger, long entryId);
 
   /** As many intact entries of {@code [from, to)} as the bookie gives in a row, maybe none. */
-  public CompletableFuture<List<LedgerEntry>> read(String node, long ledger, long from, long to) {
-    CompletableFuture<List<LedgerEntry>> entries = new CompletableFuture<>();
-    client.batchReadEntries(
-        targetOf(node).id(),
-        ledger,
-        from,
-        (int) Math.min(to - from, 10_000),
-        READ_BYTES,
-        (code, l, e, list, context) -> {
-          entries.complete(code == BKException.Code.OK ? parse(list, ledger, from) : List.of());
-          // A batch comes with one more reference than the client releases.
-          if (list != null && list.refCnt() > 1) {
-            list.release();
-          }
-        },
-        null,
-        BookieProtocol.FLAG_NONE);
-    return entries.completeOnTimeout(List.of(), TIMEOUT_SECONDS, SECONDS);
-  }
+  CompletableFuture<List<LedgerEntry>> read(String node, long ledger, long from, long to);
 
-  CompletableFuture<Long> freeBytes(String node) {
-    long freeDiskSpace = 2; // The protocol's flag for it.
-    CompletableFuture<Long> free = new CompletableFuture<>();
-    client.getBookieInfo(
-        targetOf(node).id(),
-        freeDiskSpace,
-        (code, info, context) ->
-            free.complete(code == BKException.Code.OK ? info.getFreeDiskSpace() : -1),
-        null);
-    return free.completeOnTimeout(-1L, TIMEOUT_SECONDS, SECONDS);
-  }
+  /** Only the cluster's own bookies answer this. */
+  CompletableFuture<Report> probe(String node);
 
   /** Whatever is under way fails, and the next request connects again. */
-  void hangUp(String node) {
-    for (BookieClientImpl each : List.of(client, restorer)) {
-      PerChannelBookieClientPool connection = each.lookupClient(targetOf(node).id());
-      if (connection != null) {
-        connection.disconnect(false);
-      }
-    }
-  }
+  void hangUp(String node);
 
   @Override
-  public void close() {
-    client.close();
-    restorer.close();
-    timeouts.shutdownNow();
-    sockets
-        .shutdownGracefully(100, 1000, MILLISECONDS)
-        .addListener(stopped -> callbacks.shutdown());
-  }
-
-  private BookieClientImpl connect(ClientConfiguration conf, BookieAddressResolver resolver) {
-    try {
-      return new BookieClientImpl(
-          conf,
-          sockets,
-          PooledByteBufAllocator.DEFAULT,
-          callbacks,
-          timeouts,
-          NullStatsLogger.INSTANCE,
-          resolver);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private CompletableFuture<Added> add(
-      BookieClient through, String node, LedgerEntry entry, short flags) {
-    Target target = targetOf(node);
-    int length = Integer.BYTES + target.key().length + entry.size();
-    ByteBuf frame = PooledByteBufAllocator.DEFAULT.directBuffer(Integer.BYTES + length);
-    CompletableFuture<Added> added = new CompletableFuture<>();
-    try {
-      frame.writeInt(length);
-      frame.writeInt(
-          BookieProtocol.PacketHeader.toInt(
-              BookieProtocol.CURRENT_PROTOCOL_VERSION, BookieProtocol.ADDENTRY, flags));
-      entry.writeTo(frame.writeBytes(target.key()));
-      through.addEntry(
-          target.id(),
-          entry.ledger(),
-          target.key(),
-          entry.id(),
-          frame,
-          (code, l, e, bookie, context) -> added.complete(addedOf(code)),
-          null,
-          flags,
-          true,
-          WriteFlag.NONE);
-    } finally {
-      frame.release();
-    }
-    return added;
-  }
-
-  private Target targetOf(String node) {
-    return new Target(
-        ids.computeIfAbsent(bookieOf.apply(node), BookieId::parse), keyOf.apply(node));
-  }
-
-  private static Added addedOf(int code) {
-    return switch (code) {
-      case BKException.Code.OK -> Added.SYNCED;
-      case BKException.Code.LedgerFencedException -> Added.FENCED;
-      case BKException.Code.UnauthorizedAccessException -> Added.REFUSED;
-      default -> Added.FAILED;
-    };
-  }
-
-  private static Answer answerOf(int code, long ledger, long entryId, ByteBuf bytes) {
-    LedgerEntry entry = code == BKException.Code.OK ? LedgerEntry.parse(bytes) : null;
-    if (entry != null
-        && entry.ledger() == ledger
-        && (entry.id() == entryId || entryId == LAST_ENTRY)) {
-      return new Answer(Knows.HAS_IT, entry);
-    }
-    // A bookie checks what it reads from its disk, so other damage happened on the way.
-    return new Answer(
-        switch (code) {
-          case BKException.Code.NoSuchEntryException -> Knows.NEVER_HAD_IT;
-          case BKException.Code.NoSuchLedgerExistsException -> Knows.MAY_HAVE_LOST_IT;
-          // The protocol has no code for damage, and a bookie of ours refuses no read otherwise.
-          case BKException.Code.UnauthorizedAccessException -> Knows.DAMAGED;
-          default -> Knows.NO_ANSWER;
-        },
-        null);
-  }
-
-  private static List<LedgerEntry> parse(ByteBufList list, long ledger, long from) {
-    List<LedgerEntry> entries = new ArrayList<>(list.size());
-    for (int i = 0; i < list.size(); i++) {
-      LedgerEntry entry = LedgerEntry.parse(list.getBuffer(i));
-      if (entry == null || entry.ledger() != ledger || entry.id() != from + i) {
-        break;
-      }
-      entries.add(entry);
-    }
-    return entries;
-  }
+  void close();
 }

@@ -49,7 +49,7 @@ public final class ExternalFleet implements Fleet {
   private final String clusterId;
   private final BookKeeper bookKeeper;
   private final LedgerIdGenerator ids;
-  private final Bookies bookies;
+  private final BookieConnections bookies;
   private final Set<String> known = ConcurrentHashMap.newKeySet();
   private volatile Set<String> writable = Set.of();
   // BookKeeper's calls may block, and none of ours may.
@@ -63,7 +63,7 @@ public final class ExternalFleet implements Fleet {
 
   public ExternalFleet(String metadataUri, String clusterId) throws IOException {
     this.clusterId = clusterId;
-    ClientConfiguration conf = Bookies.configuration();
+    ClientConfiguration conf = BookieConnections.configuration();
     conf.setMetadataServiceUri(metadataUri);
     conf.setNumWorkerThreads(1);
     conf.setDelayEnsembleChange(true);
@@ -72,7 +72,8 @@ public final class ExternalFleet implements Fleet {
       byte[] key = DigestManager.generateMasterKey(PASSWORD);
       bookKeeper = new BookKeeper(conf);
       ids = bookKeeper.getLedgerManagerFactory().newLedgerIdGenerator();
-      bookies = new Bookies(bookKeeper.getBookieAddressResolver(), node -> node, node -> key);
+      bookies =
+          new BookieConnections(bookKeeper.getBookieAddressResolver(), node -> node, node -> key);
     } catch (BKException | NoSuchAlgorithmException e) {
       throw new IOException("cannot use the BookKeeper at " + metadataUri, e);
     } catch (InterruptedException e) {

@@ -1,10 +1,7 @@
 package dev.magpie.server.storage.fleet;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.magpie.server.cluster.Crowd;
-import dev.magpie.server.runtime.Futures;
-import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Fleet.Report;
 import dev.magpie.server.storage.fleet.Fleet.Site;
 import dev.magpie.server.storage.manifest.Segment;
@@ -17,12 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * <p>In a crowd, a node is connected only to the bookies that it uses. It takes another to be well
  * if its node has a session, unless the last probe said otherwise.
  */
-public final class Health implements AutoCloseable {
+public final class Health {
   private static final Logger LOG = LoggerFactory.getLogger(Health.class);
   private static final long PROBE_MS = 100;
   // In a large cluster, or a writer would send as many probes as entries.
@@ -50,20 +46,20 @@ public final class Health implements AutoCloseable {
   private static final long SLOW_FOR_MS = 10_000;
 
   /** One bookie's state. */
-  public static final class State {
+  public final class State {
     private volatile @Nullable Report report;
     private volatile boolean probing;
     private volatile boolean leaving;
     private volatile boolean draining;
     private volatile boolean everHeard;
 
-    private volatile long heardAt = System.nanoTime();
+    private volatile long heardAt = loop.nowMs();
     private volatile boolean doubted;
     private boolean connected;
-    private final long metAt = System.nanoTime();
-    private volatile long usedAt = metAt - MILLISECONDS.toNanos(IN_USE_MS);
+    private final long metAt = loop.nowMs();
+    private volatile long usedAt = metAt - IN_USE_MS;
     private volatile long probedAt = metAt;
-    private volatile long slowUntil = System.nanoTime();
+    private volatile long slowUntil = loop.nowMs();
 
     public boolean isUp() {
       return report != null && !isSilentFor(DOWN_MS);
@@ -80,7 +76,7 @@ public final class Health implements AutoCloseable {
     }
 
     public boolean isFit() {
-      return isUp() && !isFull() && !leaving && !draining && System.nanoTime() - slowUntil >= 0;
+      return isUp() && !isFull() && !leaving && !draining && loop.nowMs() >= slowUntil;
     }
 
     public boolean isDraining() {
@@ -88,15 +84,15 @@ public final class Health implements AutoCloseable {
     }
 
     public boolean isAwayFor(Duration time) {
-      return report == null && Futures.millisSince(heardAt) > time.toMillis();
+      return report == null && millisSince(heardAt) > time.toMillis();
     }
 
     public void markSlow() {
-      slowUntil = System.nanoTime() + MILLISECONDS.toNanos(SLOW_FOR_MS);
+      slowUntil = loop.nowMs() + SLOW_FOR_MS;
     }
 
     private boolean isSilentFor(long millis) {
-      return probing && Futures.millisSince(probedAt) > millis;
+      return probing && millisSince(probedAt) > millis;
     }
 
     /** Lower is better. */
@@ -110,17 +106,20 @@ public final class Health implements AutoCloseable {
 
   private final Fleet fleet;
   private final Map<String, State> nodes = new ConcurrentHashMap<>();
-  // Its own thread, because a probe is what connects, and so may have to look up a name.
-  private final ScheduledExecutorService prober = Threads.scheduler("log-probes");
+  private final Loop loop;
+  private final Random random;
   private volatile List<Site> sites = List.of();
   private volatile boolean zoned;
   private volatile String local = "";
   private int turn;
   private long rounds;
 
-  public Health(Fleet fleet) {
+  /** The loop should be its own, because a probe connects, and so may have to look up a name. */
+  public Health(Fleet fleet, Loop loop, Random random) {
     this.fleet = fleet;
-    prober.scheduleWithFixedDelay(this::probe, 0, PROBE_MS, MILLISECONDS);
+    this.loop = loop;
+    this.random = random;
+    loop.repeat(PROBE_MS, this::probe);
   }
 
   public List<Site> sites() {
@@ -133,7 +132,7 @@ public final class Health implements AutoCloseable {
 
   /** Has the bookie probed at the full rate for the next few seconds. */
   public void use(String node) {
-    of(node).usedAt = System.nanoTime();
+    of(node).usedAt = loop.nowMs();
   }
 
   /** The order in which to ask them for a read. */
@@ -222,17 +221,16 @@ public final class Health implements AutoCloseable {
         : null;
   }
 
-  @Override
-  public void close() {
-    prober.shutdownNow();
+  private long millisSince(long ms) {
+    return loop.nowMs() - ms;
   }
 
   /** Ties fall at random. Ranks are taken first, since they change while they are compared. */
-  private static <T> List<T> sorted(List<T> items, ToIntFunction<T> rank) {
+  private <T> List<T> sorted(List<T> items, ToIntFunction<T> rank) {
     Map<T, Integer> ranks = new HashMap<>();
     items.forEach(item -> ranks.put(item, rank.applyAsInt(item)));
     List<T> list = new ArrayList<>(items);
-    Collections.shuffle(list, ThreadLocalRandom.current());
+    Collections.shuffle(list, random);
     list.sort(Comparator.comparing(ranks::get));
     return list;
   }
@@ -252,9 +250,9 @@ public final class Health implements AutoCloseable {
         if (site.local()) {
           local = site.node();
         }
-        if (Futures.millisSince(node.usedAt) >= IN_USE_MS) {
+        if (millisSince(node.usedAt) >= IN_USE_MS) {
           idle.add(site.node());
-        } else if (!node.isUp() || Futures.millisSince(node.probedAt) >= pauseMs) {
+        } else if (!node.isUp() || millisSince(node.probedAt) >= pauseMs) {
           probe(site.node(), node);
         }
       }
@@ -268,7 +266,7 @@ public final class Health implements AutoCloseable {
     turn = Math.floorMod(turn + IDLE_PROBES_AT_ONCE, Math.max(1, idle.size()));
     for (int i = 0; i < idle.size(); i++) {
       State node = of(idle.get(i));
-      if (Futures.millisSince(node.metAt) < IN_USE_MS
+      if (millisSince(node.metAt) < IN_USE_MS
           || Math.floorMod(i - turn, idle.size()) < IDLE_PROBES_AT_ONCE) {
         probe(idle.get(i), node);
       }
@@ -296,7 +294,7 @@ public final class Health implements AutoCloseable {
       }
       if (!node.doubted) {
         node.report = PRESUMED;
-        node.heardAt = System.nanoTime();
+        node.heardAt = loop.nowMs();
       }
       if (node.doubted || !local.isEmpty()) {
         worthAProbe.add(name);
@@ -317,21 +315,26 @@ public final class Health implements AutoCloseable {
       return;
     }
     node.connected = true;
-    node.probedAt = System.nanoTime();
+    node.probedAt = loop.nowMs();
     CompletableFuture<Report> answer = fleet.probe(name);
     node.probing = true;
-    answer.whenComplete(
-        (report, failure) -> {
-          if (node.everHeard && (report == null) != (node.report == null) && !prober.isShutdown()) {
-            LOG.info("Storage node {} {}", name, report == null ? "does not answer" : "is back");
-          }
-          if (report != null) {
-            node.heardAt = System.nanoTime();
-            node.everHeard = true;
-          }
-          node.report = report;
-          node.doubted = report == null || !report.hasRoom();
-          node.probing = false;
-        });
+    // Not on the loop, where the answer could wait behind the look-up of another node's name.
+    answer.whenComplete((report, failure) -> probed(name, node, report));
+  }
+
+  private void probed(String name, State node, @Nullable Report report) {
+    if (node.everHeard && (report == null) != (node.report == null)) {
+      // A loop that has ended drops this, so a node that stops does not blame the others.
+      loop.execute(
+          () ->
+              LOG.info("Storage node {} {}", name, report == null ? "does not answer" : "is back"));
+    }
+    if (report != null) {
+      node.heardAt = loop.nowMs();
+      node.everHeard = true;
+    }
+    node.report = report;
+    node.doubted = report == null || !report.hasRoom();
+    node.probing = false;
   }
 }

@@ -3,14 +3,11 @@ package dev.magpie.server.storage.fleet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
-import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Documents;
-import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
-import dev.magpie.server.log.LogException;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Segment;
@@ -20,11 +17,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
-import org.apache.bookkeeper.net.BookieId;
-import org.apache.bookkeeper.net.BookieSocketAddress;
-import org.apache.bookkeeper.proto.BookieAddressResolver;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's storage nodes. They read the manifests themselves, to repair and to delete. */
@@ -36,20 +30,28 @@ public final class OwnFleet implements Fleet {
 
   private final String self;
   private final String clusterId;
-  private final Directory directory;
+  private final Supplier<ClusterView> views;
   private final Bookies bookies;
   private final LedgerIds ids;
   private final WriteOffs writeOffs;
-  private final Map<String, Addressee> addressees = new ConcurrentHashMap<>();
+  private final Loop loop;
   // They are asked for ten times a second, and a crowd is long to go through.
   private volatile @Nullable Sites lastSites;
 
-  public OwnFleet(String self, String clusterId, Directory directory, Documents documents) {
+  public OwnFleet(
+      String self,
+      String clusterId,
+      Supplier<ClusterView> views,
+      Documents documents,
+      LedgerIds ids,
+      Bookies bookies,
+      Loop loop) {
     this.self = self;
     this.clusterId = clusterId;
-    this.directory = directory;
-    this.ids = new LedgerIds(documents);
-    this.bookies = new Bookies(this::resolve, this::bookieOf, this::keyOf);
+    this.views = views;
+    this.ids = ids;
+    this.bookies = bookies;
+    this.loop = loop;
     this.writeOffs = new WriteOffs(documents);
   }
 
@@ -70,7 +72,7 @@ public final class OwnFleet implements Fleet {
   }
 
   public Addressee addresseeOf(String node) {
-    return addressees.computeIfAbsent(node, unused -> new Addressee(clusterId, node));
+    return new Addressee(clusterId, node);
   }
 
   @Override
@@ -80,7 +82,7 @@ public final class OwnFleet implements Fleet {
 
   @Override
   public List<Site> sites() {
-    ClusterView view = directory.view();
+    ClusterView view = views.get();
     Sites known = lastSites;
     if (known == null || !known.view().equals(view)) {
       known = new Sites(view, sitesIn(view));
@@ -107,7 +109,7 @@ public final class OwnFleet implements Fleet {
   /** They may have been chosen long ago, or on a stale view, and be switched off by now. */
   @Override
   public BiPredicate<Manifest, List<String>> admission() {
-    ClusterView view = directory.view();
+    ClusterView view = views.get();
     Map<String, Long> drains = view.guidance().drains();
     return (manifest, newcomers) ->
         view.guidance().drainsBegun() >= manifest.drainsHeeded()
@@ -119,19 +121,13 @@ public final class OwnFleet implements Fleet {
 
   @Override
   public Optional<Set<String>> presentInCrowd() {
-    ClusterView view = directory.view();
+    ClusterView view = views.get();
     return view.members().size() > Crowd.SMALL ? Optional.of(view.present()) : Optional.empty();
   }
 
   @Override
   public CompletableFuture<Report> probe(String node) {
-    return bookies
-        .probe(node, REPORT_LEDGER)
-        .thenCompose(
-            answer ->
-                answer.entry() == null
-                    ? LogException.failed(node + " does not answer")
-                    : completedFuture(Json.read(answer.entry().payload(), Report.class)));
+    return bookies.probe(node);
   }
 
   @Override
@@ -159,7 +155,7 @@ public final class OwnFleet implements Fleet {
 
   private CompletableFuture<Long> findEnd(Segment open) {
     // The write-offs cost a read, and matter only if somebody does not answer.
-    return new Recovery(bookies, open, WriteOffs.Listing.NONE)
+    return new Recovery(bookies, loop, open, WriteOffs.Listing.NONE)
         .run()
         .exceptionallyCompose(
             failure ->
@@ -168,31 +164,7 @@ public final class OwnFleet implements Fleet {
                     .thenCompose(
                         listing ->
                             open.members().stream().anyMatch(m -> listing.covers(m, open.ledger()))
-                                ? new Recovery(bookies, open, listing).run()
+                                ? new Recovery(bookies, loop, open, listing).run()
                                 : failedFuture(failure)));
-  }
-
-  private byte[] keyOf(String node) {
-    return addresseeOf(node).key(ids.runOf(node));
-  }
-
-  /** Changes with the address, or the connection to a silent old process would stay in use. */
-  private String bookieOf(String node) {
-    Member member = directory.view().members().get(node);
-    return node
-        + ":"
-        + (member == null ? "0" : Integer.toHexString(member.storageAddress().hashCode()));
-  }
-
-  private BookieSocketAddress resolve(BookieId id) {
-    String node = id.getId().substring(0, id.getId().indexOf(':'));
-    Member member = directory.view().members().get(node);
-    if (member == null || !member.has(Role.STORAGE)) {
-      throw new BookieAddressResolver.BookieIdNotResolvedException(id, null);
-    }
-    String address = member.storageAddress();
-    int colon = address.lastIndexOf(':');
-    return new BookieSocketAddress(
-        address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
   }
 }

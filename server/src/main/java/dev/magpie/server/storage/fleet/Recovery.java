@@ -1,10 +1,10 @@
 package dev.magpie.server.storage.fleet;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.fleet.Bookies.Answer;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
@@ -28,9 +28,11 @@ import java.util.stream.LongStream;
  */
 final class Recovery {
   private static final int ENTRIES_AT_ONCE = 4;
+  private static final long LAST_ENTRY_MS = 100;
   private static final long PATIENCE_MS = 2000;
 
   private final Bookies bookies;
+  private final Loop loop;
   private final Segment segment;
   private final WriteOffs.Listing writeOffs;
   private final int quorum;
@@ -39,8 +41,9 @@ final class Recovery {
   // By member, the answer to the question for its last entry.
   private final Map<String, CompletableFuture<Answer>> tails = new ConcurrentHashMap<>();
 
-  Recovery(Bookies bookies, Segment segment, WriteOffs.Listing writeOffs) {
+  Recovery(Bookies bookies, Loop loop, Segment segment, WriteOffs.Listing writeOffs) {
     this.bookies = bookies;
+    this.loop = loop;
     this.segment = segment;
     this.writeOffs = writeOffs;
     this.quorum = Segment.quorumOf(segment.members().size());
@@ -63,8 +66,7 @@ final class Recovery {
               }));
     }
     Futures.all(heard).thenRun(() -> started.complete(null));
-    return started
-        .completeOnTimeout(null, 100, MILLISECONDS)
+    return Futures.doneOrAfter(started, loop, LAST_ENTRY_MS)
         .thenCompose(unused -> walkFrom(0))
         .thenCompose(this::endAt);
   }
@@ -137,8 +139,7 @@ final class Recovery {
                     }
                   }));
     }
-    Futures.all(asked)
-        .completeOnTimeout(null, PATIENCE_MS, MILLISECONDS)
+    Futures.doneOrAfter(Futures.all(asked), loop, PATIENCE_MS)
         .thenRun(
             () ->
                 whyWait(entryId, Map.copyOf(lacking))

@@ -7,12 +7,13 @@ import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,13 +47,17 @@ public final class LedgerIds {
       @Nullable String log, @Nullable String starting, long above, CompletableFuture<Long> id) {}
 
   private final Documents documents;
+  private final Loop loop;
+  private final Random random;
   private volatile Counter newest = Counter.FIRST;
   // One write serves all who are waiting: a node takes over many logs at once.
   private List<Request> waiting = new ArrayList<>();
   private boolean writing;
 
-  public LedgerIds(Documents documents) {
+  public LedgerIds(Documents documents, Loop loop, Random random) {
     this.documents = documents;
+    this.loop = loop;
+    this.random = random;
   }
 
   public static int logNumberOf(long ledger) {
@@ -166,7 +171,7 @@ public final class LedgerIds {
                 // Hundreds may be trying at once, and each lost try costs the store a vote.
                 int longestMs =
                     (int) Math.min(MAX_BACK_OFF_MS, Math.pow(BACK_OFF_GROWTH, attempt) + 1);
-                return Futures.after(ThreadLocalRandom.current().nextInt(longestMs))
+                return Futures.after(loop, random.nextInt(longestMs))
                     .thenCompose(unused -> serve(requests, attempt + 1));
               }
               learn(advanced);

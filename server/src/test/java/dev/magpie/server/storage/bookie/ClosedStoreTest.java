@@ -69,7 +69,7 @@ class ClosedStoreTest {
     try (Disk disk = new Disk(folder, "test", settings.maxStoredBytes());
         BookieRun run = new BookieRun(disk.store(), settings, disk, SELF)) {
       GuardedBookie bookie = run.bookie();
-      bookie.trustFrom(LEDGER);
+      bookie.guard().trustFrom(LEDGER);
       assertThat(append(bookie, 0).get()).isZero();
       // From here on, a read goes through the index.
       bookie.getLedgerStorage().flush();
@@ -99,7 +99,7 @@ class ClosedStoreTest {
               () -> append(bookie, 1))) {
         assertThatThrownBy(use::call).isExactlyInstanceOf(IOException.class);
       }
-      assertThat(bookie.takeFoundWanting()).isEmpty();
+      assertThat(bookie.guard().takeMissing()).isEmpty();
     }
   }
 

@@ -27,7 +27,7 @@ class FailedFlushTest {
     LedgerEntry entry = LedgerEntry.of(LEDGER, 0, -1, 100, new byte[100]);
     try (Disk disk = new Disk(folder, "test", settings.maxStoredBytes())) {
       try (BookieRun run = new BookieRun(disk.store(), settings, disk, SELF)) {
-        run.bookie().trustFrom(LEDGER);
+        run.bookie().guard().trustFrom(LEDGER);
         Path obstacle = Files.createDirectory(disk.store().resolve("ledgers/current/lastId"));
         CompletableFuture<Integer> synced = new CompletableFuture<>();
         WriteCallback callback = (code, ledger, id, bookie, context) -> synced.complete(code);

@@ -61,7 +61,7 @@ final class OutOfFilesTest {
     StorageSettings settings = new StorageSettings(folder, "127.0.0.1", 1, 1 << 30, Duration.ZERO);
     try (Disk disk = new Disk(folder, StorageCluster.ID, settings.maxStoredBytes())) {
       try (BookieRun run = new BookieRun(disk.store(), settings, disk, SELF)) {
-        run.bookie().begin(LEDGER);
+        run.bookie().guard().begin(LEDGER);
         LedgerEntry entry = LedgerEntry.of(LEDGER, 0, -1, 100, new byte[100]);
         CompletableFuture<Integer> synced = new CompletableFuture<>();
         WriteCallback callback = (code, ledger, id, bookie, context) -> synced.complete(code);

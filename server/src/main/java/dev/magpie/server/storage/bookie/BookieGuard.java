@@ -1,0 +1,179 @@
+package dev.magpie.server.storage.bookie;
+
+import dev.magpie.server.storage.fleet.Bookies;
+import dev.magpie.server.storage.manifest.LedgerIds;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what one run of a bookie may take and say, without trusting its disk to remember. It does
+ * no I/O, so the simulation runs it too. Thread-safe.
+ *
+ * <p>A run takes appends only for ledgers that were created while it has been running. For those it
+ * keeps the fence, and which entries it has taken, in memory; "never had it" is said from there
+ * alone. Of an older ledger it cannot know.
+ */
+public final class BookieGuard {
+  /** What becomes of an append. */
+  public enum Verdict {
+    TAKEN,
+    FENCED,
+    /** The ledger is older than this run, or deleted. */
+    UNTRUSTED
+  }
+
+  /** Hands an entry to the store, which serves it from then on and syncs it later. */
+  public interface Write {
+    void begin() throws IOException, InterruptedException;
+  }
+
+  /** What this run has seen of a ledger. Its lock orders appends and fences. */
+  private static final class Witness {
+    final BitSet taken = new BitSet();
+    boolean fenced;
+  }
+
+  private final Map<Long, Witness> witnessed = new ConcurrentHashMap<>();
+  // By log number, the newest ledger that was deleted. Its fence has gone with it.
+  private final Map<Integer, Long> deletedUpTo = new ConcurrentHashMap<>();
+  private final Map<Long, Long> foundWanting = new ConcurrentHashMap<>();
+  private volatile long trustedFrom = Long.MAX_VALUE;
+  private volatile long run;
+  private volatile boolean superseded;
+
+  /** Called before the bookie listens, with the boundary that is recorded as this run. */
+  public void begin(long boundary) {
+    run = boundary;
+    trustedFrom = boundary;
+  }
+
+  /** Takes note of a run of this node, and says whether that or another has come after this one. */
+  public boolean hearOf(long otherRun) {
+    if (otherRun > run) {
+      superseded = true;
+    }
+    return superseded;
+  }
+
+  public boolean isSuperseded() {
+    return superseded;
+  }
+
+  public long trustedFrom() {
+    return trustedFrom;
+  }
+
+  public Verdict append(long ledger, long entryId, Write write)
+      throws IOException, InterruptedException {
+    Witness witness = Objects.requireNonNullElseGet(witnessOf(ledger), Witness::new);
+    synchronized (witness) {
+      // Under the lock, because trust can end, and a fence then need not leave a witness.
+      if (!isTrusted(ledger)) {
+        return Verdict.UNTRUSTED;
+      }
+      if (witness.fenced) {
+        return Verdict.FENCED;
+      }
+      restore(ledger, entryId, write);
+      return Verdict.TAKEN;
+    }
+  }
+
+  /** Takes an entry that was read from another copy, in spite of fences. */
+  public void restore(long ledger, long entryId, Write write)
+      throws IOException, InterruptedException {
+    int id = Math.toIntExact(entryId);
+    Witness witness = Objects.requireNonNullElseGet(witnessOf(ledger), Witness::new);
+    synchronized (witness) {
+      write.begin();
+      witness.taken.set(id);
+    }
+  }
+
+  /** Needs no disk, and so works on a full one: a restart stops the ledger's writer as well. */
+  public void fence(long ledger) {
+    Witness witness = witnessOf(ledger);
+    if (witness != null) {
+      synchronized (witness) {
+        witness.fenced = true;
+      }
+    }
+  }
+
+  /** Whether this node is sure that it has never taken the entry, in any run. */
+  public boolean neverHad(long ledger, long entryId) {
+    Witness witness = isTrusted(ledger) ? witnessed.get(ledger) : null;
+    if (witness == null) {
+      return false;
+    }
+    synchronized (witness) {
+      return entryId == Bookies.LAST_ENTRY
+          ? witness.taken.isEmpty()
+          : !witness.taken.get(Math.toIntExact(entryId));
+    }
+  }
+
+  /** Whether this run remembers taking the entry, so that its absence from the disk is damage. */
+  public boolean hasTaken(long ledger, long entryId) {
+    Witness witness = witnessed.get(ledger);
+    if (witness == null) {
+      return false;
+    }
+    synchronized (witness) {
+      return witness.taken.get(Math.toIntExact(entryId));
+    }
+  }
+
+  /** Tells repair that a reader has asked for an entry that is not intact here. */
+  public void reportMissing(long ledger, long entryId) {
+    foundWanting.merge(ledger, Math.max(0, entryId), Math::min);
+  }
+
+  /** By ledger, the first entry that was reported missing since the last call. */
+  Map<Long, Long> takeMissing() {
+    Map<Long, Long> found = Map.copyOf(foundWanting);
+    found.forEach(foundWanting::remove);
+    return found;
+  }
+
+  /** Gives up the ledgers below this later boundary. */
+  void trustFrom(long ledger) {
+    trustedFrom = ledger;
+  }
+
+  boolean isTrusted(long ledger) {
+    return ledger >= trustedFrom
+        && ledger > deletedUpTo.getOrDefault(LedgerIds.logNumberOf(ledger), 0L);
+  }
+
+  /** Whether this run has itself taken all of the ledger's first entries. */
+  boolean hasTakenAll(long ledger, long entries) {
+    Witness witness = witnessed.get(ledger);
+    if (witness == null) {
+      return false;
+    }
+    synchronized (witness) {
+      return witness.taken.nextClearBit(0) >= entries;
+    }
+  }
+
+  /** The ledgers of which this run remembers something, if only a fence. */
+  Set<Long> ledgers() {
+    return witnessed.keySet();
+  }
+
+  /** Called before the ledger is deleted from the disk. */
+  void forget(long ledger) {
+    deletedUpTo.merge(LedgerIds.logNumberOf(ledger), ledger, Math::max);
+    witnessed.remove(ledger);
+  }
+
+  private @Nullable Witness witnessOf(long ledger) {
+    return witnessed.computeIfAbsent(ledger, id -> isTrusted(id) ? new Witness() : null);
+  }
+}

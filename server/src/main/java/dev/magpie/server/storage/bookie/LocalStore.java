@@ -1,0 +1,25 @@
+package dev.magpie.server.storage.bookie;
+
+import java.io.IOException;
+import java.util.Set;
+
+/** This node's own ledgers, as {@link Repair} sees them. Thread-safe, and calls may block. */
+public interface LocalStore {
+  Set<Long> ledgers() throws IOException;
+
+  /** The size of the entry on this disk, or -1 if it is missing or damaged. */
+  int check(long ledger, long entryId) throws IOException;
+
+  void delete(long ledger) throws IOException;
+
+  /** Gives the space of deleted ledgers back. Called after each round of deletions. */
+  void reclaim();
+
+  /** Deletes any store that was set aside, once all that it held has been fetched again. */
+  void discardSetAside() throws IOException;
+
+  long storedBytes();
+
+  /** Does not block. */
+  boolean hasRoom();
+}
