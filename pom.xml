@@ -286,6 +286,29 @@
         <google-java-format.version>1.30.0</google-java-format.version>
       </properties>
     </profile>
+    <!-- For scripts/test without arguments: fewer seeds, no slow tests, and one real cluster. -->
+    <profile>
+      <id>quick-tests</id>
+      <properties>
+        <excludedGroups>slow,full-size</excludedGroups>
+        <it.test>SmokeIT</it.test>
+        <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <seeds>10</seeds>
+                <repetitions>2</repetitions>
+                <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- For scripts/peer. -->
     <profile>
       <id>peer</id>

@@ -62,7 +62,7 @@ final class Browser implements AutoCloseable {
     resize(1440, 900);
   }
 
-  /** scripts/test installs both, or says that it could not. */
+  /** scripts/test --full installs both, or says that it could not. */
   static void assumeInstalled() {
     assumeTrue(onPath("chromium").isPresent() && onPath("chromedriver").isPresent());
   }

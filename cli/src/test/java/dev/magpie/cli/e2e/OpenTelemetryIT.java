@@ -57,7 +57,8 @@ class OpenTelemetryIT {
 
   @Test
   void theNodeSdkIsCountedOnce() throws Exception {
-    assumeTrue(Files.isDirectory(NODE_SDK.resolve("node_modules")), "scripts/test installs it");
+    assumeTrue(
+        Files.isDirectory(NODE_SDK.resolve("node_modules")), "scripts/test --full installs it");
     check(4, nodeSdk("json"), nodeSdk("protobuf"));
   }
 

@@ -248,7 +248,7 @@ class SecurityIT {
     assertThat(run.err()).contains(advice);
   }
 
-  /** scripts/test installs them, or says that this was left out. */
+  /** scripts/test --full installs them, or says that this was left out. */
   static boolean hasOutsideClients() throws Exception {
     return Cli.finish(new ProcessBuilder("sh", "-c", "command -v curl && command -v openssl"))
             .exit()

@@ -91,7 +91,12 @@ class LimitsTest extends ServedApi {
   void bodiesThatWaitToBeParsedAreFewAndHoldNoReaderUp() throws Exception {
     restartWith(new Limits(200, 1, 64 << 20, LONG_MS, LONG_MS, LONG_MS));
     CompletableFuture<Receipt> gate = new CompletableFuture<>();
-    backend.saver = batch -> completedFuture(gate.join());
+    // A body that is parsed very soon is saved on the event loop, which must never be held up.
+    backend.saver =
+        batch ->
+            Thread.currentThread().getName().startsWith("magpie-parse")
+                ? completedFuture(gate.join())
+                : gate;
     String large = batchJson(0, 2000);
     try {
       List<CompletableFuture<HttpResponse<String>>> answers = new ArrayList<>();

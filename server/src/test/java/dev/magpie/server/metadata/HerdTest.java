@@ -14,12 +14,14 @@ import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What one node costs the metadata store while hundreds of others come and go. */
 @Timeout(120)
+@Tag("slow")
 class HerdTest {
   private static final int OTHERS = 600;
 

@@ -24,6 +24,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Votes pass to other nodes and other addresses, with real servers, while writes go on. */
 @Timeout(240)
 @SuppressWarnings("NullAway.Init")
+@Tag("slow")
 class SeatsTest {
   private final class Node implements AutoCloseable {
     final NodeConfig config;

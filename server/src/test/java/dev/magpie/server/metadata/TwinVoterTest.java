@@ -8,12 +8,14 @@ import dev.magpie.server.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A voter is replaced while its old process lives on, with its connections open. */
 @Timeout(180)
+@Tag("slow")
 class TwinVoterTest {
   // Longer than a leader goes on without a quorum.
   private static final long GRACE_MS = 3000;

@@ -12,9 +12,11 @@ import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Crowd;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Large clusters: what a node has to say and hear, and how results reach all. */
+@Tag("slow")
 class CrowdScenariosTest {
   /** Long enough for what is rarest, the canvass of the owners' loads. */
   private static final long MEASURED_MS = 10_000;

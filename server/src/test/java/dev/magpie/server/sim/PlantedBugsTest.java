@@ -13,11 +13,13 @@ import dev.magpie.server.sim.PatchedClasses.Edit;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Shows that the checks can fail: each bug must break a promise that it ought to break. */
+@Tag("slow")
 class PlantedBugsTest {
   private static final long SEEDS = 2000;
   private static final String SERVER = "src/main/java/dev/magpie/server/";

@@ -6,10 +6,19 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
+  /** The quick run's share. These seeds follow the two thousand, so the full run gains by them. */
   @Test
+  void fortySeedsKeepEveryPromise() {
+    Seeds seeds = Seeds.run(2000, 40, Runtime.getRuntime().availableProcessors());
+    assertThat(seeds.failures()).as("replay one with scripts/simulate SEED").isEmpty();
+  }
+
+  @Test
+  @Tag("slow")
   void twoThousandSeedsKeepEveryPromiseAndReachEveryRarePath() {
     Seeds seeds = Seeds.run(0, 2000, Runtime.getRuntime().availableProcessors());
     assertThat(seeds.failures()).as("replay one with scripts/simulate SEED").isEmpty();
@@ -17,6 +26,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("slow")
   void theSameSeedGivesTheSameRunAndAnotherSeedAnother() {
     Seeds.silenceNodes();
     Set<Long> traces = new HashSet<>();
@@ -32,6 +42,7 @@ class SimulationTest {
 
   /** Identity hashes, the order of immutable sets and secret hash keys differ between processes. */
   @Test
+  @Tag("slow")
   void aSeedGivesTheSameRunInAnotherProcess() throws Exception {
     Seeds.silenceNodes();
     for (long seed = 1; seed <= 3; seed++) {

@@ -9,9 +9,11 @@ import dev.magpie.server.storage.StorageCluster.Client;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Storage in a cluster that is too large for every node to probe every bookie. */
+@Tag("slow")
 class CrowdTest extends StorageFixture {
   private final Written written = new Written(LOG, 2000);
 

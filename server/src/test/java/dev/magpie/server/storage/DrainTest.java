@@ -16,9 +16,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Stored copies leave a draining node, and are spread over zones. */
+@Tag("slow")
 class DrainTest extends StorageFixture {
   private final Written written = new Written(LOG, 2000);
 

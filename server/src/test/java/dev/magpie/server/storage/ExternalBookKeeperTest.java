@@ -13,8 +13,10 @@ import java.util.HashSet;
 import java.util.Set;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.meta.LedgerManager;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class ExternalBookKeeperTest extends StorageFixture {
   private final Written written = new Written(LOG, 20_000);
 

@@ -16,10 +16,12 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Rival writers under random faults. Give -Dseed to repeat a schedule, and -Dsteps for more. */
+@Tag("slow")
 class LogFaultsTest extends StorageFixture {
   private static final List<String> NODES = List.of("a", "b", "c");
 

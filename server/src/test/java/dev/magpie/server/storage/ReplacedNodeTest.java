@@ -14,9 +14,11 @@ import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Segment;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Node a is believed dead and replaced under its id, while its old process runs on. */
+@Tag("slow")
 class ReplacedNodeTest extends StorageFixture {
   private final Written written = new Written(LOG, 1000);
 

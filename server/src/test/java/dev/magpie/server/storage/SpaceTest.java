@@ -19,8 +19,10 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class SpaceTest extends StorageFixture {
   private static final int MB = 1 << 20;
   private static final List<String> NODES = List.of("a", "b", "c");

@@ -16,10 +16,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The races that real servers cannot be made to run on cue. We are voter 1, and lead epoch 7. */
+@Tag("slow")
 class GuardTest {
   private static final Position HERE = new Position(6, 100);
   private static final Term OURS = new Term(run(1), 7, HERE);

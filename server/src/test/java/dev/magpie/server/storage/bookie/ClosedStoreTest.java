@@ -20,10 +20,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A bookie whose journal fails closes its store at once, while requests and repair go on. */
+@Tag("slow")
 class ClosedStoreTest {
   private static final long LEDGER = 100_000;
   private static final Addressee SELF = new Addressee(StorageCluster.ID, "a");

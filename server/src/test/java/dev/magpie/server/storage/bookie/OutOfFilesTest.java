@@ -19,11 +19,13 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs a bookie in a process of its own, which uses up its file descriptors. */
+@Tag("slow")
 final class OutOfFilesTest {
   private static final long LEDGER = 100_000;
   private static final Addressee SELF = new Addressee(StorageCluster.ID, "a");
