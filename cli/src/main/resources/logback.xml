@@ -7,7 +7,7 @@
 <configuration>
   <appender name="stderr" class="dev.magpie.cli.logging.FloodSafeAppender">
     <target>System.err</target>
-    <filter class="dev.magpie.cli.logging.LostLeaderFilter"/>
+    <filter class="dev.magpie.cli.logging.ExpectedErrorFilter"/>
     <encoder class="dev.magpie.cli.logging.LogEncoder">
       <!-- BookKeeper keeps a line's details in the diagnostic context, which %X prints. -->
       <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX",UTC} %-5level %logger{0}: %replace(%msg %X){'\s+$', ''}%n%ex{20}</pattern>
@@ -16,21 +16,11 @@
 
   <logger name="dev.magpie" level="${MAGPIE_LOG:-INFO}"/>
 
-  <!--
-    These report each failed connection, fenced write and election as an error, although Magpie
-    expects and handles them. It logs what comes of them itself.
-  -->
-  <logger name="org.apache.bookkeeper" level="${MAGPIE_LIBRARY_LOG:-OFF}"/>
-  <logger name="org.apache.curator" level="${MAGPIE_LIBRARY_LOG:-OFF}"/>
-  <logger name="org.apache.kafka" level="${MAGPIE_LIBRARY_LOG:-OFF}"/>
-  <logger name="org.apache.zookeeper" level="${MAGPIE_LIBRARY_LOG:-OFF}"/>
-
-  <!-- Except for these, which alone know why a disk or a vital thread failed. -->
-  <logger name="org.apache.bookkeeper.bookie.BookieCriticalThread" level="${MAGPIE_LIBRARY_LOG:-ERROR}"/>
-  <logger name="org.apache.bookkeeper.bookie.Journal" level="${MAGPIE_LIBRARY_LOG:-ERROR}"/>
-  <logger name="org.apache.bookkeeper.bookie.SyncThread" level="${MAGPIE_LIBRARY_LOG:-ERROR}"/>
-  <logger name="org.apache.zookeeper.server.ZooKeeperCriticalThread" level="${MAGPIE_LIBRARY_LOG:-ERROR}"/>
-  <logger name="org.apache.zookeeper.server.persistence" level="${MAGPIE_LIBRARY_LOG:-ERROR}"/>
+  <!-- Their warnings tell of each election and closed connection, so only their errors are shown. -->
+  <logger name="org.apache.bookkeeper" level="${MAGPIE_LIBRARY_LOG:-ERROR}"/>
+  <logger name="org.apache.curator" level="${MAGPIE_LIBRARY_LOG:-ERROR}"/>
+  <logger name="org.apache.kafka" level="${MAGPIE_LIBRARY_LOG:-ERROR}"/>
+  <logger name="org.apache.zookeeper" level="${MAGPIE_LIBRARY_LOG:-ERROR}"/>
 
   <root level="${MAGPIE_LIBRARY_LOG:-WARN}">
     <appender-ref ref="stderr"/>

@@ -3,11 +3,13 @@ package dev.magpie.cli;
 import dev.magpie.cli.logging.LogEncoder;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.node.Node;
+import dev.magpie.server.runtime.Threads;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.concurrent.Callable;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -17,6 +19,9 @@ import picocli.CommandLine.Option;
     description = "Runs one node in the foreground. On SIGTERM or Ctrl-C it hands its shards over.",
     footer = {"  magpie node --config /etc/magpie/n1/node.toml"})
 final class NodeCommand implements Callable<Integer> {
+  // Less than the time after which systemd kills it.
+  private static final long STOP_SECONDS = 40;
+
   @Option(
       names = "--config",
       required = true,
@@ -31,13 +36,16 @@ final class NodeCommand implements Callable<Integer> {
     }
     NodeConfig settings = NodeConfig.read(config);
     LogEncoder.speakFor(settings.id());
-    Thread.setDefaultUncaughtExceptionHandler(
-        (thread, failure) ->
-            LoggerFactory.getLogger(NodeCommand.class)
-                .error("Thread {} failed", thread.getName(), failure));
     Node node = Node.start(settings, InstantSource.system());
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     node.serve();
     return ExitCode.SOFTWARE;
+  }
+
+  /** A part that cannot be closed must not keep a stopped node's process alive. */
+  private static void stop(Node node) {
+    CompletableFuture.runAsync(node::close, task -> Threads.daemon("stop", task).start())
+        .completeOnTimeout(null, STOP_SECONDS, TimeUnit.SECONDS)
+        .join();
   }
 }

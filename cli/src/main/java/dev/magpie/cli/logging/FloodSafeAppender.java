@@ -3,20 +3,25 @@ package dev.magpie.cli.logging;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.IThrowableProxy;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rations each logger's lines of each level, so that a lasting fault can neither fill a disk nor
- * bury the line that matters. What was left out is counted before the next line that passes.
+ * bury the line that matters. Each kind of exception has a ration of its own, and a smaller one,
+ * since it comes with a stack trace. What was left out is counted before the next line that passes.
  */
 public final class FloodSafeAppender extends ConsoleAppender<ILoggingEvent> {
   static final int BURST = 100;
   static final long MS_PER_LINE = 1000;
 
-  private record Origin(String logger, Level level) {}
+  static final int LINES_PER_TRACE = 10;
+
+  private record Origin(String logger, Level level, @Nullable String exception) {}
 
   private final Map<Origin, Ration> rations = new ConcurrentHashMap<>();
 
@@ -24,8 +29,15 @@ public final class FloodSafeAppender extends ConsoleAppender<ILoggingEvent> {
   protected void append(ILoggingEvent event) {
     // Whoever turns on debugging wants all of it.
     if (event.getLevel().isGreaterOrEqual(Level.INFO)) {
-      Origin origin = new Origin(event.getLoggerName(), event.getLevel());
-      long leftOut = rations.computeIfAbsent(origin, key -> new Ration()).ask(event.getTimeStamp());
+      IThrowableProxy thrown = event.getThrowableProxy();
+      Origin origin =
+          new Origin(
+              event.getLoggerName(),
+              event.getLevel(),
+              thrown == null ? null : thrown.getClassName());
+      long costMs = MS_PER_LINE * (thrown == null ? 1 : LINES_PER_TRACE);
+      long leftOut =
+          rations.computeIfAbsent(origin, key -> new Ration()).ask(event.getTimeStamp(), costMs);
       if (leftOut < 0) {
         return;
       }
@@ -53,14 +65,14 @@ public final class FloodSafeAppender extends ConsoleAppender<ILoggingEvent> {
     private long leftOut;
 
     /** Negative if the line must be left out, and else how many were before it. */
-    synchronized long ask(long nowMs) {
+    synchronized long ask(long nowMs, long costMs) {
       creditMs = Math.min(BURST * MS_PER_LINE, creditMs + Math.max(0, nowMs - lastMs));
       lastMs = nowMs;
-      if (creditMs < MS_PER_LINE) {
+      if (creditMs < costMs) {
         leftOut++;
         return -1;
       }
-      creditMs -= MS_PER_LINE;
+      creditMs -= costMs;
       long before = leftOut;
       leftOut = 0;
       return before;

@@ -50,6 +50,25 @@ class LogsIT {
     }
   }
 
+  @Test
+  void aStartARollingRestartAndAStopLogNoError() throws Exception {
+    try (Rig rig = new Rig(3, 16, 3000)) {
+      rig.cluster.setJavaOptions(
+          List.of("-Xmx512m", "-XX:TieredStopAtLevel=1", "-DMAGPIE_LOG_FORMAT=json"));
+      rig.cluster.start();
+      try (Senders senders = new Senders(rig)) {
+        for (LocalNode node : rig.cluster.nodes()) {
+          senders.awaitProgress();
+          assertThat(node.stop()).isTrue();
+          rig.cluster.start();
+          rig.awaitWhole();
+        }
+        assertThat(rig.cluster.stop()).isEmpty();
+      }
+      assertThat(linesOf(rig)).noneMatch(line -> line.path("level").asText().equals("ERROR"));
+    }
+  }
+
   private static List<JsonNode> linesOf(Rig rig) throws IOException {
     List<JsonNode> lines = new ArrayList<>();
     for (LocalNode node : rig.cluster.nodes()) {

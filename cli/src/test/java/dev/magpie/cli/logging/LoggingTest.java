@@ -42,15 +42,41 @@ class LoggingTest {
   }
 
   @Test
-  void bookKeeperIsHeardOnlyAboutItsDisk() {
+  void everyErrorOfTheEnginesShows() {
     List<String> lines =
         stderrOf(
             "text",
             () -> {
-              slog("org.apache.bookkeeper.proto.Client").error("cannot connect");
               slog("org.apache.bookkeeper.bookie.Journal").error().attr("file", "a").log("broken");
+              for (String library : List.of("bookkeeper", "curator", "kafka", "zookeeper")) {
+                slog("org.apache." + library + ".any.Client").error(library);
+                slog("org.apache." + library + ".any.Client").warn("an election");
+              }
             });
-    assertThat(lines).singleElement().asString().endsWith("Z ERROR Journal: broken file=a");
+    assertThat(lines)
+        .map(line -> line.substring(line.indexOf(' ') + 1))
+        .containsExactly(
+            "ERROR Journal: broken file=a",
+            "ERROR Client: bookkeeper",
+            "ERROR Client: curator",
+            "ERROR Client: kafka",
+            "ERROR Client: zookeeper");
+  }
+
+  @Test
+  void aFloodOfOneExceptionIsCutSoonerAndHidesNoOther() {
+    org.slf4j.Logger logger = LoggerFactory.getLogger("org.apache.bookkeeper.Flood");
+    List<String> lines =
+        stderrOf(
+            "json",
+            () -> {
+              for (int i = 0; i < 1000; i++) {
+                logger.error("failed", new SocketException("again"));
+              }
+              logger.error("failed", new IOException("No space left on device"));
+            });
+    assertThat(lines).hasSize(FloodSafeAppender.BURST / FloodSafeAppender.LINES_PER_TRACE + 1);
+    assertThat(lines).last().asString().contains("No space left on device");
   }
 
   @Test

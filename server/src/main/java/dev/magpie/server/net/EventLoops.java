@@ -2,6 +2,7 @@ package dev.magpie.server.net;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.magpie.server.runtime.Threads;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -47,6 +48,7 @@ public final class EventLoops implements AutoCloseable {
             EPOLL
                 ? EpollIoHandler.newFactory(0, () -> new Pacing(roundMs))
                 : NioIoHandler.newFactory());
+    Threads.watch(group);
   }
 
   /** For thousands of small batches, which are cheaper the more of them one wake-up finds. */

@@ -55,6 +55,7 @@ public final class Node implements AutoCloseable {
   private final InstantSource wall;
   // Closed in the reverse of the order in which they were opened.
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+  private final ThreadWatch threadWatch = new ThreadWatch();
   private final Loop control;
   private final NettyPeers peers;
   private final Seating seating;
@@ -238,6 +239,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void closeResources() {
+    threadWatch.close();
     for (AutoCloseable resource = resources.poll(); resource != null; resource = resources.poll()) {
       try {
         resource.close();

@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.zookeeper.server.ExitCode;
+import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,10 @@ public final class Voter implements AutoCloseable {
   static {
     TUNING.forEach(System.getProperties()::putIfAbsent);
     ServiceUtils.setSystemExitProcedure(Voter::failInsteadOfExiting);
+    // Loading this class replaces the whole process's handler by one that only logs.
+    Thread.UncaughtExceptionHandler ours = Thread.getDefaultUncaughtExceptionHandler();
+    NIOServerCnxnFactory.getDirectBuffer();
+    Thread.setDefaultUncaughtExceptionHandler(ours);
   }
 
   /** The fault lies in the files, not in the disk or the network. */

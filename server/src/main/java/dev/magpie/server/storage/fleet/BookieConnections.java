@@ -75,6 +75,7 @@ public final class BookieConnections implements Bookies {
     // The client leaks a batch that comes after its own timeout, so we time reads ourselves.
     conf.setReadEntryTimeout(600);
     sockets = EventLoopUtil.getClientEventLoopGroup(conf, new DefaultThreadFactory("log-io", true));
+    Threads.watch(sockets);
     callbacks =
         OrderedExecutor.newBuilder()
             .name("log-answers")

@@ -1,0 +1,56 @@
+package dev.magpie.cli.logging;
+
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.IThrowableProxy;
+import ch.qos.logback.core.filter.Filter;
+import ch.qos.logback.core.spi.FilterReply;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drops the few errors that BookKeeper and ZooKeeper report whenever a healthy node starts or
+ * stops. Each is known by its logger, its message and its exception together, so any other error of
+ * the same logger shows. So do these, if that logger's warnings are asked for.
+ */
+public final class ExpectedErrorFilter extends Filter<ILoggingEvent> {
+  private record Expected(Pattern logger, Pattern message, Pattern exception) {
+    Expected(String logger, String message, String exception) {
+      this(Pattern.compile(logger), Pattern.compile(message), Pattern.compile(exception));
+    }
+  }
+
+  private static final String PEER_GONE = "EOFException|SocketException|SSLException";
+
+  private static final List<Expected> EXPECTED =
+      List.of(
+          // The other node has stopped. Magpie logs that once, and not for each connection.
+          new Expected("PerChannelBookieClient$", "^Could not connect", "Connection refused"),
+          new Expected("LearnerHandler$", "^Unexpected exception", PEER_GONE),
+          // A follower lost its leader as it passed a request on. The next term gets a new thread.
+          new Expected("ZooKeeperCriticalThread$", "FollowerRequestProcessor", PEER_GONE),
+          // Our own answer to a request that was meant for an earlier run of this bookie.
+          new Expected("EntryProcessor$", "", "BookieUnauthorizedAccessException"),
+          // A cluster may have a single voter.
+          new Expected("QuorumPeerConfig$", "only one server specified", ""),
+          // Work that arrives while an engine shuts down.
+          new Expected(
+              "^org\\.apache\\.", "", "RejectedExecutionException.*\\[(Terminated|Shutting down)"));
+
+  @Override
+  public FilterReply decide(ILoggingEvent event) {
+    IThrowableProxy thrown = event.getThrowableProxy();
+    if (LoggerFactory.getLogger(event.getLoggerName()).isWarnEnabled()) {
+      return FilterReply.NEUTRAL;
+    }
+    String exception = thrown == null ? "" : thrown.getClassName() + ": " + thrown.getMessage();
+    for (Expected expected : EXPECTED) {
+      if (expected.logger.matcher(event.getLoggerName()).find()
+          && expected.message.matcher(event.getFormattedMessage()).find()
+          && expected.exception.matcher(exception).find()) {
+        return FilterReply.DENY;
+      }
+    }
+    return FilterReply.NEUTRAL;
+  }
+}
