@@ -31,7 +31,7 @@ class LauncherTest {
       LocalNode node = temporary.cluster().node("n1");
       List<String> local = localFlagsOf(node);
 
-      assertThat(local).contains("-XX:+ExitOnOutOfMemoryError", "-XX:MaxHeapSize=" + (1 << 30));
+      assertThat(local).contains("-XX:+ExitOnOutOfMemoryError");
       String cores =
           local.stream().filter(f -> f.contains("ActiveProcessor")).findAny().orElseThrow();
       assertThat(local).isEqualTo(productionFlagsOf(node, cores + " -XX:-UsePerfData"));

@@ -1,5 +1,6 @@
 package dev.magpie.cli.lab;
 
+import dev.magpie.lab.disk.FaultyDisk;
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Part;
 import dev.magpie.lab.torture.nemesis.FaultKind;
@@ -96,6 +97,11 @@ public final class TortureCommand implements Callable<Integer> {
         faults.isEmpty()
             ? List.of(FaultKind.values())
             : faults.stream().map(FaultKind::parse).toList();
+    if (faults.isEmpty() && !FaultyDisk.isAvailable()) {
+      List<FaultKind> impossible = kinds.stream().filter(FaultKind::needsCompiler).toList();
+      err.println("LEFT OUT " + impossible + ", which need Linux and a C compiler");
+      kinds = kinds.stream().filter(kind -> !kind.needsCompiler()).toList();
+    }
     Torture torture = planWith(kinds);
     if (!Sandbox.isInside()) {
       Optional<String> obstacle = Sandbox.obstacle();

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.magpie.lab.disk.FaultyDisk;
 import dev.magpie.lab.torture.nemesis.Sandbox;
 import dev.magpie.protocol.Json;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.Test;
 /** Short seeded fault runs. Their records, reports and logs stay in {@code target/torture}. */
 @EndToEnd
 final class TortureIT {
+  private static final Path OUT = Path.of("target/torture");
+
   @Test
   void keepsEveryPromiseThroughCrashesClocksAndBadDisks() throws Exception {
     JsonNode summary =
@@ -30,24 +34,66 @@ final class TortureIT {
     assertThat(summary.get("partial_windows").asInt()).isPositive();
   }
 
+  @Test
+  void keepsEveryPromiseWhenAllDisksFill() throws Exception {
+    Optional<String> obstacle = Sandbox.obstacle();
+    assumeTrue(obstacle.isEmpty() || "true".equals(System.getenv("CI")), obstacle::orElseThrow);
+    tortureWhileTrimming("full-disks", "full-disks,full-disks-and-crash");
+  }
+
+  @Test
+  void keepsEveryPromiseWhenAllNodesLosePowerOrHaveTheWrongTime() throws Exception {
+    assumeTrue(FaultyDisk.isAvailable() || "true".equals(System.getenv("CI")), "no C compiler");
+    tortureWhileTrimming("power-and-clocks", "power-cut,all-clocks,power-cut,all-clocks");
+  }
+
+  @Test
+  void keepsEveryPromiseWhenWritesAndSyncsFailOnAllDisks() throws Exception {
+    assumeTrue(FaultyDisk.isAvailable() || "true".equals(System.getenv("CI")), "no C compiler");
+    tortureWhileTrimming("failing-disks", "failing-writes,failing-syncs,flaky-disks");
+  }
+
+  @Test
+  void keepsEveryPromiseAgainstSendersThatAttackItsMemory() throws Exception {
+    tortureWhileTrimming("memory", "long-latencies,session-flood");
+  }
+
+  @Test
+  void keepsEveryPromiseAgainstSendersThatAbuseTheProtocol() throws Exception {
+    tortureWhileTrimming("protocol", "escaped-names,reused-sequences,bombs,slow-connections");
+  }
+
+  private static void tortureWhileTrimming(String name, String faults) throws Exception {
+    ProcessBuilder command = commandFor(name, faults);
+    command.command().add("--retention=20s");
+    // A heap that a sender can fill in the time that a test has.
+    command.environment().put("MAGPIE_NODE_JAVA_OPTS", "-Xmx512m");
+    JsonNode summary = summaryOf(name, command);
+    assertThat(summary.get("expired_windows").asInt()).isPositive();
+  }
+
   private static JsonNode torture(String name, String faults) throws Exception {
-    Path out = Path.of("target/torture", name);
-    Process process =
-        Cli.command(
-                List.of(),
-                "torture",
-                "--seed=1",
-                "--rate=5k",
-                "--sources=20",
-                "--faults",
-                faults,
-                "--out",
-                out)
-            .redirectErrorStream(true)
-            .start();
+    return summaryOf(name, commandFor(name, faults));
+  }
+
+  private static ProcessBuilder commandFor(String name, String faults) throws IOException {
+    return Cli.command(
+        List.of(),
+        "torture",
+        "--seed=1",
+        "--rate=5k",
+        "--sources=20",
+        "--faults",
+        faults,
+        "--out",
+        OUT.resolve(name));
+  }
+
+  private static JsonNode summaryOf(String name, ProcessBuilder command) throws Exception {
+    Process process = command.redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
     assertThat(process.waitFor()).as(output).isZero();
-    assertThat(out.resolve("report.svg")).content().contains("PASS");
+    assertThat(OUT.resolve(name).resolve("report.svg")).content().contains("PASS");
     JsonNode summary = Json.MAPPER.readTree(output.substring(output.lastIndexOf('\n')));
     assertThat(summary.get("saved").asLong()).isGreaterThan(100_000);
     return summary;

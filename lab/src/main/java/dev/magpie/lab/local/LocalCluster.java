@@ -238,7 +238,7 @@ public final class LocalCluster {
 
   /** Kills all nodes at the same moment. */
   public void kill() throws IOException, InterruptedException {
-    nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+    nodes.forEach(LocalNode::sendKill);
     for (LocalNode node : nodes) {
       node.kill();
     }

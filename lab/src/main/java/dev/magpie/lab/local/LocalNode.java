@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +34,21 @@ public final class LocalNode {
   private static final long EXIT_MS = 30_000;
   private static final long PORT_RELEASE_MS = 3_000;
   private static final int POLL_MS = 10;
+  private static final int KILLED_STATUS = 128 + 9;
+
+  private enum Order {
+    RUN,
+    STOP,
+    DIE
+  }
 
   private final LocalCluster cluster;
   private final Path folder;
   private volatile @Nullable ProcessHandle process;
   private volatile long logStart;
+  // Each process has its own, since the news of its exit may come after the next has started.
+  private volatile AtomicReference<Order> order = new AtomicReference<>(Order.RUN);
+  private volatile IntConsumer ownExits = status -> {};
   private volatile List<String> wrapper = List.of();
   private volatile Map<String, String> environment = Map.of();
   private volatile List<String> program = List.of(MAIN_CLASS, "node", "--config");
@@ -109,6 +121,11 @@ public final class LocalNode {
     environment = Map.copyOf(variables);
   }
 
+  /** Tells the exit status of each process that this object started, and did not end. */
+  public void onOwnExit(IntConsumer listener) {
+    ownExits = listener;
+  }
+
   /** Starts the process if there is none, and does not wait for it to be ready. */
   public void start() throws IOException, InterruptedException {
     if (isRunning()) {
@@ -126,7 +143,7 @@ public final class LocalNode {
 
   /** Ends the process at once, as a crash would, and waits until it is gone. */
   public void kill() throws IOException, InterruptedException {
-    process().ifPresent(ProcessHandle::destroyForcibly);
+    sendKill();
     if (!awaitExit()) {
       throw new IOException(id() + " still runs after SIGKILL");
     }
@@ -169,8 +186,12 @@ public final class LocalNode {
     }
   }
 
+  void sendKill() {
+    give(Order.DIE).ifPresent(ProcessHandle::destroyForcibly);
+  }
+
   void askToStop() throws IOException, InterruptedException {
-    process().ifPresent(ProcessHandle::destroy);
+    give(Order.STOP).ifPresent(ProcessHandle::destroy);
     resume();
   }
 
@@ -178,6 +199,13 @@ public final class LocalNode {
     boolean clean = awaitExit();
     kill();
     return clean;
+  }
+
+  /** Notes the first order to end the process, and returns the process if it still runs. */
+  private Optional<ProcessHandle> give(Order toEnd) {
+    Optional<ProcessHandle> running = process();
+    running.ifPresent(unused -> order.compareAndSet(Order.RUN, toEnd));
+    return running;
   }
 
   private void launch() throws IOException {
@@ -194,12 +222,25 @@ public final class LocalNode {
     // Its log is read by people, though it is a file.
     java.environment().putIfAbsent("MAGPIE_LOG_FORMAT", "text");
     logStart = logFile().toFile().length();
-    process =
+    Process started =
         java.directory(folder.toFile())
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(logFile().toFile()))
-            .start()
-            .toHandle();
+            .start();
+    AtomicReference<Order> given = new AtomicReference<>(Order.RUN);
+    order = given;
+    process = started.toHandle();
+    started
+        .onExit()
+        .thenRun(
+            () -> {
+              int status = started.exitValue();
+              // A kill may come too late for a process that was already on its way out.
+              if (given.get() == Order.RUN
+                  || (given.get() == Order.DIE && status != KILLED_STATUS)) {
+                ownExits.accept(status);
+              }
+            });
   }
 
   /** A process that was killed a moment ago may still hold them. */

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 final class Processes {
   private static final long MIN_HEAP_MB = 512;
   // A machine that cannot give each node this much gets smaller heaps than the launcher's.
-  private static final long ROOMY_HEAP_MB = 1024;
+  private static final long ROOMY_HEAP_MB = 2048;
 
   private Processes() {}
 

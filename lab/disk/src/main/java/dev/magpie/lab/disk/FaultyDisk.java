@@ -37,7 +37,8 @@ public final class FaultyDisk {
   private static final int ONLY_CALL = 8;
   private static final int CALLS = 16;
   private static final int FAILURES = 24;
-  private static final int PATTERN = 32;
+  private static final int ONE_IN = 32;
+  private static final int PATTERN = 40;
   private static final int PAGE_BYTES = 4096;
   private static final VarHandle LONGS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -77,6 +78,14 @@ public final class FaultyDisk {
     }
   }
 
+  /** Whether this is Linux, with a C compiler. */
+  public static boolean isAvailable() throws IOException, InterruptedException {
+    return new ProcessBuilder("sh", "-c", "test -d /proc/self/fd && command -v cc")
+            .start()
+            .waitFor()
+        == 0;
+  }
+
   /**
    * Builds the library, and makes both folders if need be.
    *
@@ -112,7 +121,12 @@ public final class FaultyDisk {
    * @param pattern a shell pattern for the path from the root, in which a star matches slashes too
    */
   public void fail(Fault fault, String pattern) {
-    order(fault, pattern, 0);
+    order(fault, pattern, 0, 1);
+  }
+
+  /** The same for one call in so many, at random. A store thus runs on, and fails in mid-work. */
+  public void failOneIn(int calls, Fault fault, String pattern) {
+    order(fault, pattern, 0, calls);
   }
 
   /** The same for one call only, counted from now and from 1 among those that match. */
@@ -120,7 +134,7 @@ public final class FaultyDisk {
     if (call < 1) {
       throw new IllegalArgumentException("calls count from 1: " + call);
     }
-    order(fault, pattern, call);
+    order(fault, pattern, call, 1);
   }
 
   public void heal() {
@@ -142,10 +156,11 @@ public final class FaultyDisk {
     run("find \"$FAULTY_DISK_ROOT\" -type f -exec ./cut-power " + seed + " {} +");
   }
 
-  private synchronized void order(Fault fault, String pattern, long onlyCall) {
+  private synchronized void order(Fault fault, String pattern, long onlyCall, long oneIn) {
     heal();
     orders.put(PATTERN, (pattern + "\0").getBytes(UTF_8));
     LONGS.setVolatile(orders, ONLY_CALL, onlyCall);
+    LONGS.setVolatile(orders, ONE_IN, oneIn);
     LONGS.setVolatile(orders, CALLS, 0L);
     LONGS.setVolatile(orders, FAILURES, 0L);
     LONGS.setVolatile(orders, FAULT, fault.code);

@@ -29,6 +29,7 @@ static struct {
   _Atomic int64_t only_call; /* 0 for every call */
   _Atomic int64_t calls;     /* that the fault and the pattern matched */
   _Atomic int64_t failures;
+  _Atomic int64_t one_in;    /* the chance that each of those calls fails */
   char pattern[];
 } *orders;
 
@@ -84,6 +85,8 @@ static int fault_for(const struct file *file, int first, int last) {
   if (fault < first || fault > last || fnmatch(orders->pattern, name + (*name == '/'), 0) != 0) return NONE;
   int64_t call = ++orders->calls;
   if (orders->only_call && call != orders->only_call) return NONE;
+  uint32_t dice = 0;
+  if (orders->one_in > 1 && (getentropy(&dice, sizeof dice) != 0 || dice % orders->one_in != 0)) return NONE;
   orders->failures++;
   return fault;
 }

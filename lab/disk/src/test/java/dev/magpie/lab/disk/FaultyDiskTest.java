@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,8 +26,8 @@ class FaultyDiskTest {
 
   @BeforeEach
   void build(@TempDir Path folder) throws Exception {
-    boolean hasCompiler = new ProcessBuilder("sh", "-c", "command -v cc").start().waitFor() == 0;
-    assumeTrue(hasCompiler || "true".equals(System.getenv("CI")), "there is no C compiler");
+    assumeTrue(
+        FaultyDisk.isAvailable() || "true".equals(System.getenv("CI")), "there is no C compiler");
     root = folder.resolve("data");
     disk = FaultyDisk.under(root, folder.resolve("state"));
   }
@@ -40,6 +41,13 @@ class FaultyDiskTest {
     assertThat(disk.failures()).isEqualTo(2);
     disk.heal();
     assertThat(run("a.log", "one")).containsExactly("ok");
+  }
+
+  @Test
+  void failsSomeCallsAtRandom() throws Exception {
+    disk.failOneIn(2, Fault.WRITE_ENOSPC, FaultyDisk.EVERYWHERE);
+    assertThat(run("a", Collections.nCopies(100, "x").toArray(String[]::new)))
+        .containsOnly("ok", "No space left on device");
   }
 
   @Test

@@ -56,11 +56,18 @@ public final class Checker {
     endMs = Math.max(endMs, fact.atMs());
     if (fact instanceof Fact.Began began) {
       beginnings.put(record, began);
-      events = events == null ? new EventCheck(began.settings().layout(), findings) : events;
+      events = events == null ? new EventCheck(began.settings(), findings) : events;
     } else if (fact instanceof Fact.Acknowledged acknowledged) {
       events().add(acknowledged);
     } else if (fact instanceof Fact.Replayed replayed) {
       events().add(replayed);
+    } else if (fact instanceof Fact.Expired expired) {
+      events().add(expired);
+    } else if (fact instanceof Fact.Reused reused) {
+      receipts.add(reused);
+    } else if (fact instanceof Fact.Exited exit) {
+      findings.broken(
+          Promise.RESUMES, exit.node() + " exited by itself, with status " + exit.status());
     } else if (fact instanceof Fact.Refused refused) {
       events().add(refused);
     } else if (fact instanceof Fact.Unanswered unanswered) {
@@ -181,6 +188,7 @@ public final class Checker {
         seconds.stream().mapToLong(Fact.Second::redated).sum() / (double) Math.max(1, saved),
         timeline.windows().size(),
         timeline.windows().stream().filter(window -> !window.complete()).count(),
+        events().expiredWindows(),
         Timings.of(freshness),
         Timings.of(ackTimes),
         seconds.stream().mapToLong(Fact.Second::silenceMs).max().orElse(0),

@@ -5,6 +5,7 @@ import dev.magpie.lab.torture.history.Cells;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import java.util.ArrayList;
@@ -50,15 +51,18 @@ final class EventCheck {
   }
 
   private final Layout layout;
+  private final long retentionMs;
   private final Findings findings;
   private final Map<Key, Account> accounts = new HashMap<>();
   private final Map<GroupWindow, Long> replayFingerprints = new HashMap<>();
   private final Map<String, BitSet> acknowledgedSequences = new HashMap<>();
   private final Set<Sent> refused = new HashSet<>();
   private final Map<Sent, Doubtful> doubtful = new HashMap<>();
+  private final Set<GroupWindow> expired = new HashSet<>();
 
-  EventCheck(Layout layout, Findings findings) {
-    this.layout = layout;
+  EventCheck(ClusterSettings settings, Findings findings) {
+    this.layout = settings.layout();
+    this.retentionMs = settings.retentionMs();
     this.findings = findings;
   }
 
@@ -85,6 +89,14 @@ final class EventCheck {
     }
   }
 
+  void add(Fact.Expired fact) {
+    GroupWindow place = new GroupWindow(fact.window(), fact.group());
+    long ageMs = fact.atMs() - layout.endOf(fact.window());
+    if (expired.add(place) && ageMs < retentionMs) {
+      findings.broken(Promise.NONE_LOST, place + " expired early, " + ageMs + " ms after its end");
+    }
+  }
+
   void add(Fact.Refused fact) {
     refused.add(new Sent(Cell.sessionOf(fact.id()), fact.id().sequence()));
   }
@@ -93,6 +105,10 @@ final class EventCheck {
     Batch batch = Batch.parse(Base64.getDecoder().decode(fact.batch()));
     Sent sent = new Sent(Cell.sessionOf(batch.id()), batch.id().sequence());
     doubtful.put(sent, new Doubtful(batch, new BitSet()));
+  }
+
+  long expiredWindows() {
+    return expired.stream().map(GroupWindow::window).distinct().count();
   }
 
   int unansweredBatches() {
@@ -224,7 +240,8 @@ final class EventCheck {
         + piece.group;
   }
 
-  private static String notReplayed(long window, int group) {
-    return "group " + group + " of window " + window + " was not replayed";
+  private String notReplayed(long window, int group) {
+    String why = expired.contains(new GroupWindow(window, group)) ? " before it expired" : "";
+    return "group " + group + " of window " + window + " was not replayed" + why;
   }
 }

@@ -7,7 +7,10 @@ import dev.magpie.protocol.Refusal;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Once a batch has a receipt, a repeat gets that receipt, or is told to try again. */
+/**
+ * Once a batch has a receipt, a repeat gets that receipt, or is told to try again. Other events
+ * under its number get none.
+ */
 final class ReceiptCheck {
   private static final int OK = 200;
 
@@ -31,6 +34,15 @@ final class ReceiptCheck {
       }
     } else if (!Refusal.isRetryable(answer.status())) {
       broken(first, answer.status() + " from " + answer.node());
+    }
+  }
+
+  /** Whatever else the cluster says, it must not claim to have saved them. */
+  void add(Fact.Reused answer) {
+    findings.checked(Promise.SAME_RECEIPT, 1);
+    if (answer.status() != Refusal.TOO_OLD && !Refusal.isRetryable(answer.status())) {
+      findings.broken(
+          Promise.SAME_RECEIPT, "other events under " + answer.id() + " got " + answer.status());
     }
   }
 

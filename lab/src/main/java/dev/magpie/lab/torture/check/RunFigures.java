@@ -8,6 +8,7 @@ import java.util.Map;
  * A run in figures. Those on events and receipts leave out the sources with wrong clocks.
  *
  * @param dropped events that were never sent, because a client's buffer was full
+ * @param expiredWindows those of which some events were seen to have expired
  * @param freshnessMs from a window's end until a reader held its result, complete or not
  * @param longestStallMs the longest time in which a recorder got no receipt at all
  */
@@ -23,6 +24,7 @@ public record RunFigures(
     double redatedShare,
     int windows,
     long partialWindows,
+    long expiredWindows,
     Timings freshnessMs,
     Timings ackMs,
     long longestStallMs,

@@ -26,8 +26,14 @@ public record Cell(
     long events,
     long fingerprint) {
 
+  /**
+   * Sources whose names begin like this have a session for each batch, and no two batches with the
+   * same sequence. They count as one session, or a flood of them would swamp the record too.
+   */
+  public static final String CROWD = "odd-crowd-";
+
   public static String sessionOf(BatchId id) {
-    return id.source() + "/" + id.session();
+    return id.source().startsWith(CROWD) ? CROWD : id.source() + "/" + id.session();
   }
 
   public LongStream sequences() {

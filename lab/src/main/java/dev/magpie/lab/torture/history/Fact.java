@@ -21,12 +21,15 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Fact.Refused.class),
   @JsonSubTypes.Type(Fact.Unanswered.class),
   @JsonSubTypes.Type(Fact.Posted.class),
+  @JsonSubTypes.Type(Fact.Reused.class),
   @JsonSubTypes.Type(Fact.Replayed.class),
+  @JsonSubTypes.Type(Fact.Expired.class),
   @JsonSubTypes.Type(Fact.Audited.class),
   @JsonSubTypes.Type(Fact.Read.class),
   @JsonSubTypes.Type(Fact.Status.class),
   @JsonSubTypes.Type(Fact.Second.class),
   @JsonSubTypes.Type(Fact.Fault.class),
+  @JsonSubTypes.Type(Fact.Exited.class),
   @JsonSubTypes.Type(Fact.Trouble.class),
   @JsonSubTypes.Type(Fact.Ended.class),
 })
@@ -55,6 +58,12 @@ public sealed interface Fact {
    * @param receipt a hash of it, if the status is 200
    */
   record Posted(long atMs, BatchId id, String node, int status, long receipt) implements Fact {}
+
+  /** The answer to other events under the number of a batch that had its receipt. */
+  record Reused(long atMs, BatchId id, int status) implements Fact {}
+
+  /** A node said that a group's events of this window have expired. */
+  record Expired(long atMs, long window, int group) implements Fact {}
 
   /** All that a group's replay holds of a window. */
   record Replayed(long atMs, long window, int group, List<Cell> cells) implements Fact {}
@@ -105,6 +114,9 @@ public sealed interface Fact {
 
   /** Something that was done to the cluster, from {@code atMs} to {@code endMs}. */
   record Fault(long atMs, long endMs, String what, Demand demand) implements Fact {}
+
+  /** A node's process ended, though it was neither killed nor asked to stop. */
+  record Exited(long atMs, String node, int status) implements Fact {}
 
   /**
    * Something that the recorder saw for itself.

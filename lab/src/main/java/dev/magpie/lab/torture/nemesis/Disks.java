@@ -56,15 +56,20 @@ final class Disks {
 
   /** Takes whatever room is left, as another program on the machine might. */
   static void fill(LocalNode node) {
+    take(node, Long.MAX_VALUE);
+  }
+
+  /** Takes about so many bytes of it. */
+  static void take(LocalNode node, long bytes) {
     byte[] block = new byte[1 << 20];
     try (OutputStream out =
         Files.newOutputStream(
             fillerOf(node), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-      while (true) {
+      for (long left = bytes; left > 0; left -= block.length) {
         out.write(block);
       }
     } catch (IOException full) {
-      // That was the aim.
+      // There is nothing left to take.
     }
   }
 

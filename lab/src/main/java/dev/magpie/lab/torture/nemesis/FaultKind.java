@@ -1,6 +1,7 @@
 package dev.magpie.lab.torture.nemesis;
 
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -27,8 +28,21 @@ public enum FaultKind {
   CRASH_OLD_DISK(DiskFaults::crashAndRollBack),
   CORRUPT(DiskFaults::corrupt),
   SLOW_DISK(DiskFaults::slow),
+  ALL_CLOCKS(CommonFaults::clocks),
+  FAILING_WRITES(CommonFaults::failingWrites),
+  FAILING_SYNCS(CommonFaults::failingSyncs),
+  FLAKY_DISKS(CommonFaults::flakyDisks),
+  POWER_CUT(CommonFaults::powerCut),
+  SESSION_FLOOD(SenderFaults::sessionFlood),
+  LONG_LATENCIES(SenderFaults::longLatencies),
+  ESCAPED_NAMES(SenderFaults::escapedNames),
+  REUSED_SEQUENCES(SenderFaults::reusedSequences),
+  BOMBS(SenderFaults::bombs),
+  SLOW_CONNECTIONS(SenderFaults::slowConnections),
   // From here on they need the sandbox.
   FULL_DISK(DiskFaults::fill),
+  FULL_DISKS(CommonFaults::fullDisks),
+  FULL_DISKS_AND_CRASH(CommonFaults::fullDisksAndCrash),
   ISOLATE(NetworkFaults::isolate),
   ISOLATE_AND_CRASH(NetworkFaults::isolateAndCrash),
   SPLIT(NetworkFaults::split),
@@ -60,6 +74,20 @@ public enum FaultKind {
 
   public boolean needsSandbox() {
     return compareTo(FULL_DISK) >= 0;
+  }
+
+  /** Whether it needs {@link dev.magpie.lab.disk.FaultyDisk}, and so a C compiler. */
+  public boolean needsCompiler() {
+    return EnumSet.range(FAILING_WRITES, POWER_CUT).contains(this);
+  }
+
+  boolean isHostileSender() {
+    return EnumSet.range(SESSION_FLOOD, SLOW_CONNECTIONS).contains(this);
+  }
+
+  boolean strikesAllAlike() {
+    return EnumSet.range(ALL_CLOCKS, SLOW_CONNECTIONS).contains(this)
+        || EnumSet.range(FULL_DISKS, FULL_DISKS_AND_CRASH).contains(this);
   }
 
   @Override

@@ -3,10 +3,13 @@ package dev.magpie.lab.torture.nemesis;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.client.http.ResultFeed;
+import dev.magpie.lab.disk.FaultyDisk;
 import dev.magpie.lab.local.LocalCluster;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.lab.torture.history.Fact;
+import dev.magpie.lab.torture.history.Promise;
 import dev.magpie.lab.torture.record.Notebook;
+import dev.magpie.lab.torture.record.Recorder;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Refusal;
@@ -35,6 +38,11 @@ final class Scene {
   }
 
   final LocalCluster cluster;
+
+  /** One for each node if the run has faults that need them, or else none. */
+  final List<FaultyDisk> faultyDisks;
+
+  final Recorder recorder;
   final SplittableRandom random;
   final Notebook notebook;
   final Network network = new Network();
@@ -43,8 +51,15 @@ final class Scene {
   private String what = "";
   private Fact.Demand demand = Fact.Demand.NOTHING;
 
-  Scene(LocalCluster cluster, SplittableRandom random, Notebook notebook) {
+  Scene(
+      LocalCluster cluster,
+      List<FaultyDisk> faultyDisks,
+      Recorder recorder,
+      SplittableRandom random,
+      Notebook notebook) {
     this.cluster = cluster;
+    this.faultyDisks = faultyDisks;
+    this.recorder = recorder;
     this.random = random;
     this.notebook = notebook;
     shuffled = new ArrayList<>(cluster.nodes());
@@ -130,6 +145,17 @@ final class Scene {
         if (feed.next(RECOVERY_MS).isEmpty()) {
           throw new Stuck("window " + ended + " was not published: " + status().waitingFor());
         }
+      }
+    }
+  }
+
+  /** Waits until every group deletes old events, so that the faults meet that too. */
+  void awaitTrimming() throws InterruptedException {
+    Thread.sleep(settings().retentionMs());
+    for (long endMs = notebook.nowMs() + RECOVERY_MS; !recorder.review(); Thread.sleep(2_000)) {
+      if (notebook.nowMs() > endMs) {
+        notebook.broken(Promise.RESUMES, "events outlive their retention");
+        return;
       }
     }
   }

@@ -1,10 +1,12 @@
 package dev.magpie.lab.torture.nemesis;
 
+import dev.magpie.lab.disk.FaultyDisk;
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Target;
 import dev.magpie.lab.local.LocalCluster;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.lab.local.TemporaryCluster;
+import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
 import dev.magpie.lab.torture.history.RecordWriter;
 import dev.magpie.lab.torture.record.Duties;
@@ -28,6 +30,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * One fault run on a local cluster of its own. The seed fixes the faults, their order and their
@@ -51,6 +54,8 @@ public record Torture(
   // Events lie in a journal for a while too, and go some time after their retention.
   private static final long DISK_BYTES_PER_EVENT = 100;
   private static final long MIN_DISK_BYTES = 512L << 20;
+  // A longer retention is not waited out before the first fault.
+  private static final long SHORT_RETENTION_MS = 60_000;
 
   public Torture {
     if (nodes < 3 || (voters != 3 && voters != 5) || voters > nodes) {
@@ -67,15 +72,28 @@ public record Torture(
     try (TemporaryCluster temporary = TemporaryCluster.create(nodes, settings)) {
       LocalCluster cluster = temporary.cluster();
       equip(cluster);
+      List<FaultyDisk> disks = new ArrayList<>();
+      if (kinds.stream().anyMatch(FaultKind::needsCompiler)) {
+        for (LocalNode node : cluster.nodes()) {
+          FaultyDisk disk =
+              FaultyDisk.under(node.dataDir(), node.configFile().resolveSibling("faults"));
+          node.setEnvironment(disk.environment());
+          disks.add(disk);
+        }
+      }
       if (secure) {
         cluster.secure();
       }
       try (RecordWriter writer = new RecordWriter(file);
           Notebook notebook = new Notebook(writer, progress)) {
+        for (LocalNode node : cluster.nodes()) {
+          node.onOwnExit(
+              status -> notebook.write(new Fact.Exited(notebook.nowMs(), node.id(), status)));
+        }
         cluster.start();
         try (Recorder recorder =
             new Recorder(Target.discover(cluster.urls()), load, Duties.USUAL, notebook)) {
-          torment(cluster, notebook);
+          torment(random -> new Scene(cluster, disks, recorder, random, notebook), notebook);
           recorder.finish(PATIENCE_MS);
         }
       } finally {
@@ -92,28 +110,42 @@ public record Torture(
     return file;
   }
 
-  private void torment(LocalCluster cluster, Notebook notebook) throws InterruptedException {
+  private void torment(Function<SplittableRandom, Scene> scenes, Notebook notebook)
+      throws InterruptedException {
     SplittableRandom random = new SplittableRandom(load.seed());
-    long endMs = notebook.nowMs() + durationMs;
     List<FaultKind> deck = new ArrayList<>();
     try {
+      Scene opening = scenes.apply(new SplittableRandom(0));
+      if (kinds.stream().anyMatch(FaultKind::isHostileSender)) {
+        opening.recorder.hostileSenders().openSessions();
+      }
+      if (settings.retentionMs() <= SHORT_RETENTION_MS) {
+        opening.awaitTrimming();
+      }
+      long endMs = notebook.nowMs() + durationMs;
       do {
         if (deck.isEmpty()) {
           deck.addAll(kinds);
           Collections.shuffle(deck, new Random(random.nextLong()));
         }
-        Scene scene = new Scene(cluster, random.split(), notebook);
+        Scene scene = scenes.apply(random.split());
+        FaultKind kind = deck.remove(0);
         // The next fault may well meet a cluster that is still recovering from the last.
         scene.sleep(0, 3_000);
         try {
-          deck.remove(0).episode.play(scene);
+          kind.episode.play(scene);
         } finally {
           scene.network.heal();
           scene.end();
         }
         scene.awaitResults();
+        if (kind.strikesAllAlike()) {
+          // It may have taken every copy of what was audited before it.
+          scene.awaitHealth();
+          scene.recorder.review();
+        }
       } while (durationMs == 0 ? !deck.isEmpty() : notebook.nowMs() < endMs);
-      new Scene(cluster, random, notebook).awaitHealth();
+      scenes.apply(random).awaitHealth();
     } catch (Scene.Stuck stuck) {
       notebook.broken(Promise.RESUMES, String.valueOf(stuck.getMessage()));
     } catch (IOException | RuntimeException failure) {

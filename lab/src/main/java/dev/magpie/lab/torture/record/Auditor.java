@@ -160,6 +160,7 @@ final class Auditor {
           lastFailure = "group " + group + " of window " + window + ": " + e.getMessage();
           if (e instanceof Refusal refusal && refusal.status() == Refusal.EXPIRED) {
             notebook.say("too late to replay " + lastFailure);
+            notebook.write(new Fact.Expired(notebook.nowMs(), window, group));
             job.add(audit, false);
             break;
           }

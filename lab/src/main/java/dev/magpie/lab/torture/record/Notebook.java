@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 /** Where a recorder's parts write, and their clock and threads. Thread-safe. */
 public final class Notebook implements AutoCloseable {
   /** Work that ends when its thread is interrupted, or finds the notebook closed. */
-  interface Job {
+  public interface Job {
     void run() throws InterruptedException;
   }
 
@@ -53,7 +53,7 @@ public final class Notebook implements AutoCloseable {
   }
 
   /** If the job fails, the promise that it was to watch can no longer pass. */
-  Thread start(String name, Promise watched, Job job) {
+  public Thread start(String name, Promise watched, Job job) {
     Thread thread =
         new Thread(
             () -> {

@@ -40,6 +40,8 @@ public final class Recorder implements AutoCloseable {
   private final Pacer pacer;
   private final HttpSenders httpSenders;
   private final WrongClocks wrongClocks;
+  private final HostileSenders hostileSenders;
+  private final Review review;
 
   /** Returns once the load has begun. */
   public Recorder(Target target, LoadPlan plan, Duties duties, Notebook notebook)
@@ -61,6 +63,8 @@ public final class Recorder implements AutoCloseable {
     readers.start(readerUrls, duties.listeners(), plan.part().number() <= 1, plan.seed());
     auditor = new Auditor(layout, readerUrls, plan.part(), duties, firstOpen, notebook);
     auditor.start(readers);
+    review = new Review(layout, readerUrls, firstOpen, notebook);
+    hostileSenders = new HostileSenders(layout, seedNodes, receipts, notebook);
     Traffic traffic = new Traffic(plan.mix(), plan.seed());
     httpSenders = new HttpSenders(layout, seedNodes, receipts, notebook);
     httpSenders.start(traffic, seed);
@@ -72,6 +76,21 @@ public final class Recorder implements AutoCloseable {
         span == null ? timeMs -> 1 : span::shareAt);
     notebook.start("seconds", Promise.NONE_LOST, this::keepTime);
     notebook.say(fleet.size() + " sources start, with seed " + plan.seed());
+  }
+
+  /** They send nothing until they are told to. */
+  public HostileSenders hostileSenders() {
+    return hostileSenders;
+  }
+
+  /**
+   * Reads all results again, and all events that have not expired. The cluster must be healthy.
+   *
+   * @return whether every group has trimmed its log by now
+   */
+  public boolean review() throws InterruptedException {
+    review.upTo(readers.newest());
+    return review.sawExpiry();
   }
 
   /** Ends the load, and waits this long at most for the last receipts, results and replays. */

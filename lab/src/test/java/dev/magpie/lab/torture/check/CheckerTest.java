@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.magpie.lab.load.Part;
 import dev.magpie.lab.torture.check.Findings.Grade;
+import dev.magpie.lab.torture.history.Cell;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Fact.Demand;
 import dev.magpie.lab.torture.history.Fact.Way;
@@ -123,6 +124,62 @@ final class CheckerTest {
   void findsReplaysThatDiffer() {
     run.more.add(new Fact.Replayed(LATE_MS, LAST, 0, List.of()));
     expect(Promise.NONE_LOST, "two replays");
+  }
+
+  @Test
+  void passesAWindowThatExpiredAfterItsAuditAndItsRetention() {
+    run.more.add(new Fact.Expired(SmallRun.LAYOUT.endOf(FIRST) + SmallRun.RETENTION_MS, FIRST, 0));
+    assertThat(run.check().ok()).isTrue();
+    assertThat(run.check().expiredWindows()).isEqualTo(1);
+  }
+
+  @Test
+  void findsAWindowThatExpiredEarlyThoughItWasAudited() {
+    run.more.add(
+        new Fact.Expired(SmallRun.LAYOUT.endOf(FIRST) + SmallRun.RETENTION_MS - 1, FIRST, 0));
+    expect(Promise.NONE_LOST, "expired early");
+  }
+
+  @Test
+  void doesNotPassAWindowThatExpiredInTimeButUnchecked() {
+    long expiryMs = SmallRun.LAYOUT.endOf(FIRST) + SmallRun.RETENTION_MS;
+    run.edit =
+        facts ->
+            facts.map(
+                fact ->
+                    fact instanceof Fact.Replayed replay && replay.window() == FIRST
+                        ? new Fact.Expired(expiryMs, FIRST, replay.group())
+                        : fact);
+    assertThat(run.check().ok()).isFalse();
+    assertThat(run.check().promises().toString()).contains("not replayed before it expired");
+  }
+
+  @Test
+  void findsANodeThatExitedByItselfThoughAllWentOn() {
+    run.more.add(new Fact.Exited(LATE_MS, "n2", 3));
+    expect(Promise.RESUMES, "n2 exited by itself");
+  }
+
+  @Test
+  void findsAReceiptForOtherEventsUnderAUsedNumber() {
+    run.more.add(new Fact.Reused(LATE_MS, idOf(0), 409));
+    run.more.add(new Fact.Reused(LATE_MS, idOf(0), 503));
+    assertThat(run.check().ok()).isTrue();
+    run.more.add(new Fact.Reused(LATE_MS, idOf(0), 200));
+    expect(Promise.SAME_RECEIPT, "other events under");
+  }
+
+  @Test
+  void findsOneLostBatchInACrowdOfSessions() {
+    for (int i = 0; i < 3; i++) {
+      Event event = batch(0, LAST).events().get(0);
+      Batch member = Batch.of(new BatchId(Cell.CROWD + i, "s" + i, i), List.of(event));
+      run.acknowledged.put(member, new Receipt(1, List.of()));
+      run.saved.add(new SavedBatch(OpenWindows.ALL, member));
+    }
+    assertThat(run.check().ok()).isTrue();
+    run.saved.remove(run.saved.size() - 2);
+    expect(Promise.NONE_LOST, "batch 1 of " + Cell.CROWD);
   }
 
   @Test

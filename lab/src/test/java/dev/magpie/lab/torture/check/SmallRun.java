@@ -38,6 +38,7 @@ final class SmallRun {
   static final Layout LAYOUT = new Layout(1_000, 4, 1, 2);
   static final long FIRST = 100;
   static final long LAST = 102;
+  static final long RETENTION_MS = 60_000;
 
   final Map<Batch, Receipt> acknowledged = new LinkedHashMap<>();
   final List<Batch> unanswered = new ArrayList<>();
@@ -111,7 +112,7 @@ final class SmallRun {
   List<Fact> facts() {
     List<Fact> facts = new ArrayList<>();
     ClusterSettings settings =
-        new ClusterSettings(LAYOUT, "auto", "auto", 500, partialAfterMs, 60_000);
+        new ClusterSettings(LAYOUT, "auto", "auto", 500, partialAfterMs, RETENTION_MS);
     facts.add(new Fact.Began(LAYOUT.startOf(FIRST), settings, Part.WHOLE, 1));
     Receipts receipts = new Receipts(LAYOUT, new Notebook(facts::add, line -> {}));
     acknowledged.forEach(receipts::acknowledged);
