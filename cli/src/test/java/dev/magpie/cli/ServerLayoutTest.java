@@ -26,7 +26,8 @@ class ServerLayoutTest {
   void protocolLogicKeepsOffTheRealWorld() {
     noClasses()
         .that()
-        .resideInAnyPackage(folders("ingest shard fold publish rollup placement takeover time"))
+        .resideInAnyPackage(
+            folders("ingest shard fold publish rollup retention placement takeover time"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(folders("api config metadata net node security storage"))

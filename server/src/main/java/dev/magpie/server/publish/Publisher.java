@@ -55,6 +55,7 @@ public final class Publisher {
   private final Loop loop;
   private final ResultFeed feed;
   private final SummaryWriter summaries;
+  private final ResultExpiry expiry;
   // Consecutive windows, of which the first is the next to publish.
   private final Deque<Gathering> gatherings = new ArrayDeque<>();
   // For each group, since when it could have been delivering the next window to publish.
@@ -63,24 +64,29 @@ public final class Publisher {
   private long lastTickMs;
   private boolean folding;
 
-  private Publisher(Context context, Tenure tenure, ResultFeed feed) {
+  private Publisher(Context context, Tenure tenure, ResultFeed feed, ResultEntry.Head last) {
     this.context = context;
     this.layout = context.layout();
     this.tenure = tenure;
     this.loop = tenure.loop();
     this.feed = feed;
     this.summaries = new SummaryWriter(context, tenure);
+    this.expiry = new ResultExpiry(context, tenure, feed, last);
     this.awaitedSinceMs = new long[layout.groups()];
   }
 
   public static void start(Context context, Tenure tenure, ResultFeed feed) {
-    Publisher publisher = new Publisher(context, tenure, feed);
-    tenure.loop().execute(() -> tenure.takeOver(context.logs(), publisher::begin));
+    Runnable resume =
+        () ->
+            tenure.after(
+                feed.headOf(context.firstWindow() + tenure.nextIndex() - 1),
+                last -> new Publisher(context, tenure, feed, last).begin(last.expired()));
+    tenure.loop().execute(() -> tenure.takeOver(context.logs(), resume));
   }
 
-  private void begin() {
+  private void begin(Expired expired) {
     nextToGather = context.firstWindow() + tenure.nextIndex();
-    feed.publishFrom(tenure, nextToGather - 1);
+    feed.publishFrom(tenure, nextToGather - 1, expired);
     lastTickMs = loop.nowMs();
     Arrays.fill(awaitedSinceMs, lastTickMs);
     tenure.beginServing();
@@ -95,6 +101,7 @@ public final class Publisher {
       Arrays.fill(awaitedSinceMs, loop.nowMs());
     }
     lastTickMs = loop.nowMs();
+    expiry.tick();
     advance();
   }
 
@@ -162,8 +169,11 @@ public final class Publisher {
             throw new IllegalStateException("window " + window + " is out of order");
           }
           explainIfLate(gathering);
+          ResultEntry.Head head = expiry.head();
           tenure.append(
-              ResultEntry.of(window, json, prepared.summary()), () -> feed.learn(window, json));
+              ResultEntry.of(window, head, json, prepared.summary()),
+              () -> feed.learn(window, json, head.expired()));
+          tenure.afterAppends(() -> expiry.published(window, head.stamp()));
           folding = false;
           tick();
         });

@@ -3,16 +3,25 @@ package dev.magpie.server.publish;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.server.log.LogStore;
+import dev.magpie.server.retention.Stamp;
 
-/** The format of the results log: a version, the window, its result, and where its summary is. */
+/**
+ * The format of the results log: a version, the window, a {@link Head}, the result, and where its
+ * summary is.
+ */
 final class ResultEntry {
-  private static final int VERSION = 1;
+  /** What decides when earlier windows expire. */
+  record Head(Stamp stamp, Expired expired) {}
+
+  private static final int VERSION = 2;
 
   private ResultEntry() {}
 
-  static byte[] of(long window, byte[] json, SummaryRef summary) {
-    int size = json.length + summary.inline().length + 64;
-    ByteSink entry = new ByteSink(size).unsigned(VERSION).signed(window).sized(json);
+  static byte[] of(long window, Head head, byte[] json, SummaryRef summary) {
+    int size = json.length + summary.inline().length + 128;
+    ByteSink entry = new ByteSink(size).unsigned(VERSION).signed(window);
+    head.stamp().writeTo(entry);
+    entry.signed(head.expired().resultsBelow()).signed(head.expired().summariesBelow()).sized(json);
     boolean fits = size <= LogStore.MAX_ENTRY_BYTES;
     return (fits ? summary : SummaryRef.nowhere(summary.index())).writeTo(entry).toBytes();
   }
@@ -27,11 +36,20 @@ final class ResultEntry {
     return SummaryRef.readFrom(in);
   }
 
+  static Head headIn(byte[] entry, long window) {
+    return readHead(new ByteSource(entry), window);
+  }
+
   private static byte[] readJson(ByteSource entry, long window) {
+    readHead(entry, window);
+    return entry.sized();
+  }
+
+  private static Head readHead(ByteSource entry, long window) {
     if (entry.unsigned() != VERSION || entry.signed() != window) {
       throw new IllegalStateException(
           "the results log does not hold window " + window + " in its place");
     }
-    return entry.sized();
+    return new Head(Stamp.readFrom(entry), new Expired(entry.signed(), entry.signed()));
   }
 }

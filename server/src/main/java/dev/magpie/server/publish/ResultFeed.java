@@ -4,6 +4,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Retry;
@@ -11,6 +12,7 @@ import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +41,7 @@ public final class ResultFeed {
   record Confirm(boolean passOn) implements Peers.Request<Latest> {}
 
   /** The result itself comes along if it is news and at hand. */
-  record Latest(long window, byte @Nullable [] json) {}
+  record Latest(long window, byte @Nullable [] json, Expired expired) {}
 
   private record Waiter(long window, CompletableFuture<Void> published) {}
 
@@ -55,7 +58,8 @@ public final class ResultFeed {
 
   private final Context context;
   private final Loop loop;
-  private final long keptWindows;
+  private final long retentionMs;
+  private final AtomicReference<Expired> expired;
   private final AtomicLong latest;
   private final NavigableMap<Long, byte[]> cache = new ConcurrentSkipListMap<>();
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
@@ -75,7 +79,8 @@ public final class ResultFeed {
   public ResultFeed(Context context, Loop loop, long retentionMs) {
     this.context = context;
     this.loop = loop;
-    this.keptWindows = retentionMs / context.layout().windowMs() + 1;
+    this.retentionMs = retentionMs;
+    this.expired = new AtomicReference<>(nothingExpired());
     this.latest = new AtomicLong(context.firstWindow() - 1);
     this.relays = new Relays(context.self());
     this.confirmations = new SharedQuestion<>(loop, this::confirm);
@@ -93,7 +98,25 @@ public final class ResultFeed {
   }
 
   public long oldestKept() {
-    return Math.max(context.firstWindow(), latest() - keptWindows);
+    return expired().resultsBelow();
+  }
+
+  /** The oldest window whose summary has not expired. */
+  public long oldestSummaryKept() {
+    return expired().summariesBelow();
+  }
+
+  /** For results. The publisher's setting is the one that counts. */
+  long retentionMs() {
+    return retentionMs;
+  }
+
+  private Expired expired() {
+    return Objects.requireNonNull(expired.get());
+  }
+
+  private Expired nothingExpired() {
+    return new Expired(context.firstWindow(), context.firstWindow());
   }
 
   /** How long after its window's end the latest result came, if this node was waiting for it. */
@@ -158,11 +181,22 @@ public final class ResultFeed {
 
   /** Where the summary of a published window is. One attempt, straight from the log. */
   public CompletableFuture<SummaryRef> summaryOf(long window) {
+    return entryOf(window).thenApply(entry -> ResultEntry.summaryIn(entry, window));
+  }
+
+  /** The same for an entry's head. The window may also be the one before the cluster's first. */
+  CompletableFuture<ResultEntry.Head> headOf(long window) {
+    return window < context.firstWindow()
+        ? CompletableFuture.completedFuture(new ResultEntry.Head(Stamp.NONE, nothingExpired()))
+        : entryOf(window).thenApply(entry -> ResultEntry.headIn(entry, window));
+  }
+
+  private CompletableFuture<byte[]> entryOf(long window) {
     long index = window - context.firstWindow();
     return context
         .logs()
         .read(Context.RESULTS_LOG, index, index + 1)
-        .thenApply(entries -> ResultEntry.summaryIn(entries.get(0), window));
+        .thenApply(entries -> entries.get(0));
   }
 
   private List<byte[]> resultsOf(List<byte[]> entries, long from) {
@@ -177,16 +211,19 @@ public final class ResultFeed {
   }
 
   /** This node has become the publisher, and found the log to end with this window. */
-  void publishFrom(Tenure tenure, long window) {
-    learn(window, null);
+  void publishFrom(Tenure tenure, long window, Expired gone) {
+    learn(window, null, gone);
     publisher = tenure;
   }
 
-  void learn(long window, byte @Nullable [] json) {
+  void learn(long window, byte @Nullable [] json, Expired gone) {
     if (json != null) {
       remember(window, json);
     }
-    if (latest.getAndAccumulate(window, Math::max) < window) {
+    boolean news = latest.getAndAccumulate(window, Math::max) < window;
+    // Only now, so that the latest window never seems to have expired.
+    expired.accumulateAndGet(gone, Expired::max);
+    if (news) {
       if (learnedMs != Long.MIN_VALUE) {
         freshnessMs = OptionalLong.of(context.timeMs() - context.layout().endOf(window));
       }
@@ -207,8 +244,9 @@ public final class ResultFeed {
     loop.schedule(FOLLOW_WAIT_MS, () -> news.complete(null));
     return news.thenApply(
         waited -> {
+          Expired gone = expired();
           long window = latest();
-          return new Latest(window, window > request.after() ? cache.get(window) : null);
+          return new Latest(window, window > request.after() ? cache.get(window) : null, gone);
         });
   }
 
@@ -233,7 +271,7 @@ public final class ResultFeed {
       loop.after(
           following,
           reply -> {
-            learn(reply.window(), reply.json());
+            learn(reply.window(), reply.json(), reply.expired());
             followFailures = firstHand || (direct && !isOverdue()) ? 0 : followFailures + 1;
           },
           failure -> {
@@ -257,7 +295,7 @@ public final class ResultFeed {
                 throw Refusal.unavailable(
                     "cannot tell which result is the latest: " + Retry.reasonOf(failure));
               }
-              learn(reply.window(), null);
+              learn(reply.window(), null, reply.expired());
               return latest();
             });
   }
@@ -290,7 +328,8 @@ public final class ResultFeed {
               if (!current) {
                 throw deposed;
               }
-              return new Latest(latest(), null);
+              Expired gone = expired();
+              return new Latest(latest(), null, gone);
             });
   }
 }

@@ -1,5 +1,6 @@
 package dev.magpie.server.publish;
 
+import dev.magpie.protocol.Durations;
 import dev.magpie.server.Context;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.RangeSummary;
@@ -11,6 +12,9 @@ import java.util.concurrent.CompletableFuture;
  * that log: if it is slow or away, the summary goes into the result's own entry.
  */
 public final class SummaryWriter {
+  /** An hour more than a day, so that a link to the last 24 hours stays good for a while. */
+  public static final long RETENTION_MS = Durations.parseMs("25h");
+
   /** With room to spare in a log's entry. Only many hundreds of regions can exceed it. */
   public static final int MAX_BYTES = 3 << 20;
 

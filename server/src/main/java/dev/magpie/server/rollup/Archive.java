@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
-import dev.magpie.protocol.Durations;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.publish.SummaryWriter;
@@ -29,9 +28,6 @@ final class Archive {
   record CountBlocks() implements Peers.Request<BlockCount> {}
 
   record BlockCount(long durable) {}
-
-  /** An hour more than a day, so that a link to the last 24 hours stays good for a while. */
-  static final long RETENTION_MS = Durations.parseMs("25h");
 
   private static final long CACHE_BYTES =
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
@@ -64,9 +60,9 @@ final class Archive {
         .build();
   }
 
-  /** A summary is found through its result, and so cannot outlive it. Thread-safe. */
+  /** Thread-safe. */
   long oldestKept() {
-    return Math.max(feed.oldestKept(), feed.latest() - RETENTION_MS / context.layout().windowMs());
+    return feed.oldestSummaryKept();
   }
 
   /** Thread-safe. */

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Series;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.ResultFeed;
+import dev.magpie.server.publish.SummaryWriter;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.takeover.Tenure;
@@ -82,7 +83,7 @@ public final class Rollups {
 
   /** A day, and room for a chart to round both its ends outwards. */
   private long longestRange() {
-    return Archive.RETENTION_MS / context.layout().windowMs() + 1;
+    return SummaryWriter.RETENTION_MS / context.layout().windowMs() + 1;
   }
 
   private <A> CompletableFuture<A> ask(long from, long to, Function<Span, Question<A>> about) {

@@ -3,6 +3,7 @@ package dev.magpie.server.shard;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.LogStore;
+import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,11 +21,15 @@ final class GroupLog {
   private final LogStore logs;
   private final String name;
   private final Executor compute;
+  private final long firstWindow;
+  private final long retentionMs;
 
   GroupLog(Context context, int group) {
     this.logs = context.logs();
     this.name = Context.groupLog(group);
     this.compute = context.compute();
+    this.firstWindow = context.firstWindow();
+    this.retentionMs = context.settings().retentionMs();
   }
 
   /** The entry at this index, without its items. */
@@ -55,9 +60,25 @@ final class GroupLog {
                         }));
   }
 
-  /** Deletes what only windows below this one need, but nothing from the checkpoint on. */
-  CompletableFuture<Void> trim(long window, long checkpoint) {
-    return startOf(window, checkpoint).thenCompose(start -> logs.trim(name, start - 1));
+  /**
+   * Deletes what only expired windows need, but nothing from the checkpoint on.
+   *
+   * @param stamp the checkpoint's
+   */
+  CompletableFuture<Void> trim(long checkpoint, Stamp stamp) {
+    return logs.firstIndex(name)
+        .thenCompose(
+            first ->
+                stamp.expiredBelow(
+                    retentionMs,
+                    first,
+                    checkpoint,
+                    index -> entryAt(index).thenApply(GroupEntry::stamp)))
+        .thenCompose(
+            window ->
+                window <= firstWindow
+                    ? CompletableFuture.completedFuture(null)
+                    : startOf(window, checkpoint).thenCompose(start -> logs.trim(name, start - 1)));
   }
 
   /** Starts to read at an index. */

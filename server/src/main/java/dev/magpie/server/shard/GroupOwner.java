@@ -7,6 +7,8 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Beat;
+import dev.magpie.server.retention.ServedTime;
+import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.Inbox.Letter;
 import dev.magpie.server.shard.entry.GroupEntry;
@@ -35,9 +37,6 @@ final class GroupOwner {
    * After an outage, no more overdue windows than this get their grace again. Each costs memory.
    */
   private static final long MAX_OVERDUE_WINDOWS = 6;
-
-  private static final long MIN_TRIM_PAUSE_MS = 1000;
-  private static final long MAX_TRIM_PAUSE_MS = 30_000;
 
   private final Context context;
   private final Layout layout;
@@ -174,12 +173,16 @@ final class GroupOwner {
     private final long graceEndMs;
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
     private final long beganMs = loop.nowMs();
-    private long durableCheckpoint;
+    private final ServedTime served;
+    private long trimmedAtMs;
+    private CompletableFuture<Void> trim = CompletableFuture.completedFuture(null);
 
     Serving(GroupState state, long graceEndMs) {
       this.state = state;
       this.parts = new SealedParts(context, tenure, log, state);
       this.graceEndMs = graceEndMs;
+      this.served = new ServedTime(loop, state.stamp());
+      this.trimmedAtMs = state.checkpointServedMs();
     }
 
     void begin() {
@@ -190,10 +193,10 @@ final class GroupOwner {
       serving.complete(this);
       saveWaiting();
       tick();
-      trimLater();
     }
 
     private void tick() {
+      stamp();
       parts.dropThrough(published.getAsLong());
       long graceMs = context.settings().graceMs();
       long due =
@@ -225,6 +228,7 @@ final class GroupOwner {
         return;
       }
       lastAppendMs = loop.nowMs();
+      stamp();
       unanswered.addLast(letters);
       OpenWindows open = state.openWindows();
       boolean hasRoom = tenure.hasRoom();
@@ -275,6 +279,8 @@ final class GroupOwner {
     }
 
     private void sealBelow(long window) {
+      stamp();
+      Stamp stamp = state.stamp();
       long checkpoint = tenure.nextIndex();
       state
           .sealBelow(window, checkpoint)
@@ -284,28 +290,24 @@ final class GroupOwner {
       long end = tenure.nextIndex();
       tenure.afterAppends(
           () -> {
-            durableCheckpoint = checkpoint;
             parts.sealBelow(sealedBelow, end);
+            trimIfDue(checkpoint, stamp);
           });
     }
 
-    private void trimLater() {
-      long retentionMs = context.settings().retentionMs();
-      long pauseMs = Math.max(MIN_TRIM_PAUSE_MS, Math.min(MAX_TRIM_PAUSE_MS, retentionMs / 8));
-      tenure.schedule(
-          pauseMs,
-          () -> {
-            long retained = layout.windowOf(context.timeMs() - retentionMs);
-            long needed =
-                Math.min(retained, Math.min(published.getAsLong() + 1, parts.sealedBelow()));
-            if (needed <= context.firstWindow()) {
-              trimLater();
-            } else {
-              // A trim that fails is simply part of the next one.
-              loop.after(
-                  log.trim(needed, durableCheckpoint), done -> trimLater(), failed -> trimLater());
-            }
-          });
+    /** Brings the stamp for the next entries up to date. */
+    private void stamp() {
+      state.advanceStamp(served.ms(), Math.min(published.getAsLong() + 1, parts.sealedBelow()));
+    }
+
+    /** The pace is kept in served time, so a group is trimmed however often its owner changes. */
+    private void trimIfDue(long checkpoint, Stamp stamp) {
+      long pauseMs = Stamp.checkPauseMs(context.settings().retentionMs());
+      if (stamp.servedMs() / pauseMs > trimmedAtMs / pauseMs && trim.isDone()) {
+        trimmedAtMs = stamp.servedMs();
+        // A trim that fails is simply part of the next one.
+        trim = log.trim(checkpoint, stamp);
+      }
     }
   }
 }

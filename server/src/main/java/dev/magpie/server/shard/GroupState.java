@@ -4,6 +4,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.Context;
+import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.shard.session.Sessions;
@@ -38,6 +39,8 @@ final class GroupState {
   private long oldestOpen;
   private long reached;
   private long checkpoint;
+  private Stamp stamp = Stamp.NONE;
+  private long checkpointServedMs;
   private long servedUntilMs = Long.MIN_VALUE;
 
   /** Empty, and will summarise the windows from this one on. */
@@ -75,12 +78,14 @@ final class GroupState {
       oldestOpen = entry.open().oldest();
       reached = entry.reached();
       checkpoint = entry.checkpoint();
+      stamp = entry.stamp();
       // Of the sealed windows, only the last is worth its memory, and only until it is published.
       dropRecordersBelow(published < oldestOpen - 1 ? oldestOpen - 1 : oldestOpen);
       if (entry.kind() != GroupEntry.Kind.BATCHES) {
         parts.put(next, entry.items().get(0));
       }
       if (entry.kind() == GroupEntry.Kind.CHECKPOINT_END) {
+        checkpointServedMs = stamp.servedMs();
         loadCheckpoint();
       }
       Columns columns = entry.columns();
@@ -123,6 +128,21 @@ final class GroupState {
     return oldestOpen;
   }
 
+  /** As the last entry has it, or the next is to have it. */
+  Stamp stamp() {
+    return stamp;
+  }
+
+  /** The served time of the last checkpoint that was replayed. */
+  long checkpointServedMs() {
+    return checkpointServedMs;
+  }
+
+  /** A new owner may know of fewer published windows than the last one did. */
+  void advanceStamp(long servedMs, long settledBelow) {
+    stamp = new Stamp(servedMs, Math.max(stamp.settledBelow(), settledBelow));
+  }
+
   /** An event may be dated up to one window ahead. */
   OpenWindows openWindows() {
     return new OpenWindows(oldestOpen, Math.max(oldestOpen, context.currentWindow() + 1));
@@ -134,7 +154,7 @@ final class GroupState {
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
     return new GroupEntry(
-        GroupEntry.Kind.BATCHES, open, reached, checkpoint, Columns.encode(batches));
+        GroupEntry.Kind.BATCHES, open, reached, checkpoint, stamp, Columns.encode(batches));
   }
 
   /**
@@ -144,8 +164,9 @@ final class GroupState {
     if (window > oldestOpen) {
       oldestOpen = window;
       reached = Math.max(reached, window);
-      // Overdue windows can be sealed in a burst, which must not pass for time.
-      if (window >= context.layout().windowOf(context.timeMs() - context.settings().graceMs())) {
+      // Windows are sealed in a burst when they are overdue, or are published while this node's
+      // time is behind. That must not pass for time.
+      if (window == context.layout().windowOf(context.timeMs() - context.settings().graceMs())) {
         sessions.age(window);
       }
     }
@@ -159,7 +180,7 @@ final class GroupState {
       }
       GroupEntry.Kind kind =
           last ? GroupEntry.Kind.CHECKPOINT_END : GroupEntry.Kind.CHECKPOINT_PART;
-      entries.add(new GroupEntry(kind, open, reached, checkpoint, List.of(part)));
+      entries.add(new GroupEntry(kind, open, reached, checkpoint, stamp, List.of(part)));
     }
     return entries;
   }

@@ -7,6 +7,7 @@ import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.summary.Contribution;
@@ -92,7 +93,8 @@ public final class Rehearsal {
         batches.add(batchOf(new BatchId(source, "rehearsal", sequence)));
       }
       GroupEntry entry =
-          new GroupEntry(GroupEntry.Kind.BATCHES, OPEN, WINDOW + 1, 0, Columns.encode(batches));
+          new GroupEntry(
+              GroupEntry.Kind.BATCHES, OPEN, WINDOW + 1, 0, Stamp.NONE, Columns.encode(batches));
       recorder.add(GroupEntry.parse(entry.toBytes()).columns(), OPEN);
       if (needless.getAsBoolean()) {
         break;

@@ -11,6 +11,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.session.Fingerprints;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,5 +57,25 @@ class GroupStateTest {
       state.sealBelow(layout.windowOf(nowMs), 0);
     }
     assertThat(state.sessions().datingOf(export.id())).isNull();
+  }
+
+  /** The others have leapt and publish without this group, whose node has not heard of the leap. */
+  @Test
+  @SuppressWarnings("NullAway")
+  void sealsThatFollowThePublisherAheadOfTimeDoNotMakeAnExportOld() {
+    Layout layout = Layout.of(10_000, 16, 16);
+    ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 0, 8000, 3_600_000);
+    Context context = new Context("n", settings, 0, null, null, null, () -> 0, Runnable::run);
+    GroupState state = new GroupState(context, 0, 0);
+    Batch export =
+        Batch.of(
+            Fingerprint.toId("api-1", new byte[Fingerprint.BYTES]),
+            List.of(new Event(0, "m", "r", 1)));
+    state.sessions().add(export, state.openWindows());
+
+    for (long window = 1; window < 1000; window++) {
+      state.sealBelow(window, 0);
+    }
+    assertThat(state.sessions().datingOf(export.id())).isNotNull();
   }
 }

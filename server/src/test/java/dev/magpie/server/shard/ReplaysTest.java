@@ -7,6 +7,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.ArrayDeque;
@@ -20,7 +21,8 @@ class ReplaysTest {
   @Test
   void entriesThatAreSmallOnlyAsColumnsBecomeBatchesOneByOne() {
     GroupEntry checkpoint =
-        new GroupEntry(GroupEntry.Kind.CHECKPOINT_END, OpenWindows.ALL, 0, 0, List.of());
+        new GroupEntry(
+            GroupEntry.Kind.CHECKPOINT_END, OpenWindows.ALL, 0, 0, Stamp.NONE, List.of());
     List<GroupEntry> entries = IntStream.range(0, 20).mapToObj(ReplaysTest::ofOneLongName).toList();
     Queue<List<GroupEntry>> reads =
         new ArrayDeque<>(List.of(List.of(checkpoint), entries, List.of()));
@@ -39,6 +41,6 @@ class ReplaysTest {
     List<Event> events = Collections.nCopies(10_000, new Event(0, "m".repeat(128), "r", 1));
     Batch batch = Batch.of(new BatchId("s", "t", sequence), events);
     return new GroupEntry(
-        GroupEntry.Kind.BATCHES, OpenWindows.ALL, 0, 0, Columns.encode(List.of(batch)));
+        GroupEntry.Kind.BATCHES, OpenWindows.ALL, 0, 0, Stamp.NONE, Columns.encode(List.of(batch)));
   }
 }

@@ -73,6 +73,7 @@ final class Model {
   // For each entry of these two logs, the last window that needs it.
   private final List<Long> summaries = new ArrayList<>();
   private final List<Long> blocks = new ArrayList<>();
+  private final Map<String, Service> services = new HashMap<>();
 
   Model(Scheduler scheduler, Plan plan) {
     this.scheduler = scheduler;
@@ -112,7 +113,17 @@ final class Model {
     return scheduler.timeOfDayMs() + CLOCK_SLACK_MS - layout.endOf(window) >= ageMs;
   }
 
+  /** Whether the log has been served for so long since the window was sealed and published. */
+  boolean hasOutlived(String log, long window, long retentionMs) {
+    return serviceOf(log).ageOf(window, serviceOf(Context.RESULTS_LOG)) >= retentionMs;
+  }
+
+  private Service serviceOf(String log) {
+    return services.computeIfAbsent(log, unused -> new Service(scheduler));
+  }
+
   void tookOver(String log) {
+    serviceOf(log).tookOver();
     if (endsInACheckpoint(log)) {
       scheduler.reach(Rare.TORN_CHECKPOINT);
     }
@@ -163,11 +174,21 @@ final class Model {
     long version = in.unsigned();
     if (log.equals(Context.RESULTS_LOG)) {
       in.signed(); // The window, which the result names too.
+      skipStamp(in);
+      in.signed(); // What has expired, which the readers see.
+      in.signed();
       publish(in.sized());
+      serviceOf(log).wrote(latest() + 1);
       findSummary(in.text(), (int) in.unsigned(), in.sized());
     } else {
       append(groupLogs.indexOf(log), version, in);
     }
+  }
+
+  /** The model keeps its own account of the time served. */
+  private static void skipStamp(ByteSource in) {
+    in.unsigned();
+    in.signed();
   }
 
   void trimmed(String log, long from, long before) {
@@ -187,7 +208,7 @@ final class Model {
     for (long index = from; index < before; index++) {
       long window = results ? firstWindow + index : lastWindows.get((int) index);
       scheduler.check(
-          window == UNSAVED || (window <= latest() && isOlderThan(window, retentionMs)),
+          window == UNSAVED || hasOutlived(events ? log : Context.RESULTS_LOG, window, retentionMs),
           Promise.RETAINED,
           () -> log + " loses window " + window);
     }
@@ -200,6 +221,8 @@ final class Model {
     long newest = in.signed();
     in.signed(); // These two only help the server to find its way.
     in.signed();
+    skipStamp(in);
+    serviceOf(groupLogs.get(number)).wrote(oldest);
     scheduler.check(
         oldest >= group.sealedBelow
             && (oldest == firstWindow || isOlderThan(oldest - 1, settings.graceMs())),
@@ -215,7 +238,7 @@ final class Model {
     group.sealedBelow = oldest;
     group.inCheckpoint = kind == 1;
     long lastWindow = UNSAVED;
-    scheduler.check(version == 3, Promise.SAVED_ONCE, () -> "an entry of version " + version);
+    scheduler.check(version == 4, Promise.SAVED_ONCE, () -> "an entry of version " + version);
     List<ByteSource> items = new ArrayList<>();
     while (in.hasMore()) {
       items.add(unpack(in, kind == 0));

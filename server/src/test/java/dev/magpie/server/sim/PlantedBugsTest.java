@@ -135,6 +135,27 @@ class PlantedBugsTest {
                 "Math.min(published.getAsLong() + 1, parts.sealedBelow())",
                 "parts.sealedBelow()")),
         new Bug(
+            "ageing a window that is published without its group",
+            List.of(RETAINED),
+            new Edit(
+                SERVER + "shard/GroupOwner.java",
+                "Math.min(published.getAsLong() + 1, parts.sealedBelow())",
+                "published.getAsLong() + 1")),
+        new Bug(
+            "ageing events by the date",
+            List.of(RETAINED),
+            new Edit(
+                SERVER + "shard/GroupOwner.java",
+                "state.advanceStamp(served.ms(),",
+                "state.advanceStamp(context.timeMs(),")),
+        new Bug(
+            "ageing results by the date",
+            List.of(RETAINED),
+            new Edit(
+                SERVER + "publish/ResultExpiry.java",
+                "new Stamp(served.ms(),",
+                "new Stamp(context.timeMs(),")),
+        new Bug(
             "believing one voter's clock",
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
             new Edit(

@@ -26,7 +26,7 @@ enum Promise {
   /** A range has one answer, whoever is asked and whenever; one window's is that of its result. */
   SAME_ROLLUP,
   ROLLUP_NAMES_WHAT_IT_LACKS,
-  /** Nothing is deleted that is unpublished or within its retention. */
+  /** Nothing expires until it has been sealed, published and served for its retention. */
   RETAINED,
   /** A request fails only for reasons that the world gave it. */
   NO_SURPRISE,

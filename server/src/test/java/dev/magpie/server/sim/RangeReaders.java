@@ -6,6 +6,7 @@ import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.Context;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -144,7 +145,7 @@ final class RangeReaders {
             case Missing.BEFORE_FIRST -> window < model.firstWindow;
             case Missing.NOT_PUBLISHED -> window > shownBefore;
             case Missing.EXPIRED ->
-                published && model.isOlderThan(window, model.summaryRetentionMs());
+                model.hasOutlived(Context.RESULTS_LOG, window, model.summaryRetentionMs());
             case Missing.NOT_STORED -> published && model.lackedRoom;
             default -> published && run.shards().equals(resultOf(window).missingShards());
           };

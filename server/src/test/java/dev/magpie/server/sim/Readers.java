@@ -5,6 +5,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
+import dev.magpie.server.Context;
 import dev.magpie.server.node.Core;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,7 +78,7 @@ final class Readers {
                 () -> "a reader gets other bytes for window " + window);
           }
         },
-        refusal -> checkRefusal(refusal, from, plan.resultsRetentionMs()));
+        refusal -> checkRefusal(refusal, Context.RESULTS_LOG, from, plan.resultsRetentionMs()));
   }
 
   private void replay() {
@@ -100,7 +101,7 @@ final class Readers {
           if (refusal.status() == Refusal.EXPIRED) {
             scheduler.reach(Rare.REPLAY_EXPIRED);
           }
-          checkRefusal(refusal, from, plan.settings().retentionMs());
+          checkRefusal(refusal, Context.groupLog(group), from, plan.settings().retentionMs());
         });
   }
 
@@ -133,9 +134,10 @@ final class Readers {
         () -> "window " + window + " has " + expected.size() + " events, not " + replayed.size());
   }
 
-  private void checkRefusal(Refusal refusal, long window, long retentionMs) {
+  private void checkRefusal(Refusal refusal, String log, long window, long retentionMs) {
     if (refusal.status() == Refusal.EXPIRED) {
-      scheduler.check(model.isOlderThan(window, retentionMs), Promise.RETAINED, refusal::detail);
+      scheduler.check(
+          model.hasOutlived(log, window, retentionMs), Promise.RETAINED, refusal::detail);
     } else {
       expect(refusal.retryable() || refusal.status() == Refusal.NOT_FOUND, refusal);
     }

@@ -3,6 +3,7 @@ package dev.magpie.server.shard.entry;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.retention.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,10 +17,11 @@ import java.util.List;
  * @param open the windows that take this entry's events
  * @param reached no event up to here lies in a later window; at least {@code open.oldest()}
  * @param checkpoint where the latest checkpoint begins that is whole by the end of this entry
+ * @param stamp decides when the events expire
  * @param items the {@link Columns} of some batches, or one part of a checkpoint
  */
 public record GroupEntry(
-    Kind kind, OpenWindows open, long reached, long checkpoint, List<byte[]> items) {
+    Kind kind, OpenWindows open, long reached, long checkpoint, Stamp stamp, List<byte[]> items) {
   /** The order is part of the format. */
   public enum Kind {
     BATCHES,
@@ -31,7 +33,7 @@ public record GroupEntry(
   public static final int FULL_BYTES = 1 << 20;
 
   /** Each item is packed by itself, if that makes it smaller. */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   /** Less than this is not worth the compressor's start. */
   private static final int MIN_PACKED_BYTES = 256;
@@ -41,6 +43,7 @@ public record GroupEntry(
     List<byte[]> stored = items.stream().map(GroupEntry::pack).toList();
     ByteSink out = new ByteSink(128 + sizeOf(stored)).unsigned(VERSION).unsigned(kind.ordinal());
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
+    stamp.writeTo(out);
     for (int i = 0; i < items.size(); i++) {
       out.unsigned(items.get(i).length).sized(stored.get(i));
     }
@@ -61,7 +64,7 @@ public record GroupEntry(
       items.add(unpack(in));
     }
 
-    return new GroupEntry(head.kind, head.open, head.reached, head.checkpoint, items);
+    return new GroupEntry(head.kind, head.open, head.reached, head.checkpoint, head.stamp, items);
   }
 
   private static byte[] unpack(ByteSource in) {
@@ -82,7 +85,7 @@ public record GroupEntry(
     }
     Kind kind = Kind.values()[(int) in.unsigned()];
     OpenWindows open = new OpenWindows(in.signed(), in.signed());
-    return new GroupEntry(kind, open, in.signed(), in.signed(), List.of());
+    return new GroupEntry(kind, open, in.signed(), in.signed(), Stamp.readFrom(in), List.of());
   }
 
   public int itemBytes() {

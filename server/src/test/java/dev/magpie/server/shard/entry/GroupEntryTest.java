@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.retention.Stamp;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -25,20 +26,20 @@ class GroupEntryTest {
     byte[] noise = new byte[3 << 20];
     new Random(1).nextBytes(noise);
     GroupEntry entry = entryOf(noise);
-    assertThat(entry.toBytes()).hasSize(noise.length + 14);
+    assertThat(entry.toBytes()).hasSize(noise.length + 16);
     assertSame(GroupEntry.parse(entry.toBytes()), entry);
   }
 
   @Test
   void theStoredFormStaysAsItIs() {
-    byte[] stored = {3, 2, 14, 16, 16, 6, 2, 2, 42, 43};
+    byte[] stored = {4, 2, 14, 16, 16, 6, 9, 10, 2, 2, 42, 43};
     assertSame(GroupEntry.parse(stored), entryOf(new byte[] {42, 43}));
     assertThat(entryOf(new byte[] {42, 43}).toBytes()).isEqualTo(stored);
   }
 
   @Test
   void theHeadIsReadWithoutTheItems() {
-    assertSame(GroupEntry.parseHead(Arrays.copyOf(entryOf(NAMES).toBytes(), 6)), entryOf());
+    assertSame(GroupEntry.parseHead(Arrays.copyOf(entryOf(NAMES).toBytes(), 8)), entryOf());
   }
 
   @Test
@@ -53,7 +54,12 @@ class GroupEntryTest {
 
   private static GroupEntry entryOf(byte[]... items) {
     return new GroupEntry(
-        GroupEntry.Kind.CHECKPOINT_END, new OpenWindows(7, 8), 8, 3, List.of(items));
+        GroupEntry.Kind.CHECKPOINT_END,
+        new OpenWindows(7, 8),
+        8,
+        3,
+        new Stamp(9, 5),
+        List.of(items));
   }
 
   private static void assertSame(GroupEntry actual, GroupEntry expected) {

@@ -1,0 +1,77 @@
+package dev.magpie.server.publish;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.retention.ServedTime;
+import dev.magpie.server.retention.Stamp;
+import dev.magpie.server.takeover.Tenure;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Applies the rule of {@link Stamp} to results and summaries, for one tenure of the results log.
+ * Belongs to its loop.
+ */
+final class ResultExpiry {
+  private final Context context;
+  private final Tenure tenure;
+  private final ResultFeed feed;
+  private final ServedTime served;
+  private final long pauseMs;
+  private Stamp durable;
+  private Expired expired;
+  private boolean searching;
+
+  /** {@code last} is of the log's last entry. */
+  ResultExpiry(Context context, Tenure tenure, ResultFeed feed, ResultEntry.Head last) {
+    this.context = context;
+    this.tenure = tenure;
+    this.feed = feed;
+    this.served = new ServedTime(tenure.loop(), last.stamp());
+    this.pauseMs = Stamp.checkPauseMs(feed.retentionMs());
+    this.durable = last.stamp();
+    this.expired = last.expired();
+  }
+
+  /** To be called many times a second. */
+  void tick() {
+    served.ms();
+  }
+
+  /** For the next entry. */
+  ResultEntry.Head head() {
+    return new ResultEntry.Head(new Stamp(served.ms(), feed.latest() + 1), expired);
+  }
+
+  /** Notes that the entry of this window is durable. */
+  void published(long window, Stamp stamp) {
+    boolean due = stamp.servedMs() / pauseMs > durable.servedMs() / pauseMs;
+    durable = stamp;
+    if (!due || searching) {
+      return;
+    }
+    searching = true;
+    long retentionMs = feed.retentionMs();
+    CompletableFuture<Long> results = search(retentionMs, expired.resultsBelow(), window);
+    // A summary is found through its result, and so cannot outlive it.
+    CompletableFuture<Long> summaries =
+        retentionMs <= SummaryWriter.RETENTION_MS
+            ? results
+            : search(SummaryWriter.RETENTION_MS, expired.summariesBelow(), window);
+    tenure
+        .loop()
+        .after(
+            results.thenCombine(summaries, Expired::new),
+            found -> {
+              expired = expired.max(found);
+              searching = false;
+            },
+            laterOneMakesUp -> searching = false);
+  }
+
+  private CompletableFuture<Long> search(long retentionMs, long fromWindow, long toWindow) {
+    return durable.expiredBelow(
+        retentionMs,
+        fromWindow,
+        toWindow,
+        window -> feed.headOf(window).thenApply(ResultEntry.Head::stamp));
+  }
+}

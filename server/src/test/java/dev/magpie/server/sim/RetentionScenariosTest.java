@@ -1,0 +1,135 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.Scenario.HOUR_MS;
+import static dev.magpie.server.sim.Scenario.settled;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.node.Core;
+import dev.magpie.server.runtime.Retry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Tag;
+
+/** The model objects to whatever expires early. These add long waits, and that data does go. */
+@Tag("slow")
+class RetentionScenariosTest {
+  private static final long RETENTION_MS = 30_000;
+  private static final int SERVED = 200;
+
+  private final long seed;
+
+  RetentionScenariosTest(RepetitionInfo repetition) {
+    seed = repetition.getCurrentRepetition();
+  }
+
+  @RepeatedTest(4)
+  void whatAPartialResultLacksStaysForARetentionOnceItsGroupIsBack() {
+    Simulation world = settled(seed, plan(4000));
+    world.scheduler.runFor(RETENTION_MS);
+    long window = world.plan.layout().windowOf(world.scheduler.timeOfDayMs());
+    Host stranded = world.hosts.get((world.ownerOf(Context.RESULTS_LOG).index + 1) % 3);
+    int group = 0;
+    while (!world.ownerOf(Context.groupLog(group)).equals(stranded)) {
+      group++;
+    }
+    world.metadata.down.lastFor(2 * RETENTION_MS);
+    stranded.crash();
+    world.scheduler.runFor(2 * RETENTION_MS);
+    assertThat(world.model.published().get((int) (window - world.model.firstWindow)).result())
+        .matches(result -> !result.complete());
+
+    world.start(stranded);
+    world.scheduler.runFor(RETENTION_MS / 3);
+    restartAll(world, 0);
+    world.scheduler.runFor(RETENTION_MS / 3);
+    assertThat(replayOf(world, group, window)).isEqualTo(SERVED);
+    world.scheduler.runFor(2 * RETENTION_MS);
+    assertThat(replayOf(world, group, window)).isEqualTo(Refusal.EXPIRED);
+  }
+
+  @RepeatedTest(4)
+  void aWindowThatIsPublishedLateStaysForARetentionFromThen() {
+    Simulation world = settled(seed, plan(Durations.FOREVER_MS));
+    world.scheduler.runFor(RETENTION_MS);
+    long window = world.plan.layout().windowOf(world.scheduler.timeOfDayMs());
+    world.metadata.down.lastFor(2 * RETENTION_MS);
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+    publisher.crash();
+    world.scheduler.runFor(2 * RETENTION_MS);
+    world.start(publisher);
+    world.scheduler.runFor(2 * RETENTION_MS / 3);
+    assertThat(statusesOf(world, window)).containsOnly(SERVED);
+    world.scheduler.runFor(2 * RETENTION_MS);
+    assertThat(statusesOf(world, window)).containsOnly(Refusal.EXPIRED);
+  }
+
+  @RepeatedTest(4)
+  void anOutageExpiresNothing() {
+    Simulation world = settled(seed, plan(4000));
+    world.scheduler.runFor(RETENTION_MS);
+    long window = world.model.latest();
+    restartAll(world, HOUR_MS / 6);
+    world.scheduler.runFor(RETENTION_MS / 3);
+    restartAll(world, 0);
+    world.scheduler.runFor(RETENTION_MS / 6);
+    assertThat(statusesOf(world, window)).containsOnly(SERVED);
+    world.scheduler.runFor(2 * RETENTION_MS);
+    assertThat(statusesOf(world, window)).containsOnly(Refusal.EXPIRED);
+  }
+
+  @RepeatedTest(4)
+  void dataExpiresThoughNoOwnerLastsAsLongAsThePauseBetweenTrims() {
+    Simulation world = settled(seed, plan(4000));
+    long window = world.model.latest();
+    for (long endMs = world.scheduler.nowMs() + 4 * RETENTION_MS;
+        world.scheduler.nowMs() < endMs; ) {
+      restartAll(world, 0);
+      world.scheduler.runFor(3500);
+    }
+    assertThat(statusesOf(world, window)).containsOnly(Refusal.EXPIRED);
+  }
+
+  private static Plan plan(long partialAfterMs) {
+    Layout layout = new Layout(1000, 12, 2, 6);
+    return new Plan(
+        3,
+        3,
+        new ClusterSettings(layout, "auto", "auto", 500, partialAfterMs, RETENTION_MS),
+        RETENTION_MS);
+  }
+
+  private static void restartAll(Simulation world, long outageMs) {
+    world.hosts.forEach(Host::crash);
+    world.scheduler.leap(outageMs);
+    world.hosts.forEach(world::start);
+  }
+
+  /** Of the window's result, and of its events in one group. */
+  static List<Integer> statusesOf(Simulation world, long window) {
+    return List.of(
+        statusOf(world, core -> core.feed().read(window, window)), replayOf(world, 0, window));
+  }
+
+  private static int replayOf(Simulation world, int group, long window) {
+    return statusOf(world, core -> core.replays().open(group, window, window));
+  }
+
+  private static int statusOf(Simulation world, Function<Core, CompletableFuture<?>> question) {
+    CompletableFuture<Integer> status =
+        CompletableFuture.completedFuture(requireNonNull(world.hosts.get(0).core()))
+            .thenCompose(question::apply)
+            .handle(
+                (value, failure) -> failure == null ? SERVED : Retry.asRefusal(failure).status());
+    world.await("a reader is answered", 10_000, status::isDone);
+    return status.join();
+  }
+}
