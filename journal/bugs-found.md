@@ -418,3 +418,12 @@ A result that lacks every shard claims nothing, so all its claims held, and the 
 window that it could not replay, without a word about the rest. Such windows are now listed as not checked and fail the command,
 and a partial result's missing shards are named. `VerifyCommandTest` tests it. The checker's own tests all spoiled a claim; none
 took the evidence away.
+
+## A burst of 15 seconds could move logs
+
+**Cause.** A group's weight was rewritten after three rounds of 10 s that were all far off. A burst of 15 s
+covers one round whole and the ends of two others, which was sometimes enough.
+**Fix.** It takes four rounds, which no burst of under 20 s can touch.
+**Test.** `ElasticScenariosTest.aHotSpotThatWandersMovesNothing`, unchanged. It failed when an unrelated change
+altered the simulation's random draws. The same scenario fails on 0.2.0 in 7 of 300 seeds.
+**Why it was missed.** The scenario runs two seeds, and the bug needs a particular phase between burst and rounds.

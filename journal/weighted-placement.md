@@ -20,7 +20,8 @@ Every node works the plan out for itself, so all need the same weights.
 A weight is a group's rate over the mean, where an idle group counts as 1,000 events a second. It is
 rewritten when three rounds in a row are off the same way, by 30% and by four tenths of the mean. So
 there is at most one write in 30 s, and none for a tide. With one round in place of three, a hot spot
-that wanders every 15 s moves logs in the simulation; with three it moves none.
+that wanders every 15 s moves logs in the simulation; with three it moved none in the test's two seeds,
+but did in 7 of 300 others. It now takes four rounds ([bugs-found.md](bugs-found.md)).
 
 The price: that one node talks to every owner, so to as many nodes as there are groups. And a load that
 swings more slowly than a minute is followed.

@@ -47,7 +47,10 @@ public final class Weigher {
   private static final long LEAD_MS = 700;
 
   private static final long ASK_MS = 2000;
-  private static final int ROUNDS = 3;
+
+  /** A burst also shows in the rounds at its two ends, so one of under 20 s cannot fill four. */
+  private static final int ROUNDS = 4;
+
   private static final int LEAST_CHANGE = 4;
   private static final double LEAST_RELATIVE_CHANGE = 0.3;
 

@@ -65,7 +65,9 @@ class GroupStateTest {
   void sealsThatFollowThePublisherAheadOfTimeDoNotMakeAnExportOld() {
     Layout layout = Layout.of(10_000, 16, 16);
     ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 0, 8000, 3_600_000);
-    Context context = new Context("n", settings, 0, null, null, null, () -> 0, Runnable::run);
+    Context context =
+        new Context(
+            "n", settings, 0, null, null, null, () -> 0, Runnable::run, new HeapShares(2L << 30));
     GroupState state = new GroupState(context, 0, 0);
     Batch export =
         Batch.of(
