@@ -33,7 +33,9 @@ record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters)
   private static final int TRIES_PER_WARNING = 50;
   private static final int MAX_TOPIC_CHARS = 100;
 
-  private record Body(String source, String session, long sequence, List<Event> events) {}
+  /** The cluster compares tries by their offsets, since compaction can change their events. */
+  private record Body(
+      String source, String session, long sequence, String contentId, List<Event> events) {}
 
   /** Tries until there is an answer. */
   Outcome deliver(TopicPartition partition, Mark plan, List<ConsumerRecord<byte[], byte[]>> records)
@@ -58,7 +60,8 @@ record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters)
         bad.add(new Letter(record, refusal.detail()));
       }
     }
-    Body body = new Body(sourceOf(partition), plan.session(), plan.sequence(), events);
+    String contentId = "offsets " + plan.offset() + "-" + plan.end();
+    Body body = new Body(sourceOf(partition), plan.session(), plan.sequence(), contentId, events);
     try {
       if (!events.isEmpty()) {
         post("/v1/events", body);

@@ -144,12 +144,12 @@ final class Outbox {
   }
 
   /** Numbers and encodes the next batch that is ready. */
-  SentBatch take(BatchId id, long settledBelow) {
+  SentBatch take(BatchId id, long settledBelow, long stampMs) {
     Draft draft;
     synchronized (this) {
       draft = ready.remove();
     }
-    byte[] bytes = draft.events.toBytes(id, settledBelow);
+    byte[] bytes = draft.events.toBytes(id, settledBelow, stampMs);
     SentBatch batch =
         new SentBatch(id, bytes, draft.events.size(), draft.earliestMs, draft.position);
     draft.events.clear();

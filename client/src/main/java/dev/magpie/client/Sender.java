@@ -1,6 +1,7 @@
 package dev.magpie.client;
 
 import dev.magpie.client.Host.Link;
+import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Frames;
 import dev.magpie.protocol.Refusal;
@@ -22,6 +23,11 @@ import java.util.random.RandomGenerator;
  *
  * <p>Retries are paid for by receipts. A cluster that refuses gets one retry in each pause, however
  * many batches wait; once it saves again, each receipt releases several more.
+ *
+ * <p>Each batch is stamped with the cluster's time, as the last greeting gave it, and keeps that
+ * stamp in every try. A group that may have forgotten a batch with such a stamp refuses it, so no
+ * delay, here or on the way, can have a batch counted twice. A wrong stamp can only cause a
+ * refusal.
  */
 final class Sender implements Host.Guest {
   /** A node repeats receipts for this many of a session's sequences. */
@@ -54,6 +60,7 @@ final class Sender implements Host.Guest {
   private long nextSequence;
   private long highestSaved = -1;
   private long linkedAtMs;
+  private long clusterTimeAtLinkMs = Batch.NO_STAMP;
   private long progressAtMs;
   private long cutAtMs;
   private long retryAtMs = NEVER;
@@ -188,6 +195,7 @@ final class Sender implements Host.Guest {
     rhythm.learnWindow(greeting.windowMs());
     cutAtMs = Math.min(cutAtMs, rhythm.nextCutMs(nowMs, host.wallClockMs()));
     linkedAtMs = nowMs;
+    clusterTimeAtLinkMs = greeting.timeMs();
     progressAtMs = nowMs;
     overloaded = false;
     if (unsettled.isEmpty()) {
@@ -233,6 +241,10 @@ final class Sender implements Host.Guest {
     if (!refusal.retryable()) {
       progressAtMs = nowMs;
       settle(batch, outcomeOf(batch, refusal));
+      if (Batch.STAMP.equals(refusal.field()) && batch.firstSentMs >= linkedAtMs) {
+        // This process has lost track of the cluster's time, and a new greeting will give it.
+        broke(link, refusal.detail());
+      }
       return;
     }
     warnIfDelayed(link.url() + ": " + refusal.detail(), nowMs);
@@ -268,7 +280,7 @@ final class Sender implements Host.Guest {
         return;
       }
       BatchId id = new BatchId(settings.source(), settings.session(), nextSequence);
-      SentBatch batch = outbox.take(id, settledBelow());
+      SentBatch batch = outbox.take(id, settledBelow(), stampAt(nowMs));
       if (unsettled.isEmpty()) {
         progressAtMs = nowMs;
       }
@@ -277,6 +289,12 @@ final class Sender implements Host.Guest {
       tell(() -> settings.listener().sending(batch));
       send(link, batch, nowMs);
     }
+  }
+
+  private long stampAt(long nowMs) {
+    return clusterTimeAtLinkMs == Batch.NO_STAMP
+        ? Batch.NO_STAMP
+        : clusterTimeAtLinkMs + (nowMs - linkedAtMs);
   }
 
   private long settledBelow() {

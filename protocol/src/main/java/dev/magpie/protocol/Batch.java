@@ -2,25 +2,41 @@ package dev.magpie.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A valid batch of events, kept as the bytes that the client sent. The same bytes travel between
  * nodes and lie in the log, so an event never becomes an object on its way.
  *
  * <pre>
- * batch = version source session sequence settledBelow regionCount region* eventCount event*
+ * batch = 1 source session sequence settledBelow       regionCount region* eventCount event*
+ *       | 2 source session sequence settledBelow stamp regionCount region* eventCount event*
  * event = merchant regionIndex timeStep latency
  * </pre>
  *
  * Numbers and names are written by {@link ByteSink}. A time step is signed, and counts from the
- * event before, or from zero.
+ * event before, or from zero. A stamp, signed too, is the sender's idea of the cluster's time when
+ * it made the batch. With it a group can refuse a retry from a session that it has forgotten.
  */
 public final class Batch implements BatchHead {
   public static final int MAX_BYTES = 2 << 20;
   public static final int MAX_EVENTS = 50_000;
+
+  /** The field that a refusal names when the stamp is too old or too far ahead. */
+  public static final String STAMP = "stamp";
+
+  public static final long NO_STAMP = Long.MIN_VALUE;
+
   static final int VERSION = 1;
+  static final int STAMPED_VERSION = 2;
+
+  // Saved digests depend on this function, and on how checkEvents uses it.
+  private static final Hasher64 HASH = Hashing.komihash5_0();
 
   private final byte[] bytes;
   private final BatchId id;
@@ -28,13 +44,21 @@ public final class Batch implements BatchHead {
   private final List<String> regions;
   private final int size;
   private final int eventsOffset;
-  private long earliestMs = Long.MAX_VALUE;
-  private long latestMs = Long.MIN_VALUE;
+  private final long earliestMs;
+  private final long latestMs;
+  private final BatchLabel label;
+  private final TokenLimits limits;
 
-  private Batch(byte[] bytes) {
+  /** What one pass over the events finds. */
+  private record Survey(long earliestMs, long latestMs, int digest) {}
+
+  /** Works the label out, unless it is given. */
+  private Batch(byte[] bytes, @Nullable BatchLabel given, TokenLimits limits) {
     this.bytes = bytes;
+    this.limits = limits;
     ByteSource in = new ByteSource(bytes);
-    if (in.unsigned() != VERSION) {
+    long version = in.unsigned();
+    if (version != VERSION && version != STAMPED_VERSION) {
       throw ByteSource.malformed("unknown batch version");
     }
     id = new BatchId(in.name("source"), in.name("session"), in.unsigned());
@@ -42,6 +66,7 @@ public final class Batch implements BatchHead {
     if (settledBelow < 0 || settledBelow > id.sequence()) {
       throw Refusal.invalid("settled_below", "must lie in [0, sequence]");
     }
+    long stampMs = version == STAMPED_VERSION ? in.signed() : NO_STAMP;
     int regionCount = in.count();
     if (regionCount > MAX_EVENTS) {
       throw tooLarge();
@@ -53,26 +78,66 @@ public final class Batch implements BatchHead {
     regions = List.of(names);
     size = in.count();
     eventsOffset = in.position();
+    if (size > MAX_EVENTS) {
+      throw tooLarge();
+    }
+    Survey survey = checkEvents(given == null);
+    earliestMs = survey.earliestMs;
+    latestMs = survey.latestMs;
+    label = given != null ? given : labelOf(id, stampMs, survey);
+  }
+
+  private Batch(Batch same, BatchLabel label, TokenLimits limits) {
+    this.bytes = same.bytes;
+    this.id = same.id;
+    this.settledBelow = same.settledBelow;
+    this.regions = same.regions;
+    this.size = same.size;
+    this.eventsOffset = same.eventsOffset;
+    this.earliestMs = same.earliestMs;
+    this.latestMs = same.latestMs;
+    this.label = label;
+    this.limits = limits;
+  }
+
+  private static BatchLabel labelOf(BatchId id, long stampMs, Survey survey) {
+    long statedMs = id.isTimed() ? id.sequence() : stampMs;
+    boolean stamped = statedMs != NO_STAMP;
+    return new BatchLabel(
+        survey.digest, stamped ? statedMs : survey.latestMs, stamped, false, BatchLabel.NO_TOKEN);
   }
 
   /** Checks every byte, or throws a {@link Refusal}. The array must not change afterwards. */
   public static Batch parse(byte[] bytes) {
-    Batch batch = new Batch(bytes);
-    if (bytes.length > MAX_BYTES || batch.size > MAX_EVENTS) {
+    if (bytes.length > MAX_BYTES) {
       throw tooLarge();
     }
-    batch.checkEvents();
-    return batch;
+    return new Batch(bytes, null, TokenLimits.NONE);
   }
 
   /**
-   * Without the limit on size. A batch that is made again from its events may list its regions in
+   * Without the limit on bytes. A batch that is made again from its events may list its regions in
    * another order, and so be a little larger than it was when it was taken.
    */
   public static Batch parseSaved(byte[] bytes) {
-    Batch batch = new Batch(bytes);
-    batch.checkEvents();
-    return batch;
+    return new Batch(bytes, null, TokenLimits.NONE);
+  }
+
+  /** Some or all of the events of a batch that a node has already taken, under that one's label. */
+  public static Batch parsePiece(byte[] bytes, BatchLabel label, TokenLimits limits) {
+    return new Batch(bytes, label, limits);
+  }
+
+  /** The same batch, as sent by a holder of this token. */
+  public Batch sentWith(String token, TokenLimits tokenLimits) {
+    return new Batch(this, label.withToken(token), tokenLimits);
+  }
+
+  /**
+   * The same batch, which is to be compared with other tries by this text instead of its events.
+   */
+  public Batch identifiedBy(String contentId) {
+    return new Batch(this, label.withDigest((int) HASH.hashCharsToLong(contentId)), limits);
   }
 
   public static Refusal tooLarge() {
@@ -89,19 +154,33 @@ public final class Batch implements BatchHead {
     return parse(builder.toBytes(id, 0));
   }
 
-  private void checkEvents() {
+  /** The digest takes each event's own values, so no choice of the encoder can change it. */
+  private Survey checkEvents(boolean withDigest) {
+    long[] regionHashes = new long[withDigest ? regions.size() : 0];
+    Arrays.setAll(regionHashes, i -> HASH.hashCharsToLong(regions.get(i)));
+    long earliest = Long.MAX_VALUE;
+    long latest = Long.MIN_VALUE;
+    long digest = 0;
     Cursor event = cursor();
     while (event.next()) {
       if (!Names.isValid(bytes, event.merchantOffset, event.merchantLength)) {
         throw Refusal.invalid("merchant", Names.RULE);
       }
       Event.checkNumbers(event.timeMs, event.latencyUs);
-      earliestMs = Math.min(earliestMs, event.timeMs);
-      latestMs = Math.max(latestMs, event.timeMs);
+      earliest = Math.min(earliest, event.timeMs);
+      latest = Math.max(latest, event.timeMs);
+      if (withDigest) {
+        long merchant = HASH.hashBytesToLong(bytes, event.merchantOffset, event.merchantLength);
+        digest =
+            HASH.hashLongLongToLong(
+                (digest ^ merchant) + event.timeMs,
+                regionHashes[event.regionIndex] + event.latencyUs);
+      }
     }
     if (event.in.hasMore()) {
       throw ByteSource.malformed("bytes follow the last event");
     }
+    return new Survey(earliest, latest, (int) digest);
   }
 
   /** The encoded form itself, not a copy. */
@@ -117,6 +196,16 @@ public final class Batch implements BatchHead {
   @Override
   public long settledBelow() {
     return settledBelow;
+  }
+
+  @Override
+  public BatchLabel label() {
+    return label;
+  }
+
+  /** Those of the token that the label names. */
+  public TokenLimits limits() {
+    return limits;
   }
 
   public List<String> regions() {

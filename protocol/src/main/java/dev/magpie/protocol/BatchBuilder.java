@@ -73,9 +73,21 @@ public final class BatchBuilder {
 
   /** See {@link Batch#settledBelow}. */
   public byte[] toBytes(BatchId id, long settledBelow) {
+    return toBytes(id, settledBelow, Batch.NO_STAMP);
+  }
+
+  /** A stamp is only for a node whose greeting gave the cluster's time. */
+  public byte[] toBytes(BatchId id, long settledBelow, long stampMs) {
+    boolean stamped = stampMs != Batch.NO_STAMP;
     ByteSink out = new ByteSink(events.size() + 256);
-    out.unsigned(Batch.VERSION).text(id.source()).text(id.session());
-    out.unsigned(id.sequence()).unsigned(settledBelow).unsigned(regions.size());
+    out.unsigned(stamped ? Batch.STAMPED_VERSION : Batch.VERSION)
+        .text(id.source())
+        .text(id.session());
+    out.unsigned(id.sequence()).unsigned(settledBelow);
+    if (stamped) {
+      out.signed(stampMs);
+    }
+    out.unsigned(regions.size());
     regions.forEach(out::text);
     return out.unsigned(size).raw(events).toBytes();
   }

@@ -7,6 +7,8 @@ public interface BatchHead {
   /** The sender will never again ask about a lower sequence of this session. */
   long settledBelow();
 
+  BatchLabel label();
+
   int size();
 
   long earliestMs();

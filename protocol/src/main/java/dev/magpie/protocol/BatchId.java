@@ -15,4 +15,8 @@ public record BatchId(String source, String session, long sequence) {
       throw Refusal.invalid("sequence", "must lie in [0, 2^62)");
     }
   }
+
+  public boolean isTimed() {
+    return session.startsWith(TIMED);
+  }
 }

@@ -44,6 +44,14 @@ public final class ByteSink {
     return unsigned((value << 1) ^ (value >> 63));
   }
 
+  /** Four bytes, lowest first, for a number that is as good as random. */
+  public ByteSink fixed(int value) {
+    reserve(Long.BYTES);
+    Words.set(bytes, size, value);
+    size += Integer.BYTES;
+    return this;
+  }
+
   public ByteSink text(String text) {
     return sized(text.getBytes(UTF_8));
   }

@@ -50,6 +50,17 @@ public final class ByteSource {
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
+  public int fixed() {
+    if (bytes.length - position < Integer.BYTES) {
+      throw malformed("a number does not end");
+    }
+    int value = 0;
+    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+      value |= (bytes[position++] & 0xFF) << shift;
+    }
+    return value;
+  }
+
   /** A count of things that take at least a byte each, so it cannot ask for a huge allocation. */
   public int count() {
     long count = unsigned();

@@ -71,7 +71,8 @@ public final class Frames {
   public static long sequenceOf(byte[] batch) {
     try {
       ByteSource in = new ByteSource(batch);
-      if (in.unsigned() != Batch.VERSION) {
+      long version = in.unsigned();
+      if (version != Batch.VERSION && version != Batch.STAMPED_VERSION) {
         return NO_SEQUENCE;
       }
       in.skip(in.count());

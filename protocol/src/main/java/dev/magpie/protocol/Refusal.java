@@ -20,12 +20,18 @@ public final class Refusal extends RuntimeException {
 
   private final int status;
   private final @Nullable String field;
+  private final Reason reason;
 
   public Refusal(int status, @Nullable String field, String detail) {
+    this(status, field, detail, Reason.of(status));
+  }
+
+  public Refusal(int status, @Nullable String field, String detail, Reason reason) {
     // Refusals come by the thousand under overload, when a stack trace is least affordable.
     super(detail, null, false, false);
     this.status = status;
     this.field = field;
+    this.reason = reason;
   }
 
   public static Refusal invalid(String field, String fault) {
@@ -43,6 +49,15 @@ public final class Refusal extends RuntimeException {
 
   public static Refusal unavailable(String detail) {
     return new Refusal(UNAVAILABLE, null, detail);
+  }
+
+  /** The same refusal, to be counted under a reason that says more than its status. */
+  public Refusal because(Reason closer) {
+    return new Refusal(status, field, detail(), closer);
+  }
+
+  public Reason reason() {
+    return reason;
   }
 
   public int status() {

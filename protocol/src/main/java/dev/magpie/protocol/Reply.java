@@ -8,20 +8,24 @@ import org.jspecify.annotations.Nullable;
  * What a node sends in one of the {@link Frames}.
  *
  * <pre>
- * greeting = 0 windowMs nodeCount url*
+ * greeting = 0 windowMs nodeCount url* [timeMs]
  * saved    = 1 sequence betterNode saved redatedCount (index windowStep)*
  * refused  = 2 sequence betterNode status field detail
  * </pre>
  *
- * Numbers and text are written by {@link ByteSink}; absent text is empty. Sequences and window
- * steps are signed. Readers ignore bytes after these, so that later versions can add fields.
+ * Numbers and text are written by {@link ByteSink}; absent text is empty. Sequences, times and
+ * window steps are signed. Readers ignore bytes after these, so that later versions can add fields.
  */
 public sealed interface Reply {
   /** The frame's payload, without its length. */
   byte[] toBytes();
 
-  /** The URLs are of nodes that take events, and may be none. */
-  record Greeting(long windowMs, List<String> nodes) implements Reply {
+  /**
+   * The URLs are of nodes that take events, and may be none. The time is the cluster's, for
+   * stamping batches. It is {@link Batch#NO_STAMP} from a node of version 0.2, which takes no
+   * stamps.
+   */
+  record Greeting(long windowMs, List<String> nodes, long timeMs) implements Reply {
     private static final int KIND = 0;
 
     public Greeting {
@@ -31,11 +35,15 @@ public sealed interface Reply {
       nodes = List.copyOf(nodes);
     }
 
+    public Greeting(long windowMs, List<String> nodes) {
+      this(windowMs, nodes, Batch.NO_STAMP);
+    }
+
     @Override
     public byte[] toBytes() {
       ByteSink out = new ByteSink(64).unsigned(KIND).unsigned(windowMs).unsigned(nodes.size());
       nodes.forEach(out::text);
-      return out.toBytes();
+      return (timeMs == Batch.NO_STAMP ? out : out.signed(timeMs)).toBytes();
     }
 
     private static Greeting read(ByteSource in) {
@@ -44,7 +52,7 @@ public sealed interface Reply {
       for (int left = in.count(); left > 0; left--) {
         nodes.add(in.text());
       }
-      return new Greeting(windowMs, nodes);
+      return new Greeting(windowMs, nodes, in.hasMore() ? in.signed() : Batch.NO_STAMP);
     }
   }
 

@@ -18,8 +18,8 @@ public interface RegionRegistry {
   /** Whether all are registered, from memory. This is on the way of every batch. */
   boolean knowsAll(List<String> regions);
 
-  /** Registers all of these or none. */
-  CompletableFuture<Void> register(List<String> regions);
+  /** Registers all of these or none, unless the token would then have registered over its limit. */
+  CompletableFuture<Void> register(List<String> regions, String token, int tokenLimit);
 
   CompletableFuture<Listing> list();
 

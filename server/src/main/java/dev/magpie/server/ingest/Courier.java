@@ -108,8 +108,7 @@ final class Courier {
 
   private void send(Trip trip) {
     trips.add(trip);
-    Forward forward =
-        new Forward(group, trip.parcels.stream().map(parcel -> parcel.batch().bytes()).toList());
+    Forward forward = Forward.of(group, trip.parcels.stream().map(Parcel::batch).toList());
     loop.after(
         context.askOwner(log, forward, PATIENCE_MS),
         outcomes -> settle(trip, outcomes),

@@ -1,28 +1,47 @@
 package dev.magpie.server.ingest;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchLabel;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Refused;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.shard.Groups;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks a group's owner to save some pieces. */
-record Forward(int group, List<byte[]> pieces) implements Peers.BulkyRequest<Forward.Outcomes> {
+/** Asks a group's owner to save some pieces. Their labels and limits are end to end, in order. */
+record Forward(int group, List<byte[]> pieces, byte[] labels)
+    implements Peers.BulkyRequest<Forward.Outcomes> {
   /** Every piece is saved in its own windows, unless its position is listed. */
   record Outcomes(Map<Integer, OpenWindows> redated, Map<Integer, Refused> refused) {}
 
+  static Forward of(int group, List<Batch> pieces) {
+    ByteSink labels = new ByteSink(32 * pieces.size());
+    for (Batch piece : pieces) {
+      piece.label().writeTo(labels, 0);
+      piece.limits().writeTo(labels);
+    }
+    return new Forward(group, pieces.stream().map(Batch::bytes).toList(), labels.toBytes());
+  }
+
   /** What the owner does. */
   CompletableFuture<Outcomes> saveIn(Groups groups) {
-    List<CompletableFuture<OpenWindows>> saves =
-        pieces.stream().map(piece -> groups.save(group, Batch.parse(piece))).toList();
+    List<CompletableFuture<OpenWindows>> saves = new ArrayList<>(pieces.size());
+    ByteSource in = new ByteSource(labels);
+    for (byte[] piece : pieces) {
+      BatchLabel label = BatchLabel.readFrom(in, 0);
+      saves.add(groups.save(group, Batch.parsePiece(piece, label, TokenLimits.readFrom(in))));
+    }
     return Futures.all(saves).handle((done, failure) -> outcomesOf(saves));
   }
 

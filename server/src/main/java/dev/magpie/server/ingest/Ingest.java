@@ -82,10 +82,9 @@ public final class Ingest {
 
   /** Makes sure that no more of the batch is ever saved, and tells what already is. */
   public CompletableFuture<Withdrawal> withdraw(Batch batch) {
-    Batch empty = Batch.of(batch.id(), List.of());
     Map<Integer, CompletableFuture<OpenWindows>> datings = new HashMap<>();
     for (Piece piece : Piece.split(batch, layout)) {
-      datings.put(piece.group(), savePiece(new Piece(piece.group(), empty)));
+      datings.put(piece.group(), savePiece(piece.withdrawal()));
     }
     return Futures.all(datings.values())
         .handle(
@@ -130,7 +129,7 @@ public final class Ingest {
    */
   private CompletableFuture<Void> registerRegions(Batch batch, List<Piece> pieces) {
     return regions
-        .register(batch.regions())
+        .register(batch.regions(), batch.label().token(), batch.limits().regions())
         .exceptionallyCompose(
             failure -> {
               Refusal refusal = Retry.asRefusal(failure);
@@ -138,7 +137,7 @@ public final class Ingest {
                 throw refusal;
               }
               List<CompletableFuture<Groups.Saved>> answers =
-                  pieces.stream().map(this::askIfSaved).toList();
+                  pieces.stream().filter(Piece::hasEvents).map(this::askIfSaved).toList();
               return Futures.all(answers)
                   .thenRun(
                       () -> {
@@ -150,7 +149,8 @@ public final class Ingest {
   }
 
   private CompletableFuture<Groups.Saved> askIfSaved(Piece piece) {
-    Groups.SavedQuery query = new Groups.SavedQuery(piece.group(), piece.batch().id());
+    Groups.SavedQuery query =
+        new Groups.SavedQuery(piece.group(), piece.batch().id(), piece.batch().label());
     return context.askOwner(Context.groupLog(piece.group()), query, ASK_TIMEOUT_MS);
   }
 
@@ -164,7 +164,14 @@ public final class Ingest {
                   : receiptOf(batch, pieces, List.of(saved)));
     }
     List<CompletableFuture<OpenWindows>> datings = new ArrayList<>(pieces.size());
-    pieces.forEach(piece -> datings.add(savePiece(piece)));
+    for (Piece piece : pieces) {
+      if (!piece.hasEvents()
+          && datings.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
+        // There will be no receipt, so the other groups need not hear of the batch yet.
+        break;
+      }
+      datings.add(savePiece(piece));
+    }
     return Futures.all(datings).thenApply(done -> receiptOf(batch, pieces, datings));
   }
 
@@ -187,7 +194,7 @@ public final class Ingest {
     Map<Integer, OpenWindows> redating = new HashMap<>();
     for (int i = 0; i < pieces.size(); i++) {
       OpenWindows dating = datings.get(i).join();
-      if (dating.equals(OpenWindows.WITHDRAWN)) {
+      if (dating.equals(OpenWindows.WITHDRAWN) && pieces.get(i).hasEvents()) {
         throw Refusal.conflict("the batch was withdrawn");
       }
       if (!dating.equals(OpenWindows.ALL)) {

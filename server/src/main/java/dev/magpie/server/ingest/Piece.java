@@ -2,18 +2,22 @@ package dev.magpie.server.ingest;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
-/** Those events of a batch that belong to one group, under the batch's own name. */
+/** Those events of a batch that belong to one group, under the batch's name and label. */
 record Piece(int group, Batch batch) {
-  /** The same batch always gives the same pieces, on any node. An empty one gives none. */
+  /**
+   * The same batch always gives the same pieces, on any node. Every group of the source's row gets
+   * one, even if it has no events. So once a batch has its receipt, all the groups that other
+   * events under its number could reach know that the number is taken. An OpenTelemetry export is
+   * named by its events, and needs no such pieces. They come last in the list.
+   */
   static List<Piece> split(Batch batch, Layout layout) {
-    if (batch.size() == 0) {
-      return List.of();
-    }
     int rowStart = layout.rowStartOf(batch.id().source());
     int firstGroup = layout.groupOf(rowStart);
     int lastGroup = layout.groupOf(rowStart + layout.columns() - 1);
@@ -35,13 +39,28 @@ record Piece(int group, Batch batch) {
           event.latencyUs());
     }
     List<Piece> pieces = new ArrayList<>(builders.length);
+    boolean numbered = Fingerprint.of(batch.id()) == null;
+    BatchBuilder none = new BatchBuilder();
     for (int slot = 0; slot < builders.length; slot++) {
-      if (builders[slot] != null) {
-        byte[] bytes = builders[slot].toBytes(batch.id(), batch.settledBelow());
-        pieces.add(new Piece(firstGroup + slot, Batch.parse(bytes)));
+      if (builders[slot] != null || numbered) {
+        BatchBuilder events = builders[slot] != null ? builders[slot] : none;
+        byte[] bytes = events.toBytes(batch.id(), batch.settledBelow());
+        pieces.add(
+            new Piece(firstGroup + slot, Batch.parsePiece(bytes, batch.label(), batch.limits())));
       }
     }
+    pieces.sort(Comparator.comparing(piece -> !piece.hasEvents()));
     return pieces;
+  }
+
+  /** Takes this piece's name in its group, so that no later try is saved there. */
+  Piece withdrawal() {
+    byte[] bytes = new BatchBuilder().toBytes(batch.id(), 0);
+    return new Piece(group, Batch.parsePiece(bytes, batch.label().asWithdrawal(), batch.limits()));
+  }
+
+  boolean hasEvents() {
+    return batch.size() > 0;
   }
 
   /** The places in the batch of the events that belong to these groups. */

@@ -1,17 +1,22 @@
 package dev.magpie.server.metadata;
 
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Names;
+import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.config.NodeConfig;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -29,14 +34,22 @@ final class StoredRegions implements RegionRegistry {
   // ZooKeeper holds no value above 1 MB, and JSON may spell one byte of a name as six.
   private static final int MAX_BYTES = 1_000_000;
 
-  /** The limit is null until an operator sets one, and till then the configured one holds. */
-  record Regions(List<String> names, @Nullable Integer limit, boolean fixed) {
+  /**
+   * The list as it is stored.
+   *
+   * @param limit null until an operator sets one, and till then the configured one holds
+   * @param registrants for each region that was registered with a token, that token's name
+   */
+  record Regions(
+      List<String> names, @Nullable Integer limit, boolean fixed, Map<String, String> registrants) {
     Regions {
       names = List.copyOf(new TreeSet<>(names));
+      registrants = new TreeMap<>(registrants);
+      registrants.keySet().retainAll(Set.copyOf(names));
     }
 
     Regions with(List<String> others) {
-      return new Regions(others, limit, fixed);
+      return new Regions(others, limit, fixed, registrants);
     }
   }
 
@@ -60,10 +73,10 @@ final class StoredRegions implements RegionRegistry {
   }
 
   @Override
-  public CompletableFuture<Void> register(List<String> regions) {
+  public CompletableFuture<Void> register(List<String> regions, String token, int tokenLimit) {
     return knowsAll(regions)
         ? CompletableFuture.completedFuture(null)
-        : change(old -> adding(old, regions)).thenAccept(listing -> {});
+        : change(old -> adding(old, regions, token, tokenLimit)).thenAccept(listing -> {});
   }
 
   @Override
@@ -87,7 +100,7 @@ final class StoredRegions implements RegionRegistry {
     return change(
         old -> {
           listing.regions().forEach(name -> Names.check("regions", name));
-          Regions next = new Regions(listing.regions(), listing.limit(), listing.fixed());
+          Regions next = new Regions(listing.regions(), listing.limit(), listing.fixed(), Map.of());
           int least = Math.max(1, next.names().size());
           if (listing.limit() < least || listing.limit() > NodeConfig.MAX_REGION_LIMIT) {
             throw Refusal.invalid(
@@ -104,23 +117,38 @@ final class StoredRegions implements RegionRegistry {
     }
   }
 
-  private Regions adding(Regions old, List<String> regions) {
-    List<String> fresh = regions.stream().filter(name -> !old.names().contains(name)).toList();
+  private Regions adding(Regions old, List<String> regions, String token, int tokenLimit) {
+    Set<String> listed = new HashSet<>(old.names());
+    List<String> fresh = regions.stream().filter(listed::add).toList();
     if (fresh.isEmpty()) {
       return old;
     }
     String culprit = "'" + fresh.get(0) + "' ";
     if (old.fixed()) {
-      throw Refusal.invalid("region", culprit + "is not on the cluster's fixed list");
+      throw Refusal.invalid("region", culprit + "is not on the cluster's fixed list")
+          .because(Reason.REGIONS_FULL);
     }
-    List<String> all = new ArrayList<>(old.names());
-    all.addAll(fresh);
-    Regions next = old.with(all);
-    if (next.names().size() > limitOf(old)) {
+    if (listed.size() > limitOf(old)) {
       throw Refusal.invalid(
-          "region", culprit + "is new, and the cluster allows " + limitOf(old) + " regions");
+              "region", culprit + "is new, and the cluster allows " + limitOf(old) + " regions")
+          .because(Reason.REGIONS_FULL);
     }
-    return fitting(next);
+    Map<String, String> registrants = new HashMap<>(old.registrants());
+    if (!token.equals(BatchLabel.NO_TOKEN)) {
+      fresh.forEach(name -> registrants.put(name, token));
+      if (Collections.frequency(registrants.values(), token) > tokenLimit) {
+        throw Refusal.invalid(
+                "region",
+                culprit
+                    + "is new, and token '"
+                    + token
+                    + "' may register "
+                    + tokenLimit
+                    + " regions")
+            .because(Reason.TOKEN_LIMIT);
+      }
+    }
+    return fitting(new Regions(List.copyOf(listed), old.limit(), old.fixed(), registrants));
   }
 
   private static Regions fitting(Regions regions) {
@@ -216,6 +244,6 @@ final class StoredRegions implements RegionRegistry {
   }
 
   private static Regions parse(Document stored) {
-    return stored.parse(Regions.class, new Regions(List.of(), null, false));
+    return stored.parse(Regions.class, new Regions(List.of(), null, false, Map.of()));
   }
 }

@@ -147,6 +147,14 @@ final class NodeMetrics {
   private static void writeSessions(Page page, String log, SessionUsage usage) {
     page.gauge("sessions", "Senders' sessions that a group remembers.", usage.all(), "log", log);
     page.gauge(
+        "sessions_fullness",
+        "How much of its room for sessions and exports is used. At 1 it refuses new ones.",
+        usage.fullness(),
+        "log",
+        log);
+    page.gauge(
+        "sessions_bytes", "The heap that it uses to recognise retries.", usage.bytes(), "log", log);
+    page.gauge(
         "largest_source_sessions",
         "The most of them that one source has.",
         usage.ofLargestSource(),

@@ -71,7 +71,7 @@ public final class Publisher {
     this.loop = tenure.loop();
     this.feed = feed;
     this.summaries = new SummaryWriter(context, tenure);
-    this.expiry = new ResultExpiry(context, tenure, feed, last);
+    this.expiry = new ResultExpiry(tenure, feed, last);
     this.awaitedSinceMs = new long[layout.groups()];
   }
 

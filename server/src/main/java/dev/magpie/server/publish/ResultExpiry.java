@@ -1,6 +1,5 @@
 package dev.magpie.server.publish;
 
-import dev.magpie.server.Context;
 import dev.magpie.server.retention.ServedTime;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.takeover.Tenure;
@@ -11,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
  * Belongs to its loop.
  */
 final class ResultExpiry {
-  private final Context context;
   private final Tenure tenure;
   private final ResultFeed feed;
   private final ServedTime served;
@@ -21,8 +19,7 @@ final class ResultExpiry {
   private boolean searching;
 
   /** {@code last} is of the log's last entry. */
-  ResultExpiry(Context context, Tenure tenure, ResultFeed feed, ResultEntry.Head last) {
-    this.context = context;
+  ResultExpiry(Tenure tenure, ResultFeed feed, ResultEntry.Head last) {
     this.tenure = tenure;
     this.feed = feed;
     this.served = new ServedTime(tenure.loop(), last.stamp());

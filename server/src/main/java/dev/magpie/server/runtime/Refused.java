@@ -1,15 +1,16 @@
 package dev.magpie.server.runtime;
 
+import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Refusal} as it travels between nodes. */
-public record Refused(int status, @Nullable String field, String detail) {
+public record Refused(int status, @Nullable String field, String detail, Reason reason) {
   public static Refused of(Refusal refusal) {
-    return new Refused(refusal.status(), refusal.field(), refusal.detail());
+    return new Refused(refusal.status(), refusal.field(), refusal.detail(), refusal.reason());
   }
 
   public Refusal toRefusal() {
-    return new Refusal(status, field, detail);
+    return new Refusal(status, field, detail, reason);
   }
 }

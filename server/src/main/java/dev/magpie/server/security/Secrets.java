@@ -1,6 +1,8 @@
 package dev.magpie.server.security;
 
+import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
 import dev.magpie.server.config.SecurityFiles;
 import java.io.IOException;
@@ -45,11 +47,22 @@ public final class Secrets {
               case REPLAY -> EnumSet.of(Scope.REPLAY, Scope.READ);
               default -> EnumSet.of(scope);
             };
-        String token = TokenFile.add(secrets.tokens(), scope.toString(), scopes);
+        String token =
+            TokenFile.add(secrets.tokens(), scope.toString(), scopes, Secrets::withAllRegions);
         write(secrets.token(scope), token + "\n", PRIVATE);
       }
     }
     return secrets;
+  }
+
+  /** The first tokens are a whole fleet's, so they may register as many regions as it may have. */
+  private static TokenFile.Entry withAllRegions(TokenFile.Entry token) {
+    TokenLimits usual = token.limits();
+    return token.scopes().contains(Scope.INGEST)
+        ? token.limitedTo(
+            token.sources(),
+            new TokenLimits(usual.sources(), usual.sessions(), NodeConfig.MAX_REGION_LIMIT))
+        : token;
   }
 
   /** Gives a node a new key and certificate. The hosts are those by which clients reach it. */

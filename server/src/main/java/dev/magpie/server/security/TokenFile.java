@@ -3,8 +3,10 @@ package dev.magpie.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.google.common.hash.Hashing;
+import dev.magpie.protocol.TokenLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,14 +16,23 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * The list of tokens that nodes accept. It holds their hashes, so reading it gives no access. A
  * token is 256 random bits, which no salt or slow hash would make harder to guess.
  */
 public final class TokenFile {
-  public record Entry(String name, String sha256, Set<Scope> scopes) {
+  /**
+   * One token.
+   *
+   * @param sources the source names to which it is tied, where a final star stands for any ending.
+   *     With none, it may use every name to which no other token is tied
+   */
+  public record Entry(
+      String name, String sha256, Set<Scope> scopes, List<String> sources, TokenLimits limits) {
     public Entry {
       if (!name.matches("[A-Za-z0-9][A-Za-z0-9_-]{0,62}")) {
         throw new IllegalArgumentException(
@@ -32,9 +43,19 @@ public final class TokenFile {
             "token " + name + " needs scopes, and a sha256 of 64 lower-case hex digits");
       }
       scopes = Collections.unmodifiableSet(EnumSet.copyOf(scopes));
+      sources = List.copyOf(sources);
+      if (sources.contains("")) {
+        throw new IllegalArgumentException("token " + name + " is tied to an empty source name");
+      }
+    }
+
+    public Entry limitedTo(List<String> otherSources, TokenLimits otherLimits) {
+      return new Entry(name, sha256, scopes, otherSources, otherLimits);
     }
   }
 
+  private static final Set<String> KEYS =
+      Set.of("sha256", "scopes", "sources", "max_sources", "max_sessions", "max_regions");
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private TokenFile() {}
@@ -45,6 +66,12 @@ public final class TokenFile {
 
   /** Returns the new token, of which the file keeps only the hash. */
   public static String add(Path file, String name, Set<Scope> scopes) throws IOException {
+    return add(file, name, scopes, UnaryOperator.identity());
+  }
+
+  /** The same, with a change to the default limits that holds from the token's first moment. */
+  public static String add(Path file, String name, Set<Scope> scopes, UnaryOperator<Entry> limit)
+      throws IOException {
     List<Entry> entries = Files.exists(file) ? read(file) : new ArrayList<>();
     if (entries.stream().anyMatch(entry -> entry.name.equals(name))) {
       throw new IllegalArgumentException(file + " already has a token called " + name);
@@ -53,17 +80,32 @@ public final class TokenFile {
     RANDOM.nextBytes(secret);
     // The prefix lets secret scanners recognise one.
     String token = "magpie_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
-    entries.add(new Entry(name, hashOf(token), scopes));
+    entries.add(
+        limit.apply(new Entry(name, hashOf(token), scopes, List.of(), TokenLimits.DEFAULT)));
     write(file, entries);
     return token;
   }
 
+  public static void change(Path file, String name, UnaryOperator<Entry> change)
+      throws IOException {
+    List<Entry> entries = read(file);
+    int index = indexOf(name, entries, file);
+    entries.set(index, change.apply(entries.get(index)));
+    write(file, entries);
+  }
+
   public static void revoke(Path file, String name) throws IOException {
     List<Entry> entries = read(file);
-    if (!entries.removeIf(entry -> entry.name.equals(name))) {
+    entries.remove(indexOf(name, entries, file));
+    write(file, entries);
+  }
+
+  private static int indexOf(String name, List<Entry> entries, Path file) {
+    int index = entries.stream().map(Entry::name).toList().indexOf(name);
+    if (index < 0) {
       throw new IllegalArgumentException(file + " has no token called " + name);
     }
-    write(file, entries);
+    return index;
   }
 
   static String hashOf(String token) {
@@ -74,9 +116,7 @@ public final class TokenFile {
     try {
       List<Entry> entries = new ArrayList<>();
       for (var token : new TomlMapper().readTree(toml).properties()) {
-        Set<Scope> scopes = EnumSet.noneOf(Scope.class);
-        token.getValue().path("scopes").forEach(scope -> scopes.add(Scope.parse(scope.asText())));
-        entries.add(new Entry(token.getKey(), token.getValue().path("sha256").asText(), scopes));
+        entries.add(entryOf(token.getKey(), token.getValue()));
       }
       return entries;
     } catch (JsonProcessingException bad) {
@@ -86,6 +126,36 @@ public final class TokenFile {
     }
   }
 
+  /** A mistyped limit is an error, since ignoring it would allow more than was meant. */
+  private static Entry entryOf(String name, JsonNode table) {
+    for (var field : table.properties()) {
+      if (!KEYS.contains(field.getKey())) {
+        throw new IllegalArgumentException(
+            "token " + name + " has the unknown key " + field.getKey());
+      }
+    }
+    Set<Scope> scopes = EnumSet.noneOf(Scope.class);
+    table.path("scopes").forEach(scope -> scopes.add(Scope.parse(scope.asText())));
+    if (table.has("sources") && !table.get("sources").isArray()) {
+      throw new IllegalArgumentException("the sources of token " + name + " must be a list");
+    }
+    List<String> sources = new ArrayList<>();
+    table.path("sources").forEach(source -> sources.add(source.asText()));
+    TokenLimits limits =
+        new TokenLimits(
+            limitOf(table, "max_sources", TokenLimits.DEFAULT.sources()),
+            limitOf(table, "max_sessions", TokenLimits.DEFAULT.sessions()),
+            limitOf(table, "max_regions", TokenLimits.DEFAULT.regions()));
+    return new Entry(name, table.path("sha256").asText(), scopes, sources, limits);
+  }
+
+  private static int limitOf(JsonNode table, String key, int otherwise) {
+    if (table.has(key) && !table.get(key).isInt()) {
+      throw new IllegalArgumentException(key + " must be a whole number");
+    }
+    return table.path(key).asInt(otherwise);
+  }
+
   private static void write(Path file, List<Entry> entries) throws IOException {
     StringBuilder toml =
         new StringBuilder("# The tokens that nodes accept. They notice a change by themselves.\n");
@@ -93,6 +163,14 @@ public final class TokenFile {
       List<String> scopes = entry.scopes.stream().map(scope -> "\"" + scope + "\"").toList();
       toml.append(
           "\n[" + entry.name + "]\nsha256 = \"" + entry.sha256 + "\"\nscopes = " + scopes + "\n");
+      if (!entry.sources.isEmpty()) {
+        toml.append(new TomlMapper().writeValueAsString(Map.of("sources", entry.sources)));
+      }
+      if (!entry.limits.equals(TokenLimits.DEFAULT)) {
+        toml.append("max_sources = " + entry.limits.sources() + "\n");
+        toml.append("max_sessions = " + entry.limits.sessions() + "\n");
+        toml.append("max_regions = " + entry.limits.regions() + "\n");
+      }
     }
     Secrets.write(file, toml.toString(), Secrets.PUBLIC);
   }

@@ -1,16 +1,18 @@
 package dev.magpie.server.security;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.runtime.Threads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +22,12 @@ public final class Tokens implements AutoCloseable {
   /** Leave to do one kind of thing, for as long as the token that earned it is listed. */
   public interface Pass {
     boolean isValid();
+
+    /** As the file has it now, or as it was at first if the token has since been revoked. */
+    Grant grant();
   }
+
+  private record Listed(Set<Scope> scopes, Grant grant) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
   private static final long POLL_MS = 500;
@@ -28,7 +35,7 @@ public final class Tokens implements AutoCloseable {
   private final Path file;
   private final ScheduledExecutorService thread = Threads.scheduler("tokens");
   // Looked up by hash, so the time that it takes says nothing about any token.
-  private volatile Map<String, Set<Scope>> scopesByHash;
+  private volatile Map<String, Listed> byHash;
   private String lastRead;
   private String lastUsed;
   private String complaint = "";
@@ -37,7 +44,7 @@ public final class Tokens implements AutoCloseable {
     this.file = file;
     lastRead = Files.readString(file);
     lastUsed = lastRead;
-    scopesByHash = index(lastRead);
+    byHash = index(lastRead);
     thread.scheduleWithFixedDelay(this::poll, POLL_MS, POLL_MS, MILLISECONDS);
   }
 
@@ -47,14 +54,25 @@ public final class Tokens implements AutoCloseable {
       throw new Refusal(Refusal.UNAUTHORIZED, null, "this needs a token with the scope " + scope);
     }
     String hash = TokenFile.hashOf(token);
-    Set<Scope> scopes = scopesByHash.get(hash);
-    if (scopes == null) {
+    Listed listed = byHash.get(hash);
+    if (listed == null) {
       throw new Refusal(Refusal.UNAUTHORIZED, null, "the token is unknown or revoked");
     }
-    if (!scopes.contains(scope)) {
+    if (!listed.scopes.contains(scope)) {
       throw new Refusal(Refusal.FORBIDDEN, null, "the token lacks the scope " + scope);
     }
-    return () -> scopesByHash.getOrDefault(hash, Set.of()).contains(scope);
+    return new Pass() {
+      @Override
+      public boolean isValid() {
+        Listed now = byHash.get(hash);
+        return now != null && now.scopes.contains(scope);
+      }
+
+      @Override
+      public Grant grant() {
+        return byHash.getOrDefault(hash, listed).grant;
+      }
+    };
   }
 
   private void poll() {
@@ -62,9 +80,9 @@ public final class Tokens implements AutoCloseable {
       String text = Files.readString(file);
       // Only once it reads the same twice: a file that is half written would lock callers out.
       if (text.equals(lastRead) && !text.equals(lastUsed)) {
-        scopesByHash = index(text);
+        byHash = index(text);
         lastUsed = text;
-        LOG.info("{} has changed; tokens accepted now: {}", file, scopesByHash.size());
+        LOG.info("{} has changed; tokens accepted now: {}", file, byHash.size());
       }
       lastRead = text;
       complaint = "";
@@ -76,11 +94,25 @@ public final class Tokens implements AutoCloseable {
     }
   }
 
-  private Map<String, Set<Scope>> index(String text) {
-    return TokenFile.parse(file, text).stream()
-        .collect(
-            toUnmodifiableMap(
-                TokenFile.Entry::sha256, TokenFile.Entry::scopes, (first, again) -> first));
+  private Map<String, Listed> index(String text) {
+    List<TokenFile.Entry> entries = TokenFile.parse(file, text);
+    // A lone star lets its token use any name, and takes none away from the others.
+    SourceNames reserved =
+        new SourceNames(
+            entries.stream()
+                .flatMap(entry -> entry.sources().stream())
+                .filter(pattern -> !pattern.equals(SourceNames.ANY))
+                .toList());
+    Map<String, Listed> index = new HashMap<>();
+    for (TokenFile.Entry entry : entries) {
+      Predicate<String> sources =
+          entry.sources().isEmpty()
+              ? source -> !reserved.contains(source)
+              : new SourceNames(entry.sources())::contains;
+      Grant grant = new Grant(entry.name(), entry.limits(), sources);
+      index.putIfAbsent(entry.sha256(), new Listed(entry.scopes(), grant));
+    }
+    return index;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
@@ -11,6 +12,7 @@ import dev.magpie.server.retention.ServedTime;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.Inbox.Letter;
+import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.shard.session.SessionUsage;
 import dev.magpie.server.takeover.Tenure;
@@ -91,10 +93,10 @@ final class GroupOwner {
   }
 
   /** Fails if the batch is too old to tell, or if a later owner may have saved it. */
-  CompletableFuture<Boolean> hasSaved(BatchId id) {
+  CompletableFuture<Boolean> hasSaved(BatchId id, BatchLabel label) {
     return whenServing(
         group ->
-            group.state.sessions().hasSaved(id)
+            group.state.sessions().hasSaved(id, label)
                 ? CompletableFuture.completedFuture(true)
                 : confirmOwnership().thenApply(confirmed -> false));
   }
@@ -238,12 +240,12 @@ final class GroupOwner {
       for (Letter letter : letters) {
         Batch batch = letter.batch();
         try {
-          OpenWindows earlier = state.sessions().datingOf(batch.id());
+          OpenWindows earlier = state.sessions().datingOf(batch.id(), batch.label());
           OpenWindows dating = earlier != null ? earlier : admit(batch, open, hasRoom);
           answers.add(() -> letter.answer().complete(dating));
           if (earlier == null) {
             fresh.add(batch);
-            freshBytes += batch.bytes().length;
+            freshBytes += Columns.bytesOf(batch);
           }
         } catch (Refusal refusal) {
           answers.add(() -> letter.answer().completeExceptionally(refusal));

@@ -11,6 +11,7 @@ import dev.magpie.server.shard.session.Sessions;
 import dev.magpie.summary.FoldSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -48,7 +49,7 @@ final class GroupState {
     this.context = context;
     this.foldSettings = context.foldSettings();
     this.group = group;
-    this.sessions = new Sessions(context.settings());
+    this.sessions = newSessions();
     this.oldestOpen = context.firstWindow();
     this.reached = oldestOpen;
     this.recordedFrom = firstWindow;
@@ -95,11 +96,13 @@ final class GroupState {
         }
       }
       summarise(columns, entry);
-      if (columns.heads().size() >= WITNESSES_OF_TIME) {
-        servedUntilMs =
-            Math.max(
-                servedUntilMs,
-                columns.heads().stream().mapToLong(BatchHead::latestMs).min().orElseThrow());
+      LongSummaryStatistics latest =
+          columns.heads().stream()
+              .filter(batch -> batch.size() > 0)
+              .mapToLong(BatchHead::latestMs)
+              .summaryStatistics();
+      if (latest.getCount() >= WITNESSES_OF_TIME) {
+        servedUntilMs = Math.max(servedUntilMs, latest.getMin());
       }
       next++;
     }
@@ -107,12 +110,17 @@ final class GroupState {
     private void loadCheckpoint() {
       // Otherwise the replay began in the middle of it, and a later one is still to come.
       if (parts.containsKey(checkpoint)) {
-        sessions = new Sessions(context.settings());
+        sessions = newSessions();
         parts.tailMap(checkpoint).values().forEach(sessions::load);
         checkpointLoaded = true;
       }
       parts.clear();
     }
+  }
+
+  private Sessions newSessions() {
+    return new Sessions(
+        context.settings(), context.firstWindow(), context.heap().sessionsOfGroup());
   }
 
   Sessions sessions() {

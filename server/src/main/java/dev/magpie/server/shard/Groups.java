@@ -2,6 +2,7 @@ package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
@@ -30,7 +31,8 @@ public final class Groups {
   public record Sealed(long below, long end) {}
 
   /** Asks an owner whether its group has taken a batch. */
-  public record SavedQuery(int group, BatchId id) implements Peers.Request<Saved> {}
+  public record SavedQuery(int group, BatchId id, BatchLabel label)
+      implements Peers.Request<Saved> {}
 
   public record Saved(boolean saved) {}
 
@@ -57,7 +59,9 @@ public final class Groups {
     peers.serve(SealedQuery.class, query -> ask(query.group(), GroupOwner::sealed));
     peers.serve(
         SavedQuery.class,
-        query -> ask(query.group(), owner -> owner.hasSaved(query.id())).thenApply(Saved::new));
+        query ->
+            ask(query.group(), owner -> owner.hasSaved(query.id(), query.label()))
+                .thenApply(Saved::new));
     loop.repeat(
         FOLLOWER_IDLE_MS / 4,
         () -> followers.values().removeIf(one -> loop.nowMs() - one.askedMs() > FOLLOWER_IDLE_MS));

@@ -184,7 +184,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
-  public CompletableFuture<Void> register(List<String> regions) {
+  public CompletableFuture<Void> register(List<String> regions, String token, int tokenLimit) {
     return completedFuture(null);
   }
 

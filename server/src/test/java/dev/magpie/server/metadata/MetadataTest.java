@@ -109,7 +109,11 @@ class MetadataTest {
     List<CompletableFuture<List<String>>> tries = new ArrayList<>();
     for (int i = 0; i < 200; i++) {
       List<String> pair = List.of("a" + i, "b" + i);
-      tries.add(nodes.get(i % 2).register(pair).handle((ok, no) -> no == null ? pair : List.of()));
+      tries.add(
+          nodes
+              .get(i % 2)
+              .register(pair, "", Integer.MAX_VALUE)
+              .handle((ok, no) -> no == null ? pair : List.of()));
     }
     List<String> accepted = tries.stream().flatMap(each -> each.join().stream()).toList();
 
@@ -123,7 +127,7 @@ class MetadataTest {
   void operatorsRetireAndFixRegions() throws Exception {
     RegionRegistry regions = first.regions();
     RegionRegistry elsewhere = rig.startOther("n").join().regions();
-    regions.register(List.of("eu", "us")).get();
+    regions.register(List.of("eu", "us"), "", Integer.MAX_VALUE).get();
     assertThat(regions.knowsAll(List.of("us", "eu"))).isTrue();
 
     assertThat(elsewhere.retire("us").get()).isEqualTo(new Listing(List.of("eu"), 1024, false));
@@ -131,7 +135,7 @@ class MetadataTest {
     assertRefused(regions.retire("us"), Refusal.NOT_FOUND);
     assertRefused(regions.replace(new Listing(List.of("a", "b"), 1, false)), Refusal.INVALID);
     regions.replace(new Listing(List.of("eu"), 5, true)).get();
-    assertRefused(elsewhere.register(List.of("eu", "ap")), Refusal.INVALID);
+    assertRefused(elsewhere.register(List.of("eu", "ap"), "", Integer.MAX_VALUE), Refusal.INVALID);
   }
 
   @Test
@@ -253,7 +257,7 @@ class MetadataTest {
 
     Metadata back = rig.startVoter(0).join();
     assertThat(back.directory().claim("log", 0).get()).isTrue();
-    back.regions().register(List.of("eu")).get();
+    back.regions().register(List.of("eu"), "", Integer.MAX_VALUE).get();
     await("it sees the claim", () -> node.directory().view().epochOf("log") == 1);
     await("it sees the region", () -> node.regions().knowsAll(List.of("eu")));
     // The restarted server gives the old session a last term; presence must outlive its end.

@@ -8,6 +8,7 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogStore;
@@ -19,6 +20,7 @@ import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +49,7 @@ class FollowerTest {
   void aTakeoverFromTheWriterThatWasFollowedReadsNothingAgain() {
     log.reads = 0;
 
-    assertThat(takeOver().datingOf(id("first"))).isNotNull();
+    assertThat(datingOf(takeOver(), "first")).isNotNull();
     assertThat(log.reads).isZero();
   }
 
@@ -58,17 +60,22 @@ class FollowerTest {
     save("second");
 
     Sessions sessions = takeOver();
-    assertThat(sessions.datingOf(id("first"))).isNull();
-    assertThat(sessions.datingOf(id("second"))).isNotNull();
+    assertThat(datingOf(sessions, "first")).isNull();
+    assertThat(datingOf(sessions, "second")).isNotNull();
   }
 
   private void save(String session) {
-    Batch batch = Batch.of(id(session), List.of(new Event(0, "m", "r", 1)));
+    Batch batch = batchOf(session);
     log.append(owner.entryOf(List.of(batch), owner.openWindows()).toBytes());
   }
 
-  private static BatchId id(String session) {
-    return new BatchId("api", session, 0);
+  private static @Nullable OpenWindows datingOf(Sessions sessions, String session) {
+    Batch batch = batchOf(session);
+    return sessions.datingOf(batch.id(), batch.label());
+  }
+
+  private static Batch batchOf(String session) {
+    return Batch.of(new BatchId("api", session, 0), List.of(new Event(0, "m", "r", 1)));
   }
 
   private Sessions takeOver() {

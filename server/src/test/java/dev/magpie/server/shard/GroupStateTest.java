@@ -51,12 +51,12 @@ class GroupStateTest {
     for (nowMs++; nowMs <= savedMs + Fingerprints.REMEMBERED_MS; nowMs += windowMs) {
       state.sealBelow(layout.windowOf(nowMs), 0);
     }
-    assertThat(state.sessions().datingOf(export.id())).isNotNull();
+    assertThat(state.sessions().datingOf(export.id(), export.label())).isNotNull();
 
     for (int more = 0; more < 2; more++, nowMs += windowMs) {
       state.sealBelow(layout.windowOf(nowMs), 0);
     }
-    assertThat(state.sessions().datingOf(export.id())).isNull();
+    assertThat(state.sessions().datingOf(export.id(), export.label())).isNull();
   }
 
   /** The others have leapt and publish without this group, whose node has not heard of the leap. */
@@ -78,6 +78,6 @@ class GroupStateTest {
     for (long window = 1; window < 1000; window++) {
       state.sealBelow(window, 0);
     }
-    assertThat(state.sessions().datingOf(export.id())).isNotNull();
+    assertThat(state.sessions().datingOf(export.id(), export.label())).isNotNull();
   }
 }

@@ -2,6 +2,7 @@ package dev.magpie.server.sim;
 
 import com.github.luben.zstd.Zstd;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
@@ -47,7 +48,7 @@ final class Model {
     }
   }
 
-  private record Piece(BatchId id, List<Event> events) {}
+  private record Piece(BatchId id, List<Event> events, boolean withdrawal) {}
 
   private static final class Group {
     long sealedBelow = Long.MIN_VALUE;
@@ -57,7 +58,8 @@ final class Model {
   }
 
   final long firstWindow;
-  // The batches that a sender has asked to withdraw. Only they may have pieces without events.
+  // The batches that a sender has asked to withdraw. Only they may have pieces that lack their
+  // events.
   final Set<BatchId> withdrawn = new HashSet<>();
   boolean lackedRoom;
 
@@ -278,8 +280,11 @@ final class Model {
       BatchId id = new BatchId(heads.text(), heads.text(), heads.unsigned());
       heads.unsigned(); // What is settled.
       long size = heads.unsigned();
-      earliestMs += heads.signed();
-      heads.unsigned(); // The latest time.
+      if (size > 0) {
+        earliestMs += heads.signed();
+        heads.unsigned(); // The latest time.
+      }
+      boolean withdrawal = BatchLabel.readFrom(heads, 0).withdrawal();
       List<Event> events = new ArrayList<>();
       for (long timeMs = earliestMs; events.size() < size; ) {
         int number = (int) columns.get(3).unsigned();
@@ -291,7 +296,7 @@ final class Model {
         timeMs += columns.get(5).signed();
         events.add(new Event(timeMs, merchants.get(number - 1), region, columns.get(6).unsigned()));
       }
-      pieces.add(new Piece(id, events));
+      pieces.add(new Piece(id, events, withdrawal));
     }
     scheduler.check(
         columns.stream().noneMatch(ByteSource::hasMore),
@@ -303,7 +308,7 @@ final class Model {
   /** Returns the last window that gets an event. */
   private long save(int group, Piece piece, long oldest, long newest) {
     BatchId id = piece.id();
-    if (piece.events().isEmpty() && withdrawn.contains(id)) {
+    if (piece.withdrawal() && piece.events().isEmpty() && withdrawn.contains(id)) {
       return UNSAVED;
     }
     Sent batch = sent.getOrDefault(id, new Sent(id, List.of(), new long[0]));

@@ -97,10 +97,13 @@ class OverloadScenariosTest {
 
   @Test
   void nodesThatOneGroupWasTooMuchForStillRelieveAStuckOwner() {
-    Simulation world = new Simulation(new Scheduler(1, line -> {}), Plan.of(3, 3_600_000, 8000));
+    // Each row is one group, so that a source's batches give no other group any work.
+    Layout layout = new Layout(3_600_000, 16, 8, 8);
+    ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 60_000);
+    Simulation world =
+        new Simulation(new Scheduler(1, line -> {}), new Plan(3, 3, settings, 600_000));
     world.hosts.forEach(world::start);
     world.scheduler.runFor(20_000);
-    Layout layout = world.plan.layout();
     String log = Context.groupLog(layout.groupOf(layout.shardOf("api", SHOP)));
     world.hosts.forEach(host -> host.entryMs = 160);
     long claims = world.metadata.claims();

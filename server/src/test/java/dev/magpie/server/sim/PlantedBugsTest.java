@@ -71,8 +71,19 @@ class PlantedBugsTest {
             List.of(TRUE_RECEIPT),
             new Edit(
                 SERVER + "shard/session/Session.java",
-                "|| (saved[word(sequence)] & bit(sequence)) == 0",
-                "")),
+                "sequenceAt(place) == sequence ? place",
+                "sequenceAt(place) >= sequence ? place")),
+        new Bug(
+            "a receipt for other events under a used number",
+            List.of(TRUE_RECEIPT),
+            new Edit(
+                SERVER + "shard/session/Sessions.java",
+                "session.digestAt(place) != label.digest()",
+                "false")),
+        new Bug(
+            "taking a number only in the groups that get events",
+            List.of(SAVED_ONCE, TRUE_RECEIPT),
+            new Edit(SERVER + "ingest/Piece.java", "!= null || numbered", "!= null")),
         new Bug(
             "forgetting the batches since the checkpoint",
             List.of(SAVED_ONCE),

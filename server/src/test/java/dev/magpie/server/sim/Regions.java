@@ -22,7 +22,7 @@ final class Regions implements RegionRegistry {
   }
 
   @Override
-  public CompletableFuture<Void> register(List<String> regions) {
+  public CompletableFuture<Void> register(List<String> regions, String token, int tokenLimit) {
     return knowsAll(regions)
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.failedFuture(Refusal.invalid("region", "is not listed"));

@@ -72,6 +72,7 @@ final class Simulation {
       long errorMs = scheduler.chance(0.3) ? scheduler.upTo(10_000_000) : 0;
       world.addSource(scheduler.between(100, 800), scheduler.chance(0.5) ? errorMs : -errorMs);
     }
+    world.sources.get(0).reuseNumbers();
     // It takes flat traffic to leave the top merchants in doubt, and that is costly to run.
     if (seed % 20 == 3) {
       for (int i = 0; i < 3; i++) {

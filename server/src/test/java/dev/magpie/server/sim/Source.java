@@ -5,6 +5,7 @@ import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.sim.Model.Sent;
@@ -35,6 +36,7 @@ final class Source {
   private long nextSequence;
   private long highestSaved = -1;
   private long settledBelow;
+  private boolean reusesNumbers;
   private int buffered = Integer.MAX_VALUE;
 
   Source(Simulation world, String name, String session, long clockErrorMs) {
@@ -55,6 +57,11 @@ final class Source {
   /** Leaves sequences out, as a group sees it when most batches have nothing for it. */
   void skip(long sequences) {
     nextSequence += sequences;
+  }
+
+  /** From now on it sends other events under some numbers that have their receipts. */
+  void reuseNumbers() {
+    reusesNumbers = true;
   }
 
   /** From now on it makes no new batch while this many are unanswered. */
@@ -135,6 +142,28 @@ final class Source {
     if (scheduler.chance(0.15)) {
       scheduler.after(scheduler.upTo(15_000), () -> attempt(batch));
     }
+    if (reusesNumbers && scheduler.chance(0.15)) {
+      scheduler.after(scheduler.upTo(15_000), () -> sendOtherEventsAs(batch));
+    }
+  }
+
+  /** The model objects if any is saved, also in a group for which the batch itself had none. */
+  private void sendOtherEventsAs(Sent batch) {
+    List<Event> events = new ArrayList<>(scheduler.chance(0.5) ? batch.events() : List.of());
+    events.add(
+        new Event(scheduler.timeOfDayMs(), "m" + scheduler.between(1, 99), "eu", 10_000_001));
+    calls.askAny(
+        core -> core.ingest().save(Batch.of(batch.id(), events)),
+        receipt ->
+            scheduler.check(
+                false,
+                Promise.TRUE_RECEIPT,
+                () -> "other events as " + batch.id() + " get " + receipt),
+        refusal -> {
+          if (refusal.reason() == Reason.SEQUENCE_REUSED) {
+            scheduler.reach(Rare.OTHER_EVENTS_REFUSED);
+          }
+        });
   }
 
   private void refused(Sent batch, Refusal refusal, boolean someWasSaved) {

@@ -2,6 +2,7 @@ package dev.magpie.server.api.http;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Limits;
+import dev.magpie.server.security.Grant;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -16,16 +17,21 @@ import org.jspecify.annotations.Nullable;
 
 /** An HTTP request that has arrived whole. The path is still percent-encoded. */
 public record Request(
-    String method, String path, Map<String, List<String>> query, HttpHeaders headers, byte[] body) {
+    String method,
+    String path,
+    Map<String, List<String>> query,
+    HttpHeaders headers,
+    byte[] body,
+    Grant grant) {
 
-  public static Request of(HttpRequest head, byte[] body) {
+  public static Request of(HttpRequest head, byte[] body, Grant grant) {
     // A proxy may send the whole URL.
     String uri = head.uri();
     QueryStringDecoder target =
         new QueryStringDecoder(uri.startsWith("/") ? uri : uri.replaceFirst("^https?://[^/]*", ""));
     try {
       return new Request(
-          head.method().name(), target.rawPath(), target.parameters(), head.headers(), body);
+          head.method().name(), target.rawPath(), target.parameters(), head.headers(), body, grant);
     } catch (IllegalArgumentException badEscape) {
       throw new Refusal(Refusal.INVALID, null, "the query is not percent-encoded");
     }

@@ -100,13 +100,13 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   private void greet(@Nullable String token) {
     connection.gate().admit(token, Scope.INGEST);
     admitted = true;
-    send(new Reply.Greeting(backend.layout().windowMs(), backend.ingestUrls()));
+    send(new Reply.Greeting(backend.layout().windowMs(), backend.ingestUrls(), backend.timeMs()));
   }
 
   private void save(byte[] frame) {
     Batch batch;
     try {
-      batch = Fingerprint.checkAbsent(Batch.parse(frame));
+      batch = connection.gate().grant().admit(Fingerprint.checkAbsent(Batch.parse(frame)));
     } catch (Refusal refusal) {
       long sequence = Frames.sequenceOf(frame);
       if (sequence == Frames.NO_SEQUENCE) {
@@ -157,6 +157,7 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   private void send(Reply reply) {
     if (reply instanceof Reply.Refused refused) {
       connection.refusals().ofRequest(refused.refusal().status());
+      connection.noteRefusal(refused.refusal());
     }
     byte[] bytes = reply.toBytes();
     ByteBuf frame = channel.alloc().ioBuffer(Frames.LENGTH_BYTES + bytes.length);

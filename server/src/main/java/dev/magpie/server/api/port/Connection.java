@@ -2,6 +2,7 @@ package dev.magpie.server.api.port;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.Limits;
 import io.netty.buffer.ByteBuf;
@@ -69,6 +70,11 @@ final class Connection extends ChannelDuplexHandler {
 
   RefusalCounts refusals() {
     return refusals;
+  }
+
+  /** Counts and logs why a request or a batch was refused. */
+  void noteRefusal(Refusal refusal) {
+    refusals.ofReason(refusal, gate.tokenName(), channel.remoteAddress());
   }
 
   Gate gate() {

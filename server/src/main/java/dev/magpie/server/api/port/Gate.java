@@ -2,10 +2,12 @@ package dev.magpie.server.api.port;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.security.ApiSecurity;
+import dev.magpie.server.security.Grant;
 import dev.magpie.server.security.Lobby;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Tokens;
@@ -56,6 +58,7 @@ final class Gate {
   private final Runnable leaveLobby;
   private final Set<Scope> used = EnumSet.noneOf(Scope.class);
   private Tokens.@Nullable Pass pass;
+  private boolean refused;
 
   /** If the port is secured, also puts TLS at the head of the channel's pipeline. */
   Gate(Channel channel, Port port) {
@@ -74,9 +77,11 @@ final class Gate {
   /** Throws a {@link Refusal} unless the token has the scope, and the scope has room. */
   void admit(@Nullable String token, Scope scope) {
     if (tokens != null) {
+      refused = true;
       Tokens.Pass checked = tokens.check(token, scope);
       takeShare(scope);
       pass = checked;
+      refused = false;
       leaveLobby.run();
     }
   }
@@ -112,6 +117,16 @@ final class Gate {
           "Host",
           "without [security], a node on loopback must be called by its address or as localhost");
     }
+  }
+
+  /** That of the token with which the caller last got in. */
+  Grant grant() {
+    return pass == null ? Grant.ANYONE : pass.grant();
+  }
+
+  /** The name of the token that the caller last showed, if it was accepted. */
+  String tokenName() {
+    return refused ? BatchLabel.NO_TOKEN : grant().token();
   }
 
   /** Whether the caller has yet to show the token that this port asks for. */

@@ -10,6 +10,7 @@ import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.Router;
 import dev.magpie.server.api.http.StreamedBody;
 import dev.magpie.server.api.routes.Traces;
+import dev.magpie.server.security.Grant;
 import dev.magpie.server.security.Scope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -114,7 +115,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
     }
     if (part instanceof LastHttpContent) {
       connection.progressed(false);
-      answer(() -> router.answer(Request.of(head, body.toBytes())));
+      answer(() -> router.answer(Request.of(head, body.toBytes(), connection.gate().grant())));
     }
   }
 
@@ -123,7 +124,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
     idle = false;
     lastRequest |= !HttpUtil.isKeepAlive(request);
     // Before any of the body is taken, so that strangers cannot use up the room for bodies.
-    Scope scope = router.scopeFor(Request.of(request, StreamedBody.END));
+    Scope scope = router.scopeFor(Request.of(request, StreamedBody.END, Grant.ANYONE));
     if (scope != null) {
       connection.gate().admit(request.headers(), scope);
     }
@@ -144,13 +145,19 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
         (response, failure) -> {
           body.clear();
           if (failure != null) {
-            sendWhole(Problems.responseTo(failure));
+            refuse(failure);
           } else if (response.stream() == null) {
             sendWhole(response);
           } else {
             beginStream(response, response.stream());
           }
         });
+  }
+
+  private void refuse(Throwable failure) {
+    Refusal refusal = Problems.refusalOf(failure);
+    connection.noteRefusal(refusal);
+    sendWhole(Problems.responseTo(refusal));
   }
 
   private void sendWhole(Response answer) {
@@ -178,7 +185,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
         stream::next,
         (first, failure) -> {
           if (failure != null) {
-            sendWhole(Problems.responseTo(failure));
+            refuse(failure);
             return;
           }
           // HTTP/1.0 has no chunks: there, closing ends the body.

@@ -13,6 +13,7 @@ import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Fingerprint;
+import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -37,7 +38,9 @@ final class BatchJson {
                   .build())
           .build();
 
-  private static final List<String> BATCH_KEYS = List.of("source", "session", "sequence", "events");
+  private static final List<String> BATCH_KEYS =
+      List.of("source", "session", "sequence", "events", "content_id");
+  private static final int REQUIRED_BATCH_KEYS = 4;
   private static final List<String> EVENT_KEYS =
       List.of("time_ms", "merchant", "region", "latency_us");
 
@@ -91,23 +94,25 @@ final class BatchJson {
 
   private Batch readBatch() throws IOException {
     json.nextToken();
-    Keys keys = new Keys(BATCH_KEYS);
+    Keys keys = new Keys(BATCH_KEYS, REQUIRED_BATCH_KEYS);
     String source = "";
     String session = "";
     long sequence = 0;
+    String contentId = null;
     while (keys.next()) {
       switch (json.currentName()) {
         case "source" -> source = text();
         case "session" -> session = text();
         case "sequence" -> sequence = number();
+        case "content_id" -> contentId = Names.check("content_id", text());
         default -> readEvents();
       }
     }
     if (json.nextToken() != null) {
       throw invalid("holds more than one JSON value");
     }
-    return Fingerprint.checkAbsent(
-        Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0)));
+    Batch batch = Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0));
+    return Fingerprint.checkAbsent(contentId == null ? batch : batch.identifiedBy(contentId));
   }
 
   private void readEvents() throws IOException {
@@ -123,7 +128,7 @@ final class BatchJson {
   }
 
   private Event readEvent() throws IOException {
-    Keys keys = new Keys(EVENT_KEYS);
+    Keys keys = new Keys(EVENT_KEYS, EVENT_KEYS.size());
     long timeMs = 0;
     String merchant = "";
     String region = "";
@@ -161,23 +166,28 @@ final class BatchJson {
     return json.getLongValue();
   }
 
-  /** Walks the object that begins at the parser. Each required key must come exactly once. */
+  /**
+   * Walks the object that begins at the parser. A known key comes at most once, and the first few
+   * must come.
+   */
   private final class Keys {
-    private final List<String> required;
+    private final List<String> known;
+    private final int required;
     private int seenBits;
 
-    Keys(List<String> required) {
+    Keys(List<String> known, int required) {
+      this.known = known;
       this.required = required;
       if (!json.isExpectedStartObjectToken()) {
         throw invalid("must be a JSON object");
       }
     }
 
-    /** Moves to the value of the next required key, past any others. */
+    /** Moves to the value of the next known key, past any others. */
     boolean next() throws IOException {
       for (String key; (key = json.nextFieldName()) != null; json.skipChildren()) {
         json.nextToken();
-        int index = required.indexOf(key);
+        int index = known.indexOf(key);
         if (index >= 0) {
           if ((seenBits & (1 << index)) != 0) {
             throw invalid("is given twice");
@@ -187,8 +197,8 @@ final class BatchJson {
         }
       }
       int missing = Integer.numberOfTrailingZeros(~seenBits);
-      if (missing < required.size()) {
-        throw Refusal.invalid(join(path(), required.get(missing)), "is missing");
+      if (missing < required) {
+        throw Refusal.invalid(join(path(), known.get(missing)), "is missing");
       }
       return false;
     }

@@ -111,7 +111,7 @@ public final class Routes {
           request.gzipped() || request.body().length > INLINE_BYTES
               ? parsers.run(() -> BatchJson.parse(request.content()))
               : completedFuture(BatchJson.parse(request.body()));
-      return json(batch.thenCompose(action));
+      return json(batch.thenApply(request.grant()::admit).thenCompose(action));
     };
   }
 

@@ -13,8 +13,10 @@ import dev.magpie.server.api.http.Response;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.security.Grant;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +39,15 @@ public record Traces(Backend backend, Parsers parsers) {
     }
     return parsers
         .run(() -> Export.read(encoding, request.content(), backend.spanAttributes()))
-        .thenCompose(export -> saveAll(export).thenApply(saved -> success(encoding, export)));
+        .thenCompose(
+            export ->
+                saveAll(export, request.grant()).thenApply(saved -> success(encoding, export)));
   }
 
-  private CompletableFuture<Void> saveAll(Export export) {
-    return Futures.all(export.takeBatches().stream().map(batch -> save(batch, export)).toList());
+  private CompletableFuture<Void> saveAll(Export export, Grant grant) {
+    // All are checked first, since 403 says that nothing is saved.
+    List<Batch> batches = export.takeBatches().stream().map(grant::admit).toList();
+    return Futures.all(batches.stream().map(batch -> save(batch, export)).toList());
   }
 
   private CompletableFuture<?> save(Batch batch, Export export) {

@@ -4,8 +4,10 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.TokenLimits;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +19,8 @@ import java.util.stream.Stream;
  * events it has, so it is compressed, routed and counted once. Immutable.
  *
  * <pre>
- * heads         = (source session sequence sequence-settledBelow size earliestStep latest-earliest)*
+ * heads         = (source session sequence sequence-settledBelow size [span] label)*
+ * span          = earliestStep latest-earliest   unless the batch has no events
  * regionNames   = name*        in order of first mention
  * merchantNames = count name*  likewise
  * merchants     = number*      for each event: 0 for the next new name, else 1 + the name's index
@@ -38,7 +41,11 @@ public final class Columns {
   private static final int TIMES = 5;
   private static final int LATENCIES = 6;
 
-  public record Head(BatchId id, long settledBelow, int size, long earliestMs, long latestMs)
+  /** The most that a label takes beside its token's name. */
+  private static final int LABEL_BYTES = 16;
+
+  public record Head(
+      BatchId id, long settledBelow, BatchLabel label, int size, long earliestMs, long latestMs)
       implements BatchHead {}
 
   private final List<byte[]> columns;
@@ -55,8 +62,15 @@ public final class Columns {
       BatchId id = new BatchId(in.text(), in.text(), in.unsigned());
       long settledBelow = id.sequence() - in.unsigned();
       int size = (int) in.unsigned();
-      earliestMs += in.signed();
-      heads.add(new Head(id, settledBelow, size, earliestMs, earliestMs + in.unsigned()));
+      long fromMs = Long.MAX_VALUE;
+      long toMs = Long.MIN_VALUE;
+      if (size > 0) {
+        earliestMs += in.signed();
+        fromMs = earliestMs;
+        toMs = earliestMs + in.unsigned();
+      }
+      heads.add(
+          new Head(id, settledBelow, BatchLabel.readFrom(in, earliestMs), size, fromMs, toMs));
     }
     for (ByteSource in = open(REGION_NAMES); in.hasMore(); ) {
       regions.add(in.text());
@@ -68,6 +82,11 @@ public final class Columns {
       nameLengths[i] = names.count();
       nameOffsets[i] = names.skip(nameLengths[i]);
     }
+  }
+
+  /** What a batch counts for when an entry is filled. */
+  public static int bytesOf(Batch batch) {
+    return batch.bytes().length + LABEL_BYTES + batch.label().token().length();
   }
 
   public static List<byte[]> encode(List<Batch> batches) {
@@ -84,8 +103,12 @@ public final class Columns {
       BatchId id = batch.id();
       heads.text(id.source()).text(id.session()).unsigned(id.sequence());
       heads.unsigned(id.sequence() - batch.settledBelow()).unsigned(batch.size());
-      heads.signed(batch.earliestMs() - earliestMs).unsigned(batch.latestMs() - batch.earliestMs());
-      earliestMs = batch.earliestMs();
+      if (batch.size() > 0) {
+        heads.signed(batch.earliestMs() - earliestMs);
+        heads.unsigned(batch.latestMs() - batch.earliestMs());
+        earliestMs = batch.earliestMs();
+      }
+      batch.label().writeTo(heads, earliestMs);
       int[] regionIndexes = new int[batch.regions().size()];
       for (int i = 0; i < regionIndexes.length; i++) {
         regionIndexes[i] =
@@ -148,7 +171,8 @@ public final class Columns {
         builder.add(
             event.timeMs, names(), offsetOf(merchant), lengthOf(merchant), region, event.latencyUs);
       }
-      batches.add(Batch.parseSaved(builder.toBytes(head.id(), head.settledBelow())));
+      byte[] bytes = builder.toBytes(head.id(), head.settledBelow());
+      batches.add(Batch.parsePiece(bytes, head.label(), TokenLimits.NONE));
       builder.clear();
     }
     return batches;

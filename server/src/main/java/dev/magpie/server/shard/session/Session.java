@@ -1,78 +1,101 @@
 package dev.magpie.server.shard.session;
 
+import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
-import dev.magpie.protocol.OpenWindows;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
- * Which of one session's recent batches a group has saved, and how it dated them. A high-water mark
- * would not do: batch 6 may be saved while batch 5 is still being retried.
+ * Which of one session's recent batches a group has saved, with their digests and datings. A
+ * high-water mark would not do: batch 6 may be saved while batch 5 is still being retried.
  *
- * <p>Invariant: for every sequence from {@code floor} up, the answer is exact.
+ * <p>Invariant: the history holds every batch that the group ever saved under this name whose
+ * sequence is at least {@code floor}, and whose time is at least {@code knownFromMs}. So it is
+ * always safe to raise the floor.
  */
 final class Session {
   static final int REMEMBERED = 1024;
+  static final int ABSENT = -1;
+
+  /** Room for this many batches is part of every session's own cost. */
+  static final int BASE_DEPTH = 4;
+
+  /** One batch in the history, and in a checkpoint. */
+  static final int BATCH_BYTES = Long.BYTES + 9;
+
+  // A batch is a long: its digest, the number of its dating, and the low bits of its sequence.
+  private static final int SEQUENCE_BITS = Integer.numberOfTrailingZeros(REMEMBERED);
+  static final int MAX_DATINGS = 1 << (Integer.SIZE - SEQUENCE_BITS);
+
   private static final long[] NOTHING = {};
 
-  /** Consecutive sequences, up to {@code last}, that were redated alike. */
-  private record Run(long last, OpenWindows open) {}
-
+  final Account.Source source;
+  private final long knownFromMs;
   private long floor;
-  private long highest = -1;
-  // A bit for each sequence in [floor, highest], at its place in a ring. Empty while idle.
-  private long[] saved = NOTHING;
-  private final NavigableMap<Long, Run> redated = new TreeMap<>();
+  private long highest;
+  private long newestMs;
   private long idleSeals;
+  // In order of sequence, all within [floor, floor + REMEMBERED).
+  private long[] history = NOTHING;
+  private int size;
+
+  Session(Account.Source source, long floor, long knownFromMs) {
+    this.source = source;
+    this.floor = floor;
+    this.highest = floor - 1;
+    this.knownFromMs = knownFromMs;
+  }
+
+  long floor() {
+    return floor;
+  }
 
   long highest() {
     return highest;
   }
 
-  boolean hasForgotten(long sequence) {
-    return sequence < floor;
+  /** An earlier session of the same name may have saved batches that were made before this time. */
+  long knownFromMs() {
+    return knownFromMs;
   }
 
-  /** How a batch that is not forgotten was dated, or null if it is not saved. */
-  @Nullable OpenWindows datingOf(long sequence) {
-    if (sequence > highest || (saved[word(sequence)] & bit(sequence)) == 0) {
-      return null;
-    }
-    Map.Entry<Long, Run> run = redated.floorEntry(sequence);
-    return run != null && sequence <= run.getValue().last()
-        ? run.getValue().open()
-        : OpenWindows.ALL;
+  /** No batch that it saved was made after this time, of those whose time was believable. */
+  long newestMs() {
+    return newestMs;
   }
 
-  /** Notes a batch that is neither forgotten nor saved. */
-  void add(long sequence, long settledBelow, OpenWindows dating) {
-    if (saved.length == 0) {
-      saved = new long[REMEMBERED / Long.SIZE];
-    }
-    if (sequence > highest) {
-      // The places of the skipped sequences still hold the bits of the ring's last turn.
-      for (long skipped = sequence - 1;
-          skipped > Math.max(highest, sequence - REMEMBERED);
-          skipped--) {
-        saved[word(skipped)] &= ~bit(skipped);
-      }
-      highest = sequence;
-    }
-    saved[word(sequence)] |= bit(sequence);
-    if (!dating.equals(OpenWindows.ALL)) {
-      Map.Entry<Long, Run> before = redated.lowerEntry(sequence);
-      boolean continues = before != null && before.getValue().equals(new Run(sequence - 1, dating));
-      redated.put(
-          before != null && continues ? before.getKey() : sequence, new Run(sequence, dating));
-    }
-    floor = Math.max(floor, Math.max(settledBelow, highest - REMEMBERED + 1));
-    while (!redated.isEmpty() && redated.firstEntry().getValue().last() < floor) {
-      redated.pollFirstEntry();
-    }
+  void noteTime(long madeMs) {
+    newestMs = Math.max(newestMs, madeMs);
+  }
+
+  /** The batch's place in the history, or {@link #ABSENT}. */
+  int find(long sequence) {
+    int place = placeOf(sequence);
+    return place < size && sequenceAt(place) == sequence ? place : ABSENT;
+  }
+
+  int digestAt(int place) {
+    return (int) (history[place] >> Integer.SIZE);
+  }
+
+  int datingAt(int place) {
+    return (int) history[place] >>> SEQUENCE_BITS;
+  }
+
+  /** Notes a batch that is not saved yet. */
+  void add(BatchHead batch, int dating) {
+    long sequence = batch.id().sequence();
+    highest = Math.max(highest, sequence);
     idleSeals = 0;
+    raiseFloor(Math.max(batch.settledBelow(), highest - REMEMBERED + 1));
+    if (size >= source.account.depth) {
+      raiseFloor(Math.min(sequence, sequenceAt(0)) + 1);
+    }
+    // In a replay, the floor can be above a batch if this node has less memory than the writer had.
+    if (sequence >= floor) {
+      insert(sequence, batch.label().digest(), dating);
+    }
   }
 
   /** Returns how many seals have passed since the last batch. */
@@ -80,53 +103,94 @@ final class Session {
     return ++idleSeals;
   }
 
-  /** Keeps only the highest sequence, and so can no longer tell about any up to it. */
-  void shrink() {
-    floor = highest + 1;
-    saved = NOTHING;
-    redated.clear();
+  /** Forgets all but this many of the latest batches, and frees the room that is not needed. */
+  void keepLatest(int batches) {
+    if (size > batches) {
+      raiseFloor(sequenceAt(size - batches - 1) + 1);
+    }
+    if (history.length > capacityFor(size)) {
+      history = size == 0 ? NOTHING : Arrays.copyOf(history, capacityFor(size));
+    }
   }
 
-  int redatedRuns() {
-    return redated.size();
+  /** What the history takes beyond {@link #BASE_DEPTH}. */
+  long historyBytes() {
+    return (long) BATCH_BYTES * Math.max(0, history.length - BASE_DEPTH);
+  }
+
+  void renumberDatings(IntUnaryOperator renumbering) {
+    for (int i = 0; i < size; i++) {
+      history[i] = pack(sequenceAt(i), digestAt(i), renumbering.applyAsInt(datingAt(i)));
+    }
   }
 
   void writeTo(ByteSink out) {
-    out.unsigned(floor).unsigned(highest + 1 - floor).unsigned(idleSeals).unsigned(saved.length);
-    for (long word : saved) {
-      out.signed(word); // A word that is all set or all clear takes one byte.
+    out.unsigned(floor).unsigned(knownFromMs).unsigned(highest + 1 - floor);
+    out.unsigned(newestMs).unsigned(idleSeals).unsigned(size);
+    long previous = floor;
+    for (int i = 0; i < size; i++) {
+      out.unsigned(sequenceAt(i) - previous).fixed(digestAt(i)).unsigned(datingAt(i));
+      previous = sequenceAt(i);
     }
-    out.unsigned(redated.size());
-    redated.forEach(
-        (first, run) ->
-            out.unsigned(first)
-                .unsigned(run.last() - first)
-                .signed(run.open().oldest())
-                .signed(run.open().newest()));
   }
 
-  static Session readFrom(ByteSource in) {
-    Session session = new Session();
-    session.floor = in.unsigned();
-    session.highest = session.floor + in.unsigned() - 1;
+  static Session readFrom(ByteSource in, Account.Source source) {
+    Session session = new Session(source, in.unsigned(), in.unsigned());
+    session.highest += in.unsigned();
+    session.newestMs = in.unsigned();
     session.idleSeals = in.unsigned();
-    session.saved = new long[in.count()];
-    for (int i = 0; i < session.saved.length; i++) {
-      session.saved[i] = in.signed();
-    }
-    for (int runs = in.count(); runs > 0; runs--) {
-      long first = in.unsigned();
-      long last = first + in.unsigned();
-      session.redated.put(first, new Run(last, new OpenWindows(in.signed(), in.signed())));
+    session.size = in.count();
+    session.history = session.size == 0 ? NOTHING : new long[capacityFor(session.size)];
+    long sequence = session.floor;
+    for (int i = 0; i < session.size; i++) {
+      sequence += in.unsigned();
+      session.history[i] = pack(sequence, in.fixed(), (int) in.unsigned());
     }
     return session;
   }
 
-  private static int word(long sequence) {
-    return (int) (sequence % REMEMBERED) / Long.SIZE;
+  private void insert(long sequence, int digest, int dating) {
+    if (size == history.length) {
+      history = Arrays.copyOf(history, capacityFor(size + 1));
+    }
+    int place = placeOf(sequence);
+    System.arraycopy(history, place, history, place + 1, size++ - place);
+    history[place] = pack(sequence, digest, dating);
   }
 
-  private static long bit(long sequence) {
-    return 1L << (sequence % Long.SIZE);
+  private void raiseFloor(long sequence) {
+    if (sequence > floor) {
+      int dropped = placeOf(sequence);
+      size -= dropped;
+      System.arraycopy(history, dropped, history, 0, size);
+      floor = sequence;
+    }
+  }
+
+  /** How many batches of the history have a lower sequence. */
+  private int placeOf(long sequence) {
+    int low = 0;
+    int high = size;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (sequenceAt(middle) < sequence) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private long sequenceAt(int place) {
+    return floor + ((history[place] - floor) & (REMEMBERED - 1));
+  }
+
+  private static long pack(long sequence, int digest, int dating) {
+    return (long) digest << Integer.SIZE | (long) dating << SEQUENCE_BITS | sequence % REMEMBERED;
+  }
+
+  private static int capacityFor(int batches) {
+    return batches <= BASE_DEPTH ? BASE_DEPTH : Integer.highestOneBit(batches - 1) * 2;
   }
 }

@@ -1,6 +1,12 @@
 package dev.magpie.server.shard.session;
 
-/** How many sessions a group remembers, and which source has the most of them. */
-public record SessionUsage(int all, String largestSource, int ofLargestSource) {
-  public static final SessionUsage NONE = new SessionUsage(0, "", 0);
+/**
+ * How many sessions a group remembers, and which source has the most of them.
+ *
+ * @param fullness from 0 to 1, where new sessions or exports are refused
+ * @param bytes of the heap, for everything by which the group recognises retries
+ */
+public record SessionUsage(
+    int all, String largestSource, int ofLargestSource, double fullness, long bytes) {
+  public static final SessionUsage NONE = new SessionUsage(0, "", 0, 0, 0);
 }

@@ -1,43 +1,70 @@
 package dev.magpie.server.shard.session;
 
+import com.google.common.base.Utf8;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.shard.entry.GroupEntry;
-import java.util.ArrayList;
+import dev.magpie.protocol.TokenLimits;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognises retries in one group. Its size is bounded by refusing what does not fit, never by
- * forgetting early. Not thread-safe.
+ * Recognises retries in one group. Not thread-safe.
+ *
+ * <p>A batch is taken as new only if the group can prove that it never saved it. What it forgets
+ * always leaves a bound behind, on sequences or on the times at which batches were made, and a
+ * batch below a bound is refused as too old. The proof needs no clock to be right: it only needs
+ * every try of a batch to carry the same time.
+ *
+ * <p>Everything here, with one copy of its checkpoint, stays within a budget of heap bytes. New
+ * sessions and exports are refused when their share is used up. A session that exists is never
+ * refused for room; it remembers fewer batches instead.
  */
 public final class Sessions {
-  static final int MAX_SESSIONS = 100_000;
-  static final int MAX_REDATED_RUNS = 100_000;
   static final long IDLE_MS = 15 * 60_000;
 
-  /** A timed session is kept until its latest time has passed, so that time must be near. */
+  /** A session is kept until the time of its newest batch has passed, so that time must be near. */
   private static final long MAX_AHEAD_MS = 24 * 3_600_000;
+
+  /** With more, the datings could outnumber what a session's history can name. */
+  private static final long MAX_BUDGET_BYTES =
+      (long) Datings.BYTES_EACH * (Session.MAX_DATINGS - 8);
+
+  // Sessions and exports each leave the other some room, and together leave some for histories.
+  private static final double SHARE_OF_EACH = 0.7;
+  private static final double SHARE_OF_BOTH = 0.8;
+
+  // Dynamic thresholds: each may hold this multiple of what is free, and so always leaves some.
+  private static final double SOURCE_PER_FREE = 1.0 / 3;
+  private static final double TOKEN_PER_FREE = 4;
+
+  // Objects with compressed pointers. A map's entry is the larger kind that colliding names get.
+  private static final int MAP_ENTRY_BYTES = 56 + 11;
+  private static final int STRING_BYTES = 24 + 16 + 7;
+  private static final int SOURCE_BYTES = MAP_ENTRY_BYTES + 32;
+
+  /** The map's entry, the key, the session, its shortest history, and its checkpoint's numbers. */
+  private static final int SESSION_BYTES =
+      MAP_ENTRY_BYTES + 24 + 64 + 16 + Session.BASE_DEPTH * Session.BATCH_BYTES + 32;
 
   /** Comparable, so that names chosen to collide cost a tree's depth and no more. */
   private record Key(String source, String session) implements Comparable<Key> {
     Key(BatchId id) {
       this(id.source(), id.session());
-    }
-
-    boolean isTimed() {
-      return session.startsWith(BatchId.TIMED);
     }
 
     @Override
@@ -48,84 +75,164 @@ public final class Sessions {
   }
 
   private final Layout layout;
+  private final long clusterBeganMs;
+  private final long budgetBytes;
   // Age is counted in seals, so neither an outage nor a leap of the clock makes a session old.
   private final long shrinkAfterSeals;
-  private final long forgetAfterSeals;
+  private final long expireAfterSeals;
   private final Map<Key, Session> sessions = new HashMap<>();
+  private final Map<String, Account> accounts = new TreeMap<>();
+  private final Datings datings = new Datings();
+  private final Tombstones tombstones;
   private final Fingerprints fingerprints;
-  private final Quota places = new Quota(MAX_SESSIONS);
-  private final Quota redatedRuns = new Quota(MAX_REDATED_RUNS);
+  // The sums over all accounts.
+  private long sessionBytes;
+  private long historyBytes;
 
-  public Sessions(ClusterSettings settings) {
-    layout = settings.layout();
-    fingerprints = new Fingerprints(layout.windowMs());
+  public Sessions(ClusterSettings settings, long firstWindow, long budgetBytes) {
+    this.layout = settings.layout();
+    this.clusterBeganMs = layout.startOf(firstWindow);
+    this.budgetBytes = Math.min(budgetBytes, MAX_BUDGET_BYTES);
+    fingerprints = new Fingerprints(layout.windowMs(), budgetBytes);
+    tombstones =
+        new Tombstones((int) Math.min(Tombstones.MAX, budgetBytes / 16 / Tombstones.BYTES_EACH));
     shrinkAfterSeals = IDLE_MS / layout.windowMs() + 2;
-    forgetAfterSeals = shrinkAfterSeals + settings.retentionMs() / layout.windowMs() + 1;
+    expireAfterSeals = shrinkAfterSeals + settings.retentionMs() / layout.windowMs() + 1;
   }
 
   /**
    * How the batch was dated when it was saved or withdrawn, or null if it is neither. A batch that
    * is named by its fingerprint needs no receipt, so its dating is not kept.
    *
-   * @throws Refusal if it is too old to tell
+   * @throws Refusal if it is too old to tell, or if its number was used for other events
    */
-  public @Nullable OpenWindows datingOf(BatchId id) {
+  public @Nullable OpenWindows datingOf(BatchId id, BatchLabel label) {
     byte[] fingerprint = Fingerprint.of(id);
     if (fingerprint != null) {
       return fingerprints.contains(fingerprint) ? OpenWindows.ALL : null;
     }
     Session session = sessions.get(new Key(id));
-    if (session != null && session.hasForgotten(id.sequence())) {
-      throw tooOld(id);
+    if (session == null) {
+      checkNotForgotten(
+          id, label, tombstones.floorOf(id.source(), id.session()), tombstones.forgottenBelowMs());
+      return null;
     }
-    return session == null ? null : session.datingOf(id.sequence());
+    int place = session.find(id.sequence());
+    if (place == Session.ABSENT) {
+      checkNotForgotten(id, label, session.floor(), session.knownFromMs());
+      return null;
+    }
+    if (session.digestAt(place) != label.digest()) {
+      throw new Refusal(
+          Refusal.TOO_OLD,
+          "sequence",
+          "sequence %s of this session was used for other events; begin a new session at each start"
+              .formatted(id.sequence()),
+          Reason.SEQUENCE_REUSED);
+    }
+    return datings.get(session.datingAt(place));
   }
 
   /** As {@link #datingOf}, but a withdrawn batch is not saved. */
-  public boolean hasSaved(BatchId id) {
-    OpenWindows dating = datingOf(id);
+  public boolean hasSaved(BatchId id, BatchLabel label) {
+    OpenWindows dating = datingOf(id, label);
     return dating != null && !dating.equals(OpenWindows.WITHDRAWN);
   }
 
-  private static Refusal tooOld(BatchId id) {
-    return new Refusal(
-        Refusal.TOO_OLD,
-        "sequence",
-        "sequence " + id.sequence() + " is too old to tell if it is saved");
+  private void checkNotForgotten(BatchId id, BatchLabel label, long floor, long knownFromMs) {
+    if (id.sequence() < floor) {
+      throw tooOld(id, "sequence");
+    }
+    // Events from before the cluster began come from a clock that is broken, and would be refused
+    // for ever if they were taken at their word.
+    if (label.madeMs() < knownFromMs && (label.stamped() || label.madeMs() >= clusterBeganMs)) {
+      throw tooOld(id, fieldWithTime(id, label));
+    }
+  }
+
+  private static Refusal tooOld(BatchId id, String field) {
+    String detail = "sequence " + id.sequence() + " is too old to tell if it is saved";
+    return new Refusal(Refusal.TOO_OLD, field, detail, Reason.TOO_OLD);
+  }
+
+  private static String fieldWithTime(BatchId id, BatchLabel label) {
+    return id.isTimed() ? "sequence" : label.stamped() ? Batch.STAMP : "events";
   }
 
   /** Throws a {@link Refusal} unless a batch that is not known as saved can be added. */
   public void checkRoom(Batch batch, OpenWindows open) {
-    if (Fingerprint.of(batch.id()) != null) {
-      fingerprints.checkRoom();
+    BatchId id = batch.id();
+    BatchLabel label = batch.label();
+    if (Fingerprint.of(id) != null) {
+      checkShare(label.token(), freeFor(fingerprints.bytes()), "exports", Reason.EXPORTS_FULL);
       return;
     }
-    Key key = new Key(batch.id());
-    if (key.isTimed()) {
-      checkTime(batch.id(), sessions.containsKey(key), open);
+    if (label.stamped() && isFarAhead(label, open)) {
+      String field = fieldWithTime(id, label);
+      throw new Refusal(Refusal.TOO_OLD, field, field + " is a time more than a day ahead");
     }
-    if (!sessions.containsKey(key) && !places.admits(key.source)) {
-      throw Refusal.overloaded(
-          "too many sessions, %s of them this source's; a sender should keep one for as long as it runs"
-              .formatted(places.heldBy(key.source)));
-    }
-    if (!datingFor(batch, open).equals(OpenWindows.ALL) && !redatedRuns.admits(key.source)) {
-      throw Refusal.overloaded("too many batches are dated outside the open windows");
+    if (!sessions.containsKey(new Key(id))) {
+      if (id.isTimed() && id.sequence() < horizonMs(open.oldest())) {
+        throw tooOld(id, "sequence");
+      }
+      checkRoomForSession(id.source(), label.token(), batch.limits());
     }
   }
 
-  private void checkTime(BatchId id, boolean known, OpenWindows open) {
-    if (!known && id.sequence() < horizonMs(open.oldest())) {
-      throw tooOld(id);
+  private void checkRoomForSession(String sourceName, String token, TokenLimits limits) {
+    Account account = accounts.getOrDefault(token, new Account(token));
+    Account.Source source = account.sources.get(sourceName);
+    if (account.sessions >= limits.sessions()) {
+      throw overTokenLimit(token, "its limit of " + limits.sessions() + " sessions");
     }
-    if (id.sequence() > layout.endOf(open.newest()) + MAX_AHEAD_MS) {
-      throw new Refusal(Refusal.TOO_OLD, "sequence", "sequence is a time more than a day ahead");
+    if (source == null && account.sources.size() >= limits.sources()) {
+      throw overTokenLimit(token, "its limit of " + limits.sources() + " sources");
     }
+    long free = freeFor(sessionBytes);
+    checkShare(token, free, "sessions", Reason.SESSIONS_FULL);
+    if (source != null && source.bytes >= SOURCE_PER_FREE * free) {
+      throw Refusal.overloaded(
+              "too many sessions, %s of them this source's; a sender should keep one for as long as it runs"
+                  .formatted(source.sessions))
+          .because(Reason.SOURCE_LIMIT);
+    }
+  }
+
+  private void checkShare(String token, long free, String what, Reason whenFull) {
+    if (free <= 0) {
+      throw Refusal.overloaded(
+              "too many %s: the group's memory for them is full until old ones expire"
+                  .formatted(what))
+          .because(whenFull);
+    }
+    Account account = accounts.get(token);
+    if (account != null
+        && !token.equals(BatchLabel.NO_TOKEN)
+        && account.sessionBytes + account.exportBytes >= TOKEN_PER_FREE * free) {
+      throw overTokenLimit(token, "its share of the memory for " + what);
+    }
+  }
+
+  private static Refusal overTokenLimit(String token, String limit) {
+    return Refusal.overloaded("token '" + token + "' has reached " + limit + " in one group")
+        .because(Reason.TOKEN_LIMIT);
+  }
+
+  /** The room that is left for sessions or for exports, given what that kind takes now. */
+  private long freeFor(long takenBytes) {
+    return (long)
+        Math.min(
+            SHARE_OF_EACH * budgetBytes - takenBytes,
+            SHARE_OF_BOTH * budgetBytes - sessionBytes - fingerprints.bytes());
+  }
+
+  private boolean isFarAhead(BatchLabel label, OpenWindows open) {
+    return label.madeMs() > layout.endOf(open.newest()) + MAX_AHEAD_MS;
   }
 
   /**
-   * A timed session begins only at or above this, and is forgotten only when all that it saved is
-   * too far below for a new beginning to take. It never falls, whatever any clock says.
+   * A session expires only when all its batches were made before this time. So whatever times its
+   * sender made up, it cannot cause the refusal of another sender's recent batch.
    */
   private long horizonMs(long oldestOpen) {
     return layout.startOf(oldestOpen) - IDLE_MS;
@@ -134,29 +241,73 @@ public final class Sessions {
   /** Notes a new batch, and returns what {@link #datingOf} will say of it. */
   public OpenWindows add(BatchHead batch, OpenWindows open) {
     byte[] fingerprint = Fingerprint.of(batch.id());
+    OpenWindows dating = OpenWindows.ALL;
     if (fingerprint != null) {
-      fingerprints.add(fingerprint);
-      return OpenWindows.ALL;
+      fingerprints.add(fingerprint, accountOf(batch.label().token()));
+    } else {
+      dating = datingFor(batch, open);
+      Session session = sessionOf(batch);
+      long bytesBefore = session.historyBytes();
+      session.add(batch, datings.numberOf(dating));
+      chargeHistory(session, bytesBefore);
+      if (!isFarAhead(batch.label(), open)) {
+        session.noteTime(batch.label().madeMs());
+      }
     }
-    OpenWindows dating = datingFor(batch, open);
-    Key key = new Key(batch.id());
-    Session session = sessions.get(key);
-    if (session == null) {
-      session = new Session();
-      remember(key, session);
-    }
-    int runsBefore = session.redatedRuns();
-    session.add(batch.id().sequence(), batch.settledBelow(), dating);
-    redatedRuns.take(key.source, session.redatedRuns() - runsBefore);
+    shortenHistoriesToFit();
     return dating;
   }
 
-  /** A piece without events is a withdrawal: it takes the name, so that no later try is saved. */
   private OpenWindows datingFor(BatchHead batch, OpenWindows open) {
-    if (batch.size() == 0) {
+    if (batch.label().withdrawal()) {
       return OpenWindows.WITHDRAWN;
     }
-    return open.redatesAny(batch, layout) ? open : OpenWindows.ALL;
+    return batch.size() > 0 && open.redatesAny(batch, layout) ? open : OpenWindows.ALL;
+  }
+
+  private Session sessionOf(BatchHead batch) {
+    BatchId id = batch.id();
+    Session session = sessions.get(new Key(id));
+    if (session == null) {
+      session =
+          new Session(
+              sourceOf(batch.label().token(), id.source()),
+              tombstones.floorOf(id.source(), id.session()),
+              tombstones.forgottenBelowMs());
+      remember(id.session(), session);
+    }
+    return session;
+  }
+
+  /** The token that holds the most history gives way, and its longest histories first. */
+  private void shortenHistoriesToFit() {
+    while (heapBytes() > budgetBytes) {
+      Account largest =
+          accounts.values().stream()
+              .filter(account -> account.depth > 1)
+              .max(
+                  Comparator.<Account>comparingLong(account -> account.historyBytes)
+                      .thenComparingInt(account -> account.sessions))
+              .orElse(null);
+      if (largest == null) {
+        return;
+      }
+      largest.depth /= 2;
+      sessions.values().forEach(session -> keepLatest(session, session.source.account.depth));
+      datings.compact(sessions.values());
+    }
+  }
+
+  private void keepLatest(Session session, int batches) {
+    long bytesBefore = session.historyBytes();
+    session.keepLatest(batches);
+    chargeHistory(session, bytesBefore);
+  }
+
+  private void chargeHistory(Session session, long bytesBefore) {
+    long more = session.historyBytes() - bytesBefore;
+    session.source.account.historyBytes += more;
+    historyBytes += more;
   }
 
   /** To be called at each seal, before its checkpoint. */
@@ -164,55 +315,119 @@ public final class Sessions {
     fingerprints.age();
     for (Iterator<Map.Entry<Key, Session>> all = sessions.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Key, Session> named = all.next();
+      Key key = named.getKey();
       Session session = named.getValue();
       long idleSeals = session.age();
-      if (idleSeals >= shrinkAfterSeals) {
-        redatedRuns.take(named.getKey().source, -session.redatedRuns());
-        session.shrink();
-      }
-      if (idleSeals >= forgetAfterSeals
-          && (!named.getKey().isTimed()
-              || session.highest() + Session.REMEMBERED < horizonMs(oldestOpen))) {
-        places.take(named.getKey().source, -1);
+      keepLatest(session, idleSeals >= shrinkAfterSeals ? 0 : Session.REMEMBERED);
+      if (idleSeals >= expireAfterSeals && session.newestMs() < horizonMs(oldestOpen)) {
+        tombstones.add(key.source, key.session, session);
+        chargeSession(session.source, key.session, -1);
         all.remove();
       }
     }
+    datings.compact(sessions.values());
+    accounts.values().removeIf(Account::isEmpty);
+    for (Account account : accounts.values()) {
+      if (heapBytes() + account.historyBytes < budgetBytes) {
+        account.depth = Math.min(Session.REMEMBERED, 2 * account.depth);
+      }
+    }
   }
 
-  /** The whole table, in at least one part. Each fits an entry, and can be loaded by itself. */
+  /** The whole table, in at least one part. Each fits an entry. They must be loaded in order. */
   public List<byte[]> checkpoint() {
-    List<byte[]> parts = new ArrayList<>(fingerprints.checkpoint());
-    ByteSink part = new ByteSink(1024);
-    for (Map.Entry<Key, Session> session : sessions.entrySet()) {
-      if (part.size() >= GroupEntry.FULL_BYTES) {
-        parts.add(part.toBytes());
-        part = new ByteSink(1024);
-      }
-      part.text(session.getKey().source()).text(session.getKey().session());
-      session.getValue().writeTo(part);
+    Checkpoint checkpoint = new Checkpoint();
+    datings.writeTo(checkpoint);
+    tombstones.writeTo(checkpoint);
+    fingerprints.writeTo(checkpoint);
+    for (Account account : accounts.values()) {
+      checkpoint.begin(Checkpoint.Item.ACCOUNT).text(account.token).unsigned(account.depth);
     }
-    parts.add(part.toBytes());
-    return parts;
+    sessions.forEach(
+        (key, session) -> {
+          ByteSink out = checkpoint.begin(Checkpoint.Item.SESSION);
+          out.text(session.source.account.token).text(key.source).text(key.session);
+          session.writeTo(out);
+        });
+    return checkpoint.finish();
   }
 
   public void load(byte[] part) {
-    if (Fingerprints.isPart(part)) {
-      fingerprints.load(part);
-      return;
-    }
     for (ByteSource in = new ByteSource(part); in.hasMore(); ) {
-      remember(new Key(in.text(), in.text()), Session.readFrom(in));
+      switch (Checkpoint.nextIn(in)) {
+        case DATING -> datings.load(in);
+        case FORGOTTEN_BELOW -> tombstones.loadForgottenBelow(in);
+        case TOMBSTONE -> tombstones.load(in);
+        case FINGERPRINTS -> fingerprints.load(in, this::accountOf);
+        case ACCOUNT -> accountOf(in.text()).depth = (int) in.unsigned();
+        case SESSION -> {
+          Account.Source source = sourceOf(in.text(), in.text());
+          remember(in.text(), Session.readFrom(in, source));
+        }
+      }
     }
   }
 
   public SessionUsage usage() {
-    String largest = places.largestSource();
-    return new SessionUsage(places.taken(), largest, places.heldBy(largest));
+    Account.Source largest =
+        accounts.values().stream()
+            .flatMap(account -> account.sources.values().stream())
+            .max(Comparator.comparingInt(source -> source.sessions))
+            .orElse(null);
+    long free = freeFor(Math.max(sessionBytes, fingerprints.bytes()));
+    return new SessionUsage(
+        sessions.size(),
+        largest == null ? "" : largest.name,
+        largest == null ? 0 : largest.sessions,
+        Math.min(1, 1 - free / Math.floor(SHARE_OF_EACH * budgetBytes)),
+        heapBytes());
   }
 
-  private void remember(Key key, Session session) {
-    sessions.put(key, session);
-    places.take(key.source, 1);
-    redatedRuns.take(key.source, session.redatedRuns());
+  /** What all of this takes now, with one copy of its checkpoint. */
+  public long heapBytes() {
+    return sessionBytes
+        + historyBytes
+        + datings.bytes()
+        + tombstones.bytes()
+        + fingerprints.bytes();
+  }
+
+  private Account accountOf(String token) {
+    return accounts.computeIfAbsent(token, Account::new);
+  }
+
+  private Account.Source sourceOf(String token, String name) {
+    Account account = accountOf(token);
+    return account.sources.computeIfAbsent(name, first -> new Account.Source(account, name));
+  }
+
+  private void remember(String name, Session session) {
+    // With the source's own copy of its name, which all its sessions share.
+    sessions.put(new Key(session.source.name, name), session);
+    chargeSession(session.source, name, 1);
+    chargeHistory(session, 0);
+  }
+
+  /** Charges for one session more, or with -1 for one fewer. */
+  private void chargeSession(Account.Source source, String name, int change) {
+    Account account = source.account;
+    long bytes = SESSION_BYTES + heapBytesOf(name);
+    bytes += account.token.length() + Utf8.encodedLength(source.name) + Utf8.encodedLength(name);
+    if (source.sessions == 0 || source.sessions + change == 0) {
+      bytes += SOURCE_BYTES + heapBytesOf(source.name);
+    }
+    source.sessions += change;
+    source.bytes += change * bytes;
+    account.sessions += change;
+    account.sessionBytes += change * bytes;
+    sessionBytes += change * bytes;
+    if (source.sessions == 0) {
+      account.sources.remove(source.name);
+    }
+  }
+
+  /** One letter beyond Latin-1 makes a string take two bytes for each. */
+  private static long heapBytesOf(String name) {
+    return STRING_BYTES + name.length() * (Utf8.encodedLength(name) == name.length() ? 1L : 2L);
   }
 }

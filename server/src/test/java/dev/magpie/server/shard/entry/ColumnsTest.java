@@ -6,6 +6,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.log.LogStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,8 +47,9 @@ class ColumnsTest {
     for (int bytes = 0; bytes < GroupEntry.FULL_BYTES; ) {
       long timeMs = batches.size() % 2 * (Event.TIME_LIMIT_MS - 1);
       String region = Integer.toString(random.nextInt(1000), 36);
-      batches.add(Batch.of(new BatchId("s", "t", 0), List.of(new Event(timeMs, "m", region, 0))));
-      bytes += batches.get(batches.size() - 1).bytes().length;
+      Batch batch = Batch.of(new BatchId("s", "t", 0), List.of(new Event(timeMs, "m", region, 0)));
+      batches.add(batch.sentWith("t".repeat(63), TokenLimits.NONE));
+      bytes += Columns.bytesOf(batches.get(batches.size() - 1));
     }
     batches.add(
         batchOf(Batch.MAX_EVENTS, () -> new Event(0, "%037d".formatted(random.nextInt()), "r", 0)));
@@ -75,6 +77,11 @@ class ColumnsTest {
 
   private static Columns.Head headOf(Batch batch) {
     return new Columns.Head(
-        batch.id(), batch.settledBelow(), batch.size(), batch.earliestMs(), batch.latestMs());
+        batch.id(),
+        batch.settledBelow(),
+        batch.label(),
+        batch.size(),
+        batch.earliestMs(),
+        batch.latestMs());
   }
 }

@@ -11,16 +11,24 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.TokenLimits;
+import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,19 +37,21 @@ class SessionsTest {
   private static final long WINDOW_MS = 60_000;
   private static final ClusterSettings SETTINGS =
       new ClusterSettings(Layout.of(WINDOW_MS, 16, 16), "auto", "auto", 500, 8000, 60 * WINDOW_MS);
+  private static final long BUDGET_BYTES = 20 << 20;
   private static final OpenWindows OPEN = new OpenWindows(10, 11);
   private static final Event ON_TIME = new Event(10 * WINDOW_MS, "m", "r", 1);
 
-  private Sessions sessions = new Sessions(SETTINGS);
+  private long budgetBytes = BUDGET_BYTES;
+  private Sessions sessions = new Sessions(SETTINGS, 0, budgetBytes);
   private long oldestOpen = OPEN.oldest();
 
   @Test
   void aLaterBatchSaysNothingOfAnEarlierOne() {
     sessions.add(batch("s", 6, 0, 10), OPEN);
 
-    assertThat(sessions.datingOf(id("s", 5))).isNull();
-    assertThat(sessions.datingOf(id("s", 6))).isEqualTo(OpenWindows.ALL);
-    assertThat(sessions.datingOf(id("other", 6))).isNull();
+    assertThat(datingOf(id("s", 5))).isNull();
+    assertThat(datingOf(id("s", 6))).isEqualTo(OpenWindows.ALL);
+    assertThat(datingOf(id("other", 6))).isNull();
   }
 
   @ParameterizedTest
@@ -49,22 +59,26 @@ class SessionsTest {
   void answersLikeATableThatForgetsNothing(long seed) {
     Random random = new Random(seed);
     Map<Long, OpenWindows> saved = new HashMap<>();
+    Map<Long, Batch> sent = new HashMap<>();
     long highest = -1;
     long settled = 0;
     for (int step = 0; step < 20_000; step++) {
       long jump = random.nextInt(200) == 0 ? random.nextInt(2200) - 1100 : random.nextInt(8) - 5;
       long sequence = Math.max(0, highest + jump);
-      BatchId id = id("s", sequence);
+      Batch retry = sent.getOrDefault(sequence, batch("s", sequence, 0, 10));
       if (sequence < Math.max(settled, highest - 1023)) {
-        assertRefused(() -> sessions.datingOf(id), Refusal.TOO_OLD);
+        assertRefused(() -> datingOf(retry), Refusal.TOO_OLD);
         continue;
       }
-      assertThat(sessions.datingOf(id)).as("sequence %d", sequence).isEqualTo(saved.get(sequence));
-      if (!saved.containsKey(sequence)) {
+      assertThat(datingOf(retry)).as("sequence %d", sequence).isEqualTo(saved.get(sequence));
+      if (saved.containsKey(sequence)) {
+        assertRefused(() -> datingOf(batch("s", sequence, 0, 4)), Reason.SEQUENCE_REUSED);
+      } else {
         OpenWindows open = new OpenWindows(10 + step / 50, 11 + step / 50);
         boolean late = random.nextInt(3) > 0;
         long settledBelow = seed % 2 == 0 ? 0 : Math.max(0, sequence - random.nextInt(2000));
-        sessions.add(batch("s", sequence, settledBelow, late ? 3 : open.oldest()), open);
+        sent.put(sequence, batch("s", sequence, settledBelow, late ? 3 : open.oldest()));
+        sessions.add(sent.get(sequence), open);
         saved.put(sequence, late ? open : OpenWindows.ALL);
         highest = Math.max(highest, sequence);
         settled = Math.max(settled, settledBelow);
@@ -76,16 +90,73 @@ class SessionsTest {
   }
 
   @Test
-  void anIdleSessionShrinksAndIsOnlyForgottenAfterTheRetention() {
+  void anIdleSessionShrinksAndLeavesATombstoneAfterTheRetention() {
     sessions.add(batch("s", 6, 0, 10), OPEN);
     age(15);
-    assertThat(sessions.datingOf(id("s", 6))).isNotNull();
+    assertThat(datingOf(id("s", 6))).isNotNull();
     age(60);
-    assertRefused(() -> sessions.datingOf(id("s", 6)), Refusal.TOO_OLD);
-    assertRefused(() -> sessions.datingOf(id("s", 5)), Refusal.TOO_OLD);
-    assertThat(sessions.datingOf(id("s", 7))).isNull();
+    assertRefused(() -> datingOf(id("s", 6)), Refusal.TOO_OLD);
+    assertRefused(() -> datingOf(id("s", 5)), Refusal.TOO_OLD);
+    assertThat(datingOf(id("s", 7))).isNull();
     age(4);
-    assertThat(sessions.datingOf(id("s", 6))).isNull();
+    assertThat(sessions.usage().all()).isZero();
+    assertRefused(() -> datingOf(id("s", 6)), Refusal.TOO_OLD);
+
+    offer(batch("s", 7, 0, 10));
+    assertRefused(() -> datingOf(id("s", 6)), Refusal.TOO_OLD);
+  }
+
+  /** The stamp may be right or not, and the events' times say nothing. */
+  @ParameterizedTest
+  @ValueSource(longs = {-9, 0, 63, 300})
+  void aStampedBatchIsNeverTakenTwice(long skewMinutes) {
+    Batch first = stamped(0, (10 + skewMinutes) * WINDOW_MS);
+    offer(first);
+    age(20);
+    for (int hour = 0; hour < 8; hour++) {
+      assertRefused(() -> offer(first), Reason.TOO_OLD);
+      pushOutTombstones();
+    }
+    assertThatThrownBy(() -> offer(first))
+        .as("its tombstone is gone")
+        .hasFieldOrPropertyWithValue("field", Batch.STAMP);
+
+    offer(stamped(1, oldestOpen * WINDOW_MS));
+    reload();
+    assertRefused(() -> offer(first), Reason.TOO_OLD);
+    assertRefused(() -> offer(withdrawalOf(first)), Reason.TOO_OLD);
+  }
+
+  @Test
+  void aBatchWithNoStampIsKnownByItsEventsTimesOnceItsTombstoneIsGone() {
+    Batch first = batch("s", 0, 0, 10);
+    offer(first);
+    pushOutTombstones();
+    pushOutTombstones();
+
+    assertRefused(() -> offer(first), Reason.TOO_OLD);
+    offer(batch("s", 1, 0, oldestOpen));
+    assertRefused(() -> offer(first), Reason.TOO_OLD);
+    offer(batch("from before the cluster began", 0, 0, -1));
+  }
+
+  @Test
+  void oldEventsInANewSessionAreTakenWhileEveryExpiredSessionHasItsTombstone() {
+    offer(batch("s", 0, 0, 10));
+    age(80);
+
+    offer(batch("backlog", 0, 0, 9));
+  }
+
+  @Test
+  void sessionsWithTimesFromTheFutureCannotHaveRecentBatchesRefused() {
+    for (int i = 0; i < 2 * Tombstones.MAX; i++) {
+      offer(batch(new BatchId("liar-" + i, "s", 0), 0, 10 + i * 7L % 5000));
+    }
+    for (int hour = 0; hour < 30; hour++) {
+      pass(60);
+      offer(batch("recent-" + hour, 0, 0, oldestOpen - 15));
+    }
   }
 
   /** The sender's clock may be behind or hours ahead, and the session may be begun again. */
@@ -100,7 +171,9 @@ class SessionsTest {
       assertRefused(() -> offer(first), Refusal.TOO_OLD);
       age(1);
     }
-    assertThat(sessions.datingOf(first.id())).as("the session is forgotten").isNull();
+    assertThat(sessions.usage().all()).as("the session has expired").isZero();
+    pushOutTombstones();
+    assertRefused(() -> offer(first), Refusal.TOO_OLD);
 
     offer(batch("timed:s", oldestOpen * WINDOW_MS, 0, oldestOpen));
     assertRefused(() -> offer(first), Refusal.TOO_OLD);
@@ -114,13 +187,13 @@ class SessionsTest {
   @Test
   void aWithdrawalTakesItsNameAndNoOtherThroughTheLogAndACheckpoint() {
     List<Batch> entry =
-        List.of(batch("s", 5, 0, 3), Batch.of(id("s", 6), List.of()), batch("s", 7, 0, 10));
+        List.of(batch("s", 5, 0, 3), withdrawalOf(batch("s", 6, 0, 10)), batch("s", 7, 0, 10));
     new Columns(Columns.encode(entry)).heads().forEach(head -> sessions.add(head, OPEN));
     age(1);
 
-    assertThat(entry.stream().map(batch -> sessions.datingOf(batch.id())))
+    assertThat(entry.stream().map(batch -> datingOf(batch)))
         .containsExactly(OPEN, OpenWindows.WITHDRAWN, OpenWindows.ALL);
-    assertThat(entry.stream().map(batch -> sessions.hasSaved(batch.id())))
+    assertThat(entry.stream().map(batch -> sessions.hasSaved(batch.id(), batch.label())))
         .containsExactly(true, false, true);
   }
 
@@ -128,15 +201,15 @@ class SessionsTest {
   @Test
   void batchesAndCheckpointsAreStoredAsEver() {
     List<Batch> entry =
-        List.of(batch("s", 5, 2, 3), Batch.of(id("s", 6), List.of()), batch("s", 7, 2, 10));
+        List.of(batch("s", 5, 2, 3), withdrawalOf(batch("s", 6, 0, 10)), batch("s", 7, 2, 10));
     entry.forEach(batch -> sessions.add(batch, OPEN));
 
     assertThat(hexOf(Columns.encode(entry)))
         .isEqualTo(
-            "056170692d310173050301c0fc1500056170692d310173060600be83eaffffffffffff0101056170692d310173070501fde0b6ffffffffffff0100 0172 01016d 0001 0000 0000 0101");
+            "056170692d310173050301c0fc150000ac112b5e0000056170692d31017306060002846758bfc0a23300056170692d310173070501c0a2330000846758bf0000 0172 01016d 0001 0000 0000 0101");
     assertThat(hexOf(sessions.checkpoint()))
         .isEqualTo(
-            "056170692d31017302060010c00300000000000000000000000000000002050014160600ffffffffffffffffff01ffffffffffffffffff01");
+            "0014160500010080080200056170692d310173020006c0cf24000303ac112b5e0201846758bf0101846758bf00");
   }
 
   @Test
@@ -145,41 +218,65 @@ class SessionsTest {
     age(20);
     sessions.add(batch("s", 9, 0, 10), OPEN);
 
-    assertRefused(() -> sessions.datingOf(id("s", 6)), Refusal.TOO_OLD);
-    assertThat(sessions.datingOf(id("s", 8))).isNull();
-    assertThat(sessions.datingOf(id("s", 9))).isNotNull();
+    assertRefused(() -> datingOf(id("s", 6)), Refusal.TOO_OLD);
+    assertThat(datingOf(id("s", 8))).isNull();
+    assertThat(datingOf(id("s", 9))).isNotNull();
   }
 
   @Test
   void aFullTableRefusesNewSessionsAndKeepsTheOld() {
-    for (int i = 0; i < Sessions.MAX_SESSIONS; i++) {
-      offer(firstBatchOf("source-" + i, "s"));
-    }
+    fill(i -> firstBatchOf("source-" + i, i == 7 ? "s" : "s".repeat(100)), Reason.SESSIONS_FULL);
     assertThat(sessions.checkpoint()).hasSizeGreaterThan(1);
     reload();
 
-    assertRefused(() -> sessions.checkRoom(batch("new", 0, 0, 10), OPEN), Refusal.OVERLOADED);
-    offer(Batch.of(new BatchId("source-7", "s", 1), List.of(ON_TIME)));
-    assertThat(sessions.datingOf(new BatchId("source-0", "s", 0))).isNotNull();
+    assertRefused(() -> sessions.checkRoom(batch("new", 0, 0, 10), OPEN), Reason.SESSIONS_FULL);
+    assertThat(sessions.usage().fullness()).isEqualTo(1);
+    for (int sequence = 1; sequence < 1024; sequence++) {
+      offer(batch(new BatchId("source-7", "s", sequence), 0, sequence % 2 == 0 ? 10 : 3));
+    }
+    assertThat(datingOf(firstBatchOf("source-7", "s"))).isNotNull();
+    offer(export(new Random(1)));
+  }
+
+  /** At spread 1 every group has a session for every source. */
+  @Test
+  void theDefaultHeapAdmitsFourLivesOfEverySenderUnderOneToken() {
+    budgetBytes = new HeapShares(2L << 30).sessionsOfGroup();
+    reload();
+    for (int i = 0; i < 4 * 6000; i++) {
+      Batch batch = firstBatchOf("api-" + i % 6000, HexFormat.of().toHexDigits((long) i));
+      offer(batch.sentWith("ingest", TokenLimits.DEFAULT));
+    }
+  }
+
+  @Test
+  void aCheckpointOfTheReferenceLoadIsSmall() {
+    for (int sequence = 0; sequence < 2000; sequence++) {
+      for (int source = 0; source < 6000 / 16; source++) {
+        BatchId id = new BatchId("api-" + source, HexFormat.of().toHexDigits(1L), sequence);
+        sessions.add(batch(id, Math.max(0, sequence - 1), 10), OPEN);
+      }
+    }
+
+    assertThat(sessions.checkpoint()).singleElement().matches(part -> part.length < 375 * 55);
   }
 
   @Test
   void aSourceThatWastesSessionsShutsOutOnlyItselfAndOnlyUntilTheyExpire() {
-    for (int i = 0; i < 9091; i++) {
-      offer(firstBatchOf("looping", "s" + i));
-    }
-    assertRefused(() -> offer(firstBatchOf("looping", "new")), Refusal.OVERLOADED);
+    int taken = fill(i -> firstBatchOf("looping", "s" + i), Reason.SOURCE_LIMIT);
     reload();
 
     assertRefused(() -> offer(firstBatchOf("looping", "new")), Refusal.OVERLOADED);
     offer(firstBatchOf("healthy", "s"));
     offer(Batch.of(new BatchId("looping", "s0", 1), List.of(ON_TIME)));
-    assertThat(sessions.usage()).isEqualTo(new SessionUsage(9092, "looping", 9091));
-    for (int seal = 0; seal < 80; seal++) {
-      sessions.age(++oldestOpen);
-    }
-    assertThat(sessions.usage()).isEqualTo(SessionUsage.NONE);
-    offer(firstBatchOf("looping", "new"));
+    assertThat(sessions.usage())
+        .returns(taken + 1, SessionUsage::all)
+        .returns("looping", SessionUsage::largestSource)
+        .returns(taken, SessionUsage::ofLargestSource)
+        .matches(usage -> usage.fullness() < 0.26);
+    pass(80);
+    assertThat(sessions.usage()).returns(0, SessionUsage::all).returns(0.0, SessionUsage::fullness);
+    offer(batch(new BatchId("looping", "new", 0), 0, oldestOpen));
   }
 
   @Test
@@ -189,13 +286,91 @@ class SessionsTest {
     }
     reload();
 
-    assertRefused(() -> offer(batch("late", 0, 0, 3)), Refusal.OVERLOADED);
+    offer(batch("late", 0, 0, 3));
     offer(batch("timely", 0, 0, 10));
     offer(Batch.of(new BatchId("other", "s", 0), List.of(new Event(0, "m", "r", 1))));
-    for (int seal = 0; seal < 20; seal++) {
-      sessions.age(++oldestOpen);
+  }
+
+  @Test
+  void aTokensLimitsOutliveACheckpointAndEndWithItsSessions() {
+    TokenLimits limits = new TokenLimits(3, 5, 0);
+    assertThat(fill(i -> firstBatchOf("a-" + i, "s").sentWith("a", limits), Reason.TOKEN_LIMIT))
+        .isEqualTo(3);
+    reload();
+    assertThat(fill(i -> firstBatchOf("a-0", "s" + i).sentWith("a", limits), Reason.TOKEN_LIMIT))
+        .isEqualTo(2);
+
+    offer(batch(new BatchId("a-0", "s", 1), 0, 10).sentWith("a", limits));
+    offer(firstBatchOf("b-0", "s").sentWith("b", limits));
+    age(80);
+    offer(firstBatchOf("a-9", "s").sentWith("a", limits));
+  }
+
+  @Test
+  void aRetryIsKnownUnderAnotherToken() {
+    offer(firstBatchOf("api", "s").sentWith("old", TokenLimits.DEFAULT));
+
+    assertThat(datingOf(firstBatchOf("api", "s").sentWith("new", TokenLimits.DEFAULT))).isNotNull();
+  }
+
+  @Test
+  void aTokenThatTakesAllThatItCanLeavesAnotherItsSessionsExportsAndReceipts() {
+    budgetBytes = 2 << 20;
+    reload();
+    Random random = new Random(3);
+    fill(i -> export(random).sentWith("greedy", TokenLimits.DEFAULT), Reason.TOKEN_LIMIT);
+    int greedy =
+        fill(
+            i -> firstBatchOf("g" + i, "s").sentWith("greedy", TokenLimits.DEFAULT),
+            Reason.TOKEN_LIMIT);
+    for (int sequence = 0; sequence < 1024; sequence++) {
+      offer(batch("s", sequence, 0, 10).sentWith("fleet", TokenLimits.DEFAULT));
+      for (int i = 0; i < greedy; i++) {
+        offer(batch(new BatchId("g" + i, "s", sequence + 1), 0, 10));
+      }
     }
-    offer(batch("late", 0, 0, 3));
+    assertThat(sessions.heapBytes()).isLessThanOrEqualTo(budgetBytes);
+    reload();
+
+    assertRefused(() -> datingOf(firstBatchOf("g0", "s")), Reason.TOO_OLD);
+    assertThat(datingOf(id("s", 0))).isNotNull();
+    for (int i = 0; i < 300; i++) {
+      offer(firstBatchOf("api-" + i, "new").sentWith("fleet", TokenLimits.DEFAULT));
+      offer(export(random).sentWith("fleet", TokenLimits.DEFAULT));
+    }
+  }
+
+  /** A node that replays the log of a larger one forgets more, and must never save twice. */
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 100_000})
+  void aTableThatIsShortOfMemoryAnswersRightOrNotAtAll(int bytes) {
+    budgetBytes = bytes;
+    reload();
+    Random random = new Random(bytes);
+    Map<Batch, OpenWindows> saved = new LinkedHashMap<>();
+    Set<BatchId> used = new HashSet<>();
+    for (int step = 0; step < 20_000; step++) {
+      BatchId id = id("s" + random.nextInt(20), step / 10 + random.nextInt(50));
+      if (used.add(id)) {
+        Batch batch = batch(id, 0, random.nextBoolean() ? 3 : oldestOpen);
+        saved.put(batch, sessions.add(batch, new OpenWindows(oldestOpen, oldestOpen + 1)));
+        assertThat(sessions.heapBytes()).isLessThanOrEqualTo(budgetBytes);
+      }
+      if (step % 1000 == 0) {
+        age(1);
+      }
+    }
+
+    int answered = 0;
+    for (Map.Entry<Batch, OpenWindows> batch : saved.entrySet()) {
+      try {
+        assertThat(datingOf(batch.getKey())).isEqualTo(batch.getValue());
+        answered++;
+      } catch (Refusal refusal) {
+        assertThat(refusal.reason()).isEqualTo(Reason.TOO_OLD);
+      }
+    }
+    assertThat(answered).isBetween(20 * 8, saved.size() / 2);
   }
 
   @Test
@@ -210,13 +385,13 @@ class SessionsTest {
     sessions.add(late, OPEN);
     age(4);
 
-    assertThat(early).allMatch(batch -> sessions.datingOf(batch.id()) != null);
+    assertThat(early).allMatch(batch -> datingOf(batch) != null);
     assertThat(Stream.generate(() -> export(random)).limit(3000))
-        .allMatch(batch -> sessions.datingOf(batch.id()) == null);
+        .allMatch(batch -> datingOf(batch) == null);
     age(1);
-    assertThat(early).allMatch(batch -> sessions.datingOf(batch.id()) == null);
-    assertThat(sessions.datingOf(late.id())).isNotNull();
-    assertThat(sessions.datingOf(id("s", 6))).isNotNull();
+    assertThat(early).allMatch(batch -> datingOf(batch) == null);
+    assertThat(datingOf(late)).isNotNull();
+    assertThat(datingOf(id("s", 6))).isNotNull();
   }
 
   @Test
@@ -224,14 +399,14 @@ class SessionsTest {
     Random random = new Random(12);
     Batch first = export(random);
     sessions.add(first, OPEN);
-    for (int i = 1; i < Fingerprints.MAX; i++) {
-      sessions.add(export(random), OPEN);
-    }
+    assertThat(fill(i -> export(random), Reason.EXPORTS_FULL)).isGreaterThan(600_000);
     assertThat(sessions.checkpoint()).allMatch(part -> part.length < 2 * GroupEntry.FULL_BYTES);
     reload();
+    // A checkpoint packs the newest ones, which makes a little room.
+    fill(i -> export(random), Reason.EXPORTS_FULL);
 
     assertRefused(() -> sessions.checkRoom(export(random), OPEN), Refusal.OVERLOADED);
-    assertThat(sessions.datingOf(first.id())).isNotNull();
+    assertThat(datingOf(first)).isNotNull();
     sessions.checkRoom(batch("new", 0, 0, 10), OPEN);
     age(8);
     sessions.checkRoom(export(random), OPEN);
@@ -253,9 +428,63 @@ class SessionsTest {
 
   private void offer(Batch batch) {
     OpenWindows open = new OpenWindows(oldestOpen, oldestOpen + 1);
-    assertThat(sessions.datingOf(batch.id())).isNull();
+    assertThat(datingOf(batch)).isNull();
     sessions.checkRoom(batch, open);
     sessions.add(batch, open);
+  }
+
+  /** Offers batches until one is refused, and returns how many were taken. */
+  private int fill(IntFunction<Batch> batches, Reason expected) {
+    for (int taken = 0; ; taken++) {
+      try {
+        offer(batches.apply(taken));
+      } catch (Refusal refusal) {
+        assertThat(refusal.reason()).isEqualTo(expected);
+        assertThat(refusal.status()).isEqualTo(Refusal.OVERLOADED);
+        return taken;
+      }
+    }
+  }
+
+  /** Lets so many other sessions expire that no earlier one keeps its tombstone. */
+  private void pushOutTombstones() {
+    for (int i = 0; i < Tombstones.MAX; i++) {
+      offer(batch(new BatchId("other-" + i, "s" + oldestOpen, 0), 0, oldestOpen));
+    }
+    pass(80);
+    reload();
+  }
+
+  private void pass(int seals) {
+    for (int i = 0; i < seals; i++) {
+      sessions.age(++oldestOpen);
+    }
+  }
+
+  private @Nullable OpenWindows datingOf(Batch batch) {
+    return sessions.datingOf(batch.id(), batch.label());
+  }
+
+  /** Of the batch that has one event in the first open window. */
+  private @Nullable OpenWindows datingOf(BatchId id) {
+    return datingOf(batch(id, 0, 10));
+  }
+
+  private static Batch withdrawalOf(Batch batch) {
+    byte[] none = new BatchBuilder().toBytes(batch.id(), 0);
+    return Batch.parsePiece(none, batch.label().asWithdrawal(), TokenLimits.NONE);
+  }
+
+  private static Batch stamped(long sequence, long stampMs) {
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(new Event(Event.TIME_LIMIT_MS - 1, "m", "r", 1));
+    return Batch.parse(builder.toBytes(id("s", sequence), 0, stampMs));
+  }
+
+  private static void assertRefused(ThrowingCallable call, Reason reason) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.reason()).isEqualTo(reason));
   }
 
   private void age(int seals) {
@@ -266,7 +495,7 @@ class SessionsTest {
   }
 
   private void reload() {
-    Sessions loaded = new Sessions(SETTINGS);
+    Sessions loaded = new Sessions(SETTINGS, 0, budgetBytes);
     sessions.checkpoint().forEach(loaded::load);
     sessions = loaded;
   }
@@ -282,8 +511,12 @@ class SessionsTest {
   }
 
   private static Batch batch(String session, long sequence, long settledBelow, long window) {
+    return batch(id(session, sequence), settledBelow, window);
+  }
+
+  private static Batch batch(BatchId id, long settledBelow, long window) {
     BatchBuilder builder = new BatchBuilder();
     builder.add(new Event(window * WINDOW_MS, "m", "r", 1));
-    return Batch.parse(builder.toBytes(id(session, sequence), settledBelow));
+    return Batch.parse(builder.toBytes(id, settledBelow));
   }
 }

@@ -1,0 +1,50 @@
+package dev.magpie.protocol;
+
+/**
+ * What a group needs to know of a batch beside its name, in order to tell a retry from a new batch.
+ * The node that receives the batch works it out once. Every piece of the batch then carries it,
+ * into the log as well.
+ *
+ * @param digest of all the batch's events, in order, however they were encoded
+ * @param madeMs a time that is the same in every try of the batch: its stamp if it has one, and
+ *     otherwise the time of its latest event
+ * @param stamped whether the sender gave that time on purpose, as a stamp or a timed sequence
+ * @param withdrawal whether the sender asks that the batch is never saved
+ * @param token the name of the token that it came with, or {@link #NO_TOKEN}
+ */
+public record BatchLabel(
+    int digest, long madeMs, boolean stamped, boolean withdrawal, String token) {
+  /** Stands for every sender of a cluster that is not secured. */
+  public static final String NO_TOKEN = "";
+
+  private static final int STAMPED = 1;
+  private static final int WITHDRAWAL = 2;
+
+  public BatchLabel withDigest(int other) {
+    return new BatchLabel(other, madeMs, stamped, withdrawal, token);
+  }
+
+  public BatchLabel withToken(String name) {
+    return new BatchLabel(digest, madeMs, stamped, withdrawal, name);
+  }
+
+  public BatchLabel asWithdrawal() {
+    return new BatchLabel(digest, madeMs, stamped, true, token);
+  }
+
+  /** The time is written as a step from {@code nearMs}, which the reader must give too. */
+  public void writeTo(ByteSink out, long nearMs) {
+    out.unsigned((stamped ? STAMPED : 0) | (withdrawal ? WITHDRAWAL : 0));
+    out.fixed(digest).signed(madeMs - nearMs).text(token);
+  }
+
+  public static BatchLabel readFrom(ByteSource in, long nearMs) {
+    long flags = in.unsigned();
+    return new BatchLabel(
+        in.fixed(),
+        nearMs + in.signed(),
+        (flags & STAMPED) != 0,
+        (flags & WITHDRAWAL) != 0,
+        in.text());
+  }
+}
