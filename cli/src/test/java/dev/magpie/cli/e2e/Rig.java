@@ -193,13 +193,18 @@ final class Rig implements AutoCloseable {
     long last = Math.max(now(), receipts.lastWindow());
     awaitPublished(last);
     for (long window = receipts.firstWindow(); window <= last; window++) {
-      Map<Row, Integer> surplus = replayOf(window);
-      receipts.rowsOf(window).forEach((row, times) -> surplus.merge(row, -times, Integer::sum));
-      assertThat(surplus.entrySet().stream().filter(row -> row.getValue() != 0).limit(5))
-          .as("saved more or less often than acknowledged, in window %d", window)
-          .isEmpty();
+      auditReplay(window);
       auditResult(window);
     }
+  }
+
+  /** The replay holds exactly what was acknowledged. */
+  void auditReplay(long window) throws Exception {
+    Map<Row, Integer> surplus = replayOf(window);
+    receipts.rowsOf(window).forEach((row, times) -> surplus.merge(row, -times, Integer::sum));
+    assertThat(surplus.entrySet().stream().filter(row -> row.getValue() != 0).limit(5))
+        .as("saved more or less often than acknowledged, in window %d", window)
+        .isEmpty();
   }
 
   /** The result is true of the receipts from the shards that it includes. */

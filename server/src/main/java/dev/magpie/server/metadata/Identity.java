@@ -7,8 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,10 +43,7 @@ public record Identity(String clusterId, String nodeId, int format) {
   }
 
   void writeTo(Path dataDir) throws IOException {
-    Path draft = Files.createDirectories(dataDir).resolve(FILE + ".new");
-    Files.deleteIfExists(draft);
-    Files.writeString(draft, line(), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
-    Files.move(draft, dataDir.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.replace(dataDir.resolve(FILE), draft -> Files.writeString(draft, line()));
   }
 
   private String line() {

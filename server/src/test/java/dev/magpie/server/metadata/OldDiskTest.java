@@ -248,6 +248,24 @@ class OldDiskTest {
     assertThat(files(dir, "voter.damaged")).isEmpty();
   }
 
+  /** A voter that has started again from nothing holds no copy, though it answers. */
+  @Test
+  void norDoesDamageThatStrikesOneAfterAnother() throws Exception {
+    Rig rig = rig(3);
+    saveWithout(rig, 0, 2);
+    Rig.delete(rig.dataDir(0).resolve("voter"));
+    harm(rig, 1, Harm.GARBLED);
+    List<TestNode> nodes = start(rig, 0, 1, 2);
+
+    await(
+        "it has decided",
+        () ->
+            nodes.get(1).waitingFor().contains("waits for a copy from the voters v0")
+                || !files(dir, "voter.damaged").isEmpty());
+    assertNoneServes(nodes);
+    assertThat(files(dir, "voter.damaged")).isEmpty();
+  }
+
   @Test
   void aVoterWhoseDiskTakesNoWritesRetriesByItself() throws Exception {
     Rig rig = rig(3);

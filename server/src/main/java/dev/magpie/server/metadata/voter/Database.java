@@ -1,41 +1,56 @@
 package dev.magpie.server.metadata.voter;
 
+import dev.magpie.server.metadata.DurableFiles;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.Adler32;
 import org.apache.jute.InputArchive;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
-import org.apache.zookeeper.server.persistence.FileTxnLog;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.SnapshotInfo;
 import org.apache.zookeeper.server.persistence.TxnLog.TxnIterator;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A voter's files. Unlike ZooKeeper's own class, it reports failed writes and holes in its log. */
+/** A voter's database. Unlike ZooKeeper's own class, it notices damage and holes in its files. */
 final class Database extends ZKDatabase {
-  private static final Pattern NUMBERED = Pattern.compile("(?:snapshot|log|before)\\.([0-9a-f]+)");
+  private static final Logger LOG = LoggerFactory.getLogger(Database.class);
+  private static final Pattern NUMBERED =
+      Pattern.compile("(?:(?:new\\.|damaged\\.)?snapshot|log|before)\\.([0-9a-f]+)");
+  // A snapshot ends with the checksum of all that precedes it, and the string "/".
+  private static final int SEAL_BYTES = Long.BYTES + Integer.BYTES + 1;
   private static final int KEPT_SNAPSHOTS = 3;
   private static final int LEAST_ROOM_BYTES = 256 * 1024;
   private static final long NOT_READ = -1;
 
-  private final Consumer<IOException> writeFailed;
+  private final FailStopFiles files;
   // Not the last applied: the other voters may commit a write before this one has logged it.
   private volatile long lastLogged;
   // The files must reach this far whenever they are read again.
   private volatile long syncedZxid = NOT_READ;
 
   Database(Path dir, Consumer<IOException> writeFailed) throws IOException {
-    super(new FileTxnSnapLog(dir.toFile(), dir.toFile()));
-    this.writeFailed = writeFailed;
+    this(new FailStopFiles(dir, writeFailed));
+  }
+
+  private Database(FailStopFiles files) {
+    super(files);
+    this.files = files;
   }
 
   /** Throws unless the disk takes a write, so that a full one is not mistaken for a damaged one. */
@@ -59,29 +74,63 @@ final class Database extends ZKDatabase {
     }
   }
 
-  /** ZooKeeper does not sync its snapshots, not even the first, without which it will not start. */
-  List<File> syncNewestSnapshots() throws IOException {
-    List<File> newestFirst = snapLog.findNValidSnapshots(KEPT_SNAPSHOTS);
-    for (File snapshot : newestFirst) {
-      sync(snapshot);
+  /** Puts the names of the files on disk, and those of the folders that lead to them. */
+  void syncFolders() throws IOException {
+    for (String up : List.of(".", "..", "../..")) {
+      files.write(() -> DurableFiles.sync(files.folder().resolve(up)));
     }
-    sync(snapLog.getSnapDir());
-    return newestFirst;
   }
 
-  /** ZooKeeper's own purge trusts snapshots that are not synced, and prints to standard output. */
+  /** ZooKeeper's own purge trusts snapshots that it has not read, and prints to standard output. */
   void purge() throws IOException {
-    List<File> kept = syncNewestSnapshots();
+    List<File> kept = soundSnapshots(KEPT_SNAPSHOTS);
     if (kept.size() < KEPT_SNAPSHOTS) {
       return;
     }
+    files.write(() -> DurableFiles.sync(files.folder()));
     long oldestZxid = zxidOf(kept.get(kept.size() - 1));
     List<File> neededLogs = List.of(snapLog.getSnapshotLogs(oldestZxid));
     for (File file : allFiles()) {
       long zxid = zxidOf(file);
       if (zxid >= 0 && zxid < oldestZxid && !neededLogs.contains(file)) {
-        Files.deleteIfExists(file.toPath());
+        files.write(() -> Files.deleteIfExists(file.toPath()));
       }
+    }
+  }
+
+  /** The newest first. */
+  private List<File> snapshots() {
+    return Stream.of(allFiles())
+        .filter(file -> file.getName().startsWith("snapshot.") && zxidOf(file) >= 0)
+        .sorted(Comparator.comparingLong(Database::zxidOf).reversed())
+        .toList();
+  }
+
+  private List<File> soundSnapshots(int most) throws IOException {
+    List<File> sound = new ArrayList<>();
+    for (File snapshot : snapshots()) {
+      if (sound.size() < most && isSound(snapshot)) {
+        sound.add(snapshot);
+      }
+    }
+    return sound;
+  }
+
+  private static boolean isSound(File snapshot) throws IOException {
+    try (DataInputStream in =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(snapshot.toPath())))) {
+      long left = Files.size(snapshot.toPath()) - SEAL_BYTES;
+      Adler32 checksum = new Adler32();
+      byte[] block = new byte[8192];
+      for (; left > 0; left -= Math.min(left, block.length)) {
+        int length = (int) Math.min(left, block.length);
+        in.readFully(block, 0, length);
+        checksum.update(block, 0, length);
+      }
+      return left == 0
+          && in.readLong() == checksum.getValue()
+          && in.readInt() == 1
+          && in.read() == '/';
     }
   }
 
@@ -91,14 +140,8 @@ final class Database extends ZKDatabase {
     return name.lookingAt() ? Long.parseLong(name.group(1), 16) : -1;
   }
 
-  static void sync(File fileOrFolder) throws IOException {
-    try (FileChannel channel = FileChannel.open(fileOrFolder.toPath())) {
-      channel.force(true);
-    }
-  }
-
-  FileTxnSnapLog files() {
-    return snapLog;
+  FailStopFiles files() {
+    return files;
   }
 
   /**
@@ -106,7 +149,8 @@ final class Database extends ZKDatabase {
    * end and goes on with the next, so the voter would have a late position without the data.
    */
   boolean hasHoles() throws IOException {
-    long previous = snapLog.getLastSnapshotInfo().zxid;
+    SnapshotInfo loaded = snapLog.getLastSnapshotInfo();
+    long previous = loaded == null ? 0 : loaded.zxid;
     try (TxnIterator log = snapLog.readTxnLog(previous + 1)) {
       for (boolean more = log.getHeader() != null; more; more = log.next()) {
         long zxid = log.getHeader().getZxid();
@@ -125,8 +169,7 @@ final class Database extends ZKDatabase {
 
   /** Writes are numbered anew in each epoch, so an empty file's name says where the last ended. */
   private void recordEndBefore(long zxid) throws IOException {
-    String name = endPrefix(zxid) + Long.toHexString(lastLogged);
-    Files.write(snapLog.getSnapDir().toPath().resolve(name), new byte[0]);
+    files.mark(endPrefix(zxid) + Long.toHexString(lastLogged));
   }
 
   private long recordedEndBefore(long zxid) {
@@ -154,15 +197,34 @@ final class Database extends ZKDatabase {
       return getDataTreeLastProcessedZxid();
     }
     long expected = syncedZxid;
-    File[] logs = FileTxnLog.getLogFiles(allFiles(), 0);
-    if (expected == NOT_READ && logs.length > 0) {
-      LogEnd.mend(logs[logs.length - 1].toPath());
+    long snapshotZxid = skipDamagedSnapshots();
+    if (expected == NOT_READ) {
+      for (File log : snapLog.getSnapshotLogs(snapshotZxid)) {
+        files.write(new LogFile(log.toPath())::settle);
+      }
     }
     long reached = super.loadDataBase();
     checkReread(expected == NOT_READ || (reached >= expected && !hasHoles()));
     lastLogged = getmaxCommittedLog();
     syncedZxid = reached;
     return reached;
+  }
+
+  /** Returns the position of the snapshot that ZooKeeper will now read. */
+  private long skipDamagedSnapshots() throws IOException {
+    List<File> snapshots = snapshots();
+    List<File> sound = soundSnapshots(1);
+    if (sound.isEmpty() && !snapshots.isEmpty()) {
+      throw new IOException("all its snapshots are damaged");
+    }
+    long from = sound.isEmpty() ? 0 : zxidOf(sound.get(0));
+    // ZooKeeper would pass over it too, but keep some of what it had read from it by then.
+    for (File damaged : snapshots.stream().filter(file -> zxidOf(file) > from).toList()) {
+      Path aside = damaged.toPath().resolveSibling("damaged." + damaged.getName());
+      files.write(() -> Files.move(damaged.toPath(), aside, StandardCopyOption.ATOMIC_MOVE));
+      LOG.warn("The snapshot {} is damaged, so this voter starts from an earlier one", damaged);
+    }
+    return from;
   }
 
   /** At the end of a term the server reads back what it has logged and not yet applied. */
@@ -177,9 +239,7 @@ final class Database extends ZKDatabase {
   /** The voter counts as proven, so it must restart if its disk no longer holds what it wrote. */
   private void checkReread(boolean whole) throws IOException {
     if (!whole) {
-      IOException lost = new IOException("writes have vanished from its log");
-      writeFailed.accept(lost);
-      throw lost;
+      throw files.fail(new IOException("writes have vanished from its log"));
     }
   }
 
@@ -187,7 +247,16 @@ final class Database extends ZKDatabase {
   public boolean truncateLog(long zxid) throws IOException {
     // The start of an epoch is a position, but no write.
     syncedZxid = ZxidUtils.getCounterFromZxid(zxid) == 0 ? 0 : Math.min(zxid, syncedZxid);
-    return super.truncateLog(zxid);
+    if (!super.truncateLog(zxid)) {
+      return false;
+    }
+    for (File log : snapLog.getSnapshotLogs(zxid)) {
+      files.write(() -> DurableFiles.sync(log.toPath()));
+    }
+    files.write(() -> DurableFiles.sync(files.folder()));
+    // A dropped write lives on if a snapshot holds it, or if its log could not be deleted.
+    long reached = getDataTreeLastProcessedZxid();
+    return reached <= zxid || ZxidUtils.getCounterFromZxid(reached) == 0;
   }
 
   @Override
@@ -212,31 +281,26 @@ final class Database extends ZKDatabase {
 
   @Override
   public boolean append(Request request) throws IOException {
-    try {
-      // Reads pass through here too, and have no header.
-      if (request.getHdr() != null) {
-        long zxid = request.getHdr().getZxid();
-        if (opensEpoch(zxid) && lastLogged < zxid) {
-          recordEndBefore(zxid);
-        }
-        lastLogged = zxid;
+    // Reads pass through here too, and have no header.
+    if (request.getHdr() != null) {
+      long zxid = request.getHdr().getZxid();
+      if (opensEpoch(zxid) && lastLogged < zxid) {
+        recordEndBefore(zxid);
       }
-      return super.append(request);
-    } catch (IOException e) {
-      writeFailed.accept(e);
-      throw e;
+      lastLogged = zxid;
     }
+    return super.append(request);
   }
 
   @Override
   public void commit() throws IOException {
-    try {
-      long zxid = lastLogged;
-      super.commit();
-      syncedZxid = Math.max(syncedZxid, zxid);
-    } catch (IOException e) {
-      writeFailed.accept(e);
-      throw e;
-    }
+    long zxid = lastLogged;
+    super.commit();
+    syncedZxid = Math.max(syncedZxid, zxid);
+  }
+
+  @Override
+  public void close() throws IOException {
+    files.retire();
   }
 }

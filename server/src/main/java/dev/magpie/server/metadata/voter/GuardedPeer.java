@@ -3,6 +3,7 @@ package dev.magpie.server.metadata.voter;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
+import dev.magpie.server.metadata.DurableFiles;
 import dev.magpie.server.metadata.voter.Standing.Position;
 import dev.magpie.server.metadata.voter.Standing.Term;
 import java.io.IOException;
@@ -12,7 +13,6 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
@@ -49,25 +49,20 @@ final class GuardedPeer extends QuorumPeer {
   private final OtherVoters otherVoters;
   private final LeaderFitness fitness;
   private final Guard guard;
-  private final Consumer<IOException> diskFailed;
   private volatile @Nullable VoterRun run;
   private volatile @Nullable Term term;
   private volatile long promisedEpoch;
+  private volatile boolean hasHistory;
   private @Nullable VoterRun followed;
   private boolean standAside;
   private Map<Long, Endpoint> addressed;
 
-  GuardedPeer(
-      NodeConfig config,
-      OtherVoters otherVoters,
-      LeaderFitness fitness,
-      Consumer<IOException> diskFailed)
+  GuardedPeer(NodeConfig config, OtherVoters otherVoters, LeaderFitness fitness)
       throws IOException {
     this.otherVoters = otherVoters;
     this.fitness = fitness;
     this.addressed = otherVoters.bySeat();
     this.guard = new Guard(otherVoters, SETTLE_MS);
-    this.diskFailed = diskFailed;
     boolean everywhere = bound(config, 0).getAddress().isAnyLocalAddress();
     Map<Long, QuorumServer> servers = new HashMap<>();
     otherVoters
@@ -101,6 +96,7 @@ final class GuardedPeer extends QuorumPeer {
     // The one public way to make the server load and check them without starting.
     getLastLoggedZxid();
     promisedEpoch = getAcceptedEpoch();
+    hasHistory = getCurrentEpoch() > 0;
   }
 
   /** Call once enough others have been heard, and tell them before {@link #open}. */
@@ -178,6 +174,7 @@ final class GuardedPeer extends QuorumPeer {
         run,
         otherVoters.roster().runs(),
         true,
+        hasHistory,
         guard.proven(),
         promisedEpoch,
         term);
@@ -189,13 +186,7 @@ final class GuardedPeer extends QuorumPeer {
     long leaderId = getCurrentVote().getId();
     VoterRun promisedTo = leaderId == getMyId() ? run : otherVoters.roster().latest(leaderId);
     Term promise = promisedTo == null ? null : new Term(promisedTo, epoch, position());
-    try {
-      super.setAcceptedEpoch(epoch);
-      syncRename();
-    } catch (IOException e) {
-      diskFailed.accept(e);
-      throw e;
-    }
+    writeEpoch(() -> super.setAcceptedEpoch(epoch));
     // In this order, or we would seem for a moment to have promised the epoch to someone else.
     term = promise;
     promisedEpoch = epoch;
@@ -203,13 +194,8 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
-    try {
-      super.setCurrentEpoch(epoch);
-      syncRename();
-    } catch (IOException e) {
-      diskFailed.accept(e);
-      throw e;
-    }
+    writeEpoch(() -> super.setCurrentEpoch(epoch));
+    hasHistory = true;
   }
 
   @Override
@@ -272,8 +258,10 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   /** ZooKeeper renames an epoch's file into place, and does not wait for the folder. */
-  private void syncRename() throws IOException {
-    Database.sync(getTxnFactory().getSnapDir());
+  private void writeEpoch(FailStopFiles.Write write) throws IOException {
+    FailStopFiles files = (FailStopFiles) getTxnFactory();
+    files.write(write);
+    files.write(() -> DurableFiles.sync(files.folder()));
   }
 
   private Position position() throws IOException {

@@ -1,12 +1,12 @@
 package dev.magpie.server.metadata.voter;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.server.metadata.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -17,13 +17,8 @@ final class ListFile {
 
   static void write(Path file, List<?> items) throws IOException {
     byte[] json = Json.toBytes(items);
-    Path folder = Files.createDirectories(file.toAbsolutePath().getParent());
-    Path draft = folder.resolve(file.getFileName() + ".new");
-    Files.write(
-        draft, ByteBuffer.allocate(4 + json.length).putInt(checksum(json)).put(json).array());
-    Database.sync(draft.toFile());
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    Database.sync(folder.toFile());
+    byte[] bytes = ByteBuffer.allocate(4 + json.length).putInt(checksum(json)).put(json).array();
+    DurableFiles.replace(file, draft -> Files.write(draft, bytes));
   }
 
   static <T> List<T> read(Path file, Class<T[]> type) throws IOException {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param run null until it has heard enough others to choose one
  * @param roster the latest runs that it knows
  * @param loaded its database is open; without one it backs nobody
+ * @param hasHistory that database has caught up with a leader at some time, so it is not empty
  * @param proven it has caught up since it opened its database, or an operator vouches for it
  * @param acceptedEpoch it has promised, on disk, to follow no leader of a lower one
  * @param term the last that it entered; kept in memory, so that a restart withdraws it
@@ -25,6 +26,7 @@ record Standing(
     @Nullable VoterRun run,
     List<VoterRun> roster,
     boolean loaded,
+    boolean hasHistory,
     boolean proven,
     long acceptedEpoch,
     @Nullable Term term) {

@@ -11,6 +11,7 @@ import dev.magpie.server.runtime.Threads;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
 import org.apache.zookeeper.server.ExitCode;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
@@ -51,7 +53,9 @@ public final class Voter implements AutoCloseable {
           Map.entry("zookeeper.nio.numSelectorThreads", "1"),
           Map.entry("zookeeper.nio.numWorkerThreads", "2"),
           Map.entry("zookeeper.preAllocSize", "1024"),
-          Map.entry("zookeeper.snapCount", "10000"));
+          Map.entry("zookeeper.snapCount", "10000"),
+          // Each start writes the log since the last snapshot again.
+          Map.entry("zookeeper.snapSizeLimitInKb", "65536"));
 
   // Where ZooKeeper would end the process, it fails the voter whose thread that is.
   private static final InheritableThreadLocal<BlockingQueue<IOException>> FAILURES =
@@ -192,8 +196,12 @@ public final class Voter implements AutoCloseable {
 
   private void resign() {
     GuardedPeer now = peer;
-    if (now != null) {
-      now.resign();
+    try {
+      if (now != null) {
+        now.resign();
+      }
+    } catch (RuntimeException stoppedMeanwhile) {
+      LOG.debug("The server stopped as it resigned", stoppedMeanwhile);
     }
   }
 
@@ -213,6 +221,7 @@ public final class Voter implements AutoCloseable {
             clusterId,
             null,
             otherVoters.roster().runs(),
+            false,
             false,
             false,
             0,
@@ -245,11 +254,11 @@ public final class Voter implements AutoCloseable {
     BlockingQueue<IOException> failures = new LinkedBlockingQueue<>();
     FAILURES.set(failures);
     Database.checkRoom(dir);
-    GuardedPeer fresh = new GuardedPeer(config, otherVoters, fitness, failures::add);
+    GuardedPeer fresh = new GuardedPeer(config, otherVoters, fitness);
     Database database = new Database(dir, failures::add);
     load(fresh, database);
     try {
-      database.syncNewestSnapshots();
+      database.syncFolders();
       peer = fresh;
       if (vouchedFor) {
         fresh.guard().prove();
@@ -282,7 +291,9 @@ public final class Voter implements AutoCloseable {
       fresh.load(database);
     } catch (IOException | RuntimeException e) {
       database.close();
-      throw new Damaged(String.valueOf(e.getCause() == null ? e : e.getCause()), e);
+      String why = String.valueOf(e.getCause() == null ? e : e.getCause());
+      // A disk that refuses a write says nothing against what it holds.
+      throw database.files().hasFailed() ? new IOException(why, e) : new Damaged(why, e);
     }
     if (database.hasHoles() && !vouchedFor) {
       database.close();
@@ -347,7 +358,7 @@ public final class Voter implements AutoCloseable {
 
   /**
    * Starts from nothing, but only while enough others have their data. The same fault on every
-   * voter must not make each throw away its own.
+   * voter must not make each throw away its own, whether at once or one after another.
    */
   private void replaceFiles(Damaged damaged) throws IOException, InterruptedException {
     if (!damagedBefore) {
@@ -357,7 +368,14 @@ public final class Voter implements AutoCloseable {
       return;
     }
     int needed = vouchedFor ? 1 : otherVoters.quorum();
-    Map<String, Standing> heard = otherVoters.hear(ROUND_MS, now -> now.size() >= needed);
+    // Before the cluster is founded, nobody has any data.
+    boolean founded = Identity.of(config.dataDir()).isPresent();
+    Predicate<Standing> hasCopy = other -> other.hasHistory() || !founded;
+    Map<String, Standing> heard =
+        new HashMap<>(
+            otherVoters.hear(
+                ROUND_MS, now -> now.values().stream().filter(hasCopy).count() >= needed));
+    heard.values().removeIf(hasCopy.negate());
     if (heard.size() >= needed) {
       Path aside = Database.setAside(dir);
       LOG.warn("Moved this voter's damaged files to {} ({})", aside, damaged.getMessage());

@@ -10,7 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.txn.CreateTxn;
 import org.apache.zookeeper.txn.TxnHeader;
@@ -104,6 +107,84 @@ class DatabaseTest {
     bytes[placeOf(20, bytes) + 100] ^= 1;
     Files.write(logFrom(11), bytes);
     assertThatIOException().isThrownBy(this::reopen);
+  }
+
+  @Test
+  void noFlippedBitInALogEndsItEarlyInSilence() throws IOException {
+    byte[] sound = Files.readAllBytes(logFrom(11));
+    // The end of one record, and the checksum, length and header of the next.
+    int frame = placeOf(19, sound) - 52;
+    for (int bit = 0; bit < 8 * 20; bit++) {
+      byte[] bytes = sound.clone();
+      bytes[frame + bit / 8] ^= (byte) (1 << bit % 8);
+      Files.write(logFrom(11), bytes);
+      assertThatIOException().as("bit %d", bit).isThrownBy(this::reopen);
+    }
+  }
+
+  @Test
+  void aSnapshotWithAFlippedBitLeavesNoTrace() throws IOException {
+    database.getSessionWithTimeOuts().put(7L, 6000);
+    Path snapshot = snapshot();
+    byte[] sound = Files.readAllBytes(snapshot);
+    for (int at = 0; at < 100; at++) {
+      byte[] bytes = sound.clone();
+      bytes[at] ^= 0x40;
+      Files.write(snapshot, bytes);
+      reopen();
+      assertThat(database.getDataTreeLastProcessedZxid()).isEqualTo(zxidOf(20));
+      assertThat(database.getSessions()).as("byte %d", at).isEmpty();
+    }
+  }
+
+  @Test
+  void aSnapshotThatFailsSparesTheOneOfTheSameNameAndStopsAllWrites() throws IOException {
+    Path snapshot = snapshot();
+    byte[] sound = Files.readAllBytes(snapshot);
+    DataTree tooLarge =
+        new DataTree() {
+          @Override
+          public void serialize(OutputArchive out, String tag) throws IOException {
+            throw new IOException("No space left on device");
+          }
+        };
+    tooLarge.lastProcessedZxid = zxidOf(20);
+
+    assertThatIOException()
+        .isThrownBy(() -> database.files().save(tooLarge, new ConcurrentHashMap<>(), false));
+    assertThat(snapshot).hasBinaryContent(sound);
+    assertThat(failures).hasSize(1);
+    assertThatIOException().isThrownBy(() -> log(21));
+    assertThatIOException().isThrownBy(database::commit);
+  }
+
+  @Test
+  void noLogIsPurgedOnTheStrengthOfDamagedSnapshots() throws IOException {
+    for (int number = 21; number <= 23; number++) {
+      Request request = log(number);
+      database.processTxn(request.getHdr(), request.getTxn(), null);
+      Path snapshot = snapshot();
+      byte[] bytes = Files.readAllBytes(snapshot);
+      Arrays.fill(bytes, 8 * SECTOR, 16 * SECTOR, (byte) 0);
+      Files.write(snapshot, bytes);
+    }
+    database.purge();
+    reopen();
+    assertThat(database.getDataTreeLastProcessedZxid()).isEqualTo(zxidOf(23));
+    assertThat(database.hasHoles()).isFalse();
+  }
+
+  @Test
+  void aLogCannotBeCutBackBehindASnapshot() throws IOException {
+    snapshot();
+    assertThat(database.truncateLog(zxidOf(15))).isFalse();
+  }
+
+  private Path snapshot() throws IOException {
+    return database
+        .files()
+        .save(database.getDataTree(), database.getSessionWithTimeOuts(), false)
+        .toPath();
   }
 
   private void reopen() throws IOException {

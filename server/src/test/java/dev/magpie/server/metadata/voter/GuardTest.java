@@ -69,7 +69,8 @@ class GuardTest {
         2,
         () ->
             restarted.getAndSet(true)
-                ? new Standing(2, List.of(), null, run(2), List.of(run(2)), true, false, 6, null)
+                ? new Standing(
+                    2, List.of(), null, run(2), List.of(run(2)), true, true, false, 6, null)
                 : in(run(2), OURS, true));
     answers.put(3, () -> in(run(3), OURS, true));
 
@@ -86,7 +87,9 @@ class GuardTest {
     assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
 
     answers.put(
-        3, () -> new Standing(3, List.of(), null, run(3), List.of(run(3)), true, true, 8, theirs));
+        3,
+        () ->
+            new Standing(3, List.of(), null, run(3), List.of(run(3)), true, true, true, 8, theirs));
     assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
 
     answers.put(3, () -> in(run(3), theirs, true));
@@ -111,7 +114,8 @@ class GuardTest {
     Guard guard = guard(3);
     guard.prove();
     List<VoterRun> roster = List.of(new VoterRun(1, 2, 0), run(2));
-    answers.put(2, () -> new Standing(2, List.of(), null, run(2), roster, true, true, 7, OURS));
+    answers.put(
+        2, () -> new Standing(2, List.of(), null, run(2), roster, true, true, true, 7, OURS));
     assertThatIOException()
         .isThrownBy(() -> guard.awaitBackers(OURS))
         .withMessageContaining("another process");
@@ -162,7 +166,7 @@ class GuardTest {
 
   private static Standing in(VoterRun run, Term term, boolean proven) {
     return new Standing(
-        run.voter(), List.of(), null, run, List.of(run), true, proven, term.epoch(), term);
+        run.voter(), List.of(), null, run, List.of(run), true, true, proven, term.epoch(), term);
   }
 
   private Guard guard(int voters) throws IOException {

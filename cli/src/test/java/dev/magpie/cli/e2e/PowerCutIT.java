@@ -1,0 +1,77 @@
+package dev.magpie.cli.e2e;
+
+import static dev.magpie.cli.e2e.Eventually.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.metadata.Identity;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * All nodes lose power at once, under load and while old events are trimmed. Unlike a kill, that
+ * loses every write that was not synced, so this fails if either engine acknowledges a write before
+ * its fsync.
+ */
+@EndToEnd
+class PowerCutIT {
+  private static final int CUTS = 3;
+  private static final long RETENTION_MS = 20_000;
+
+  @Test
+  void nothingAcknowledgedIsLostAndNoResultChanges() throws Exception {
+    try (Rig rig = new Rig(3, 16, RETENTION_MS);
+        LoopDisks disks = new LoopDisks(rig.cluster, 900)) {
+      rig.cluster.start();
+      List<String> regions = new ArrayList<>();
+      try (Senders senders = new Senders(rig, 10_000)) {
+        senders.awaitProgress();
+        long unchecked = rig.receipts.firstWindow();
+        for (int cut = 1; cut <= CUTS; cut++) {
+          long last = rig.now();
+          rig.awaitPublished(last);
+          rig.sameOnEveryNode(last);
+          // A new region is a write to ZooKeeper, as a batch is one to BookKeeper.
+          regions.add("region-" + cut);
+          BatchId id = new BatchId("last-words", "s", cut);
+          rig.save(rig.node(1), id, IngestIT.events(200, "region-" + cut));
+
+          disks.cutPower(rig.cluster.nodes());
+          for (LocalNode node : rig.cluster.nodes()) {
+            assertThat(Identity.of(node.dataDir())).as("the identity of " + node.id()).isPresent();
+          }
+          rig.cluster.start();
+          eventually(() -> assertThat(regionsOf(rig)).contains(regions));
+          long sealed = rig.now();
+          senders.awaitProgress();
+          for (; unchecked <= sealed; unchecked++) {
+            auditUnlessExpired(rig, unchecked);
+          }
+        }
+        // The results of all windows still are what they were, and true of the receipts.
+        for (long window = rig.receipts.firstWindow(); window < unchecked; window++) {
+          rig.auditResult(window);
+        }
+      }
+    }
+  }
+
+  private static String regionsOf(Rig rig) throws Exception {
+    return new String(rig.node(1).api().get("/v1/regions"), UTF_8);
+  }
+
+  /** On a busy machine a restart may outlast the retention. The result is checked regardless. */
+  private static void auditUnlessExpired(Rig rig, long window) throws Exception {
+    rig.auditResult(window);
+    try {
+      rig.auditReplay(window);
+    } catch (Refusal refusal) {
+      assertThat(refusal.status()).as("%s", refusal).isEqualTo(Refusal.EXPIRED);
+      assertThat((rig.now() - window) * 1000).isGreaterThanOrEqualTo(RETENTION_MS);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.magpie.server.metadata;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/** Writes files so that a failed write or a power cut leaves either the old one or the new. */
+public final class DurableFiles {
+  /** Writes a whole file at the given path. */
+  public interface Content {
+    void writeTo(Path draft) throws IOException;
+  }
+
+  private DurableFiles() {}
+
+  /** Returns once the new file is on disk under its name. */
+  public static void replace(Path file, Content content) throws IOException {
+    replaceLazily(file, content);
+    sync(folderOf(file));
+  }
+
+  /** The same, but the old file may return after a power cut, until its folder is synced. */
+  public static void replaceLazily(Path file, Content content) throws IOException {
+    // A prefix, because ZooKeeper takes every file whose name begins like a snapshot's for one.
+    Path draft = Files.createDirectories(folderOf(file)).resolve("new." + file.getFileName());
+    try {
+      content.writeTo(draft);
+      sync(draft);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  public static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder)) {
+      channel.force(true);
+    }
+  }
+
+  private static Path folderOf(Path file) {
+    return file.toAbsolutePath().resolveSibling("");
+  }
+}
