@@ -10,8 +10,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Drops the few errors that BookKeeper and ZooKeeper report whenever a healthy node starts or
- * stops. Each is known by its logger, its message and its exception together, so any other error of
- * the same logger shows. So do these, if that logger's warnings are asked for.
+ * stops. Each is known by its logger and its exception or message, so any other error of the same
+ * logger shows. So do these, if that logger's warnings are asked for.
  */
 public final class ExpectedErrorFilter extends Filter<ILoggingEvent> {
   private record Expected(Pattern logger, Pattern message, Pattern exception) {
@@ -20,13 +20,15 @@ public final class ExpectedErrorFilter extends Filter<ILoggingEvent> {
     }
   }
 
-  private static final String PEER_GONE = "EOFException|SocketException|SSLException";
+  private static final String PEER_GONE =
+      "Connection refused|Connection reset|SocketException(?!: Too many)|EOFException"
+          + "|ClosedChannelException|SSLException";
 
   private static final List<Expected> EXPECTED =
       List.of(
           // The other node has stopped. Magpie logs that once, and not for each connection.
-          new Expected("PerChannelBookieClient$", "^Could not connect", "Connection refused"),
-          new Expected("LearnerHandler$", "^Unexpected exception", PEER_GONE),
+          new Expected("PerChannelBookieClient$|BookieRequestHandler$", "", PEER_GONE),
+          new Expected("\\.quorum\\.(Learner|Leader|Follower|QuorumCnxManager)", "", PEER_GONE),
           // A follower lost its leader as it passed a request on. The next term gets a new thread.
           new Expected("ZooKeeperCriticalThread$", "FollowerRequestProcessor", PEER_GONE),
           // Our own answer to a request that was meant for an earlier run of this bookie.

@@ -114,6 +114,34 @@ class WaitingIT {
     }
   }
 
+  @Test
+  void giveUpWithTheWrongNameMakesNoVoterTrustItsDisk() throws Exception {
+    try (Rig rig = new Rig(3, 16)) {
+      rig.cluster.start();
+      rig.cluster.kill();
+      List<LocalNode> back = List.of(rig.node(1), rig.node(2));
+      for (LocalNode node : back) {
+        node.start();
+      }
+      for (LocalNode node : back) {
+        eventually(
+            () ->
+                assertThat(node.api().status().waitingFor())
+                    .anyMatch(reason -> reason.contains("1 more of the voters n3")));
+      }
+
+      URI url = rig.node(1).url();
+      String unknown = Cli.run("give-up", "n33", "--yes", "--url", url).err();
+      String present = Cli.run("give-up", "n2", "--yes", "--url", url).err();
+      for (LocalNode node : back) {
+        assertThat(node.logTail(1000)).doesNotContain("vouches");
+        assertThat(node.api().status().ready()).isFalse();
+      }
+      assertThat(unknown).contains("there is no voter n33");
+      assertThat(present).contains("n2 is up with its database");
+    }
+  }
+
   static void allowPartialResults(Rig rig) throws IOException {
     String line = "partial_after = \"" + PARTIAL_AFTER_MS + "ms\"";
     for (LocalNode node : rig.cluster.nodes()) {

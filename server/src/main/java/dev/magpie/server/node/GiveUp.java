@@ -1,6 +1,9 @@
 package dev.magpie.server.node;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.metadata.voter.Seating;
@@ -8,10 +11,10 @@ import dev.magpie.server.metadata.voter.Voter;
 import dev.magpie.server.node.NodeBackend.Joined;
 import dev.magpie.server.placement.Drains;
 import dev.magpie.server.runtime.Peers;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /**
  * An operator's overrule: the cluster stops waiting for a node. It must work before this node has
@@ -34,35 +37,41 @@ record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
                 new Finding(checkup.node().equals(self) && sound.getAsBoolean())));
   }
 
+  /** Nothing is done until the name has been checked, since neither step can be undone. */
   CompletableFuture<Void> on(String node) {
+    Optional<Endpoint> voter =
+        seating.holders().stream().filter(holder -> holder.id().equals(node)).findAny();
+    String address = voter.map(Endpoint::peerAddress).orElseGet(() -> addressOfMember(node));
     // The voters go first, since writing the node off needs a quorum.
-    return refuseIfSound(node)
-        .thenCompose(unsound -> Voter.overrule(seating.holders(), peers))
-        .thenCompose(reached -> joined.copy().orTimeout(GIVE_UP_TIMEOUT_S, TimeUnit.SECONDS))
+    return refuseIfSound(node, address)
+        .thenCompose(unsound -> voter.map(this::stopWaitingFor).orElse(completedFuture(null)))
+        .thenCompose(overruled -> joined.copy().orTimeout(GIVE_UP_TIMEOUT_S, TimeUnit.SECONDS))
         .thenCompose(
-            member ->
-                Drains.memberOf(member.metadata().directory().view(), node).has(Role.STORAGE)
-                    ? member.storage().logs().declareLost(node)
-                    : CompletableFuture.completedFuture(null));
+            parts -> {
+              // A voter that never came up is no member.
+              Member member = parts.metadata().directory().view().members().get(node);
+              return member != null && member.has(Role.STORAGE)
+                  ? parts.storage().logs().declareLost(node)
+                  : completedFuture(null);
+            });
+  }
+
+  private String addressOfMember(String node) {
+    Joined parts = joined.getNow(null);
+    if (parts == null) {
+      throw new Refusal(
+          Refusal.NOT_FOUND,
+          null,
+          "there is no voter " + node + ", and this node knows no other nodes until it has joined");
+    }
+    return Drains.memberOf(parts.metadata().directory().view(), node).peerAddress();
   }
 
   /** A node that is up with all its data is not what the cluster waits for: the name is a slip. */
-  private CompletableFuture<Void> refuseIfSound(String node) {
-    Joined parts = joined.getNow(null);
-    Stream<String> address =
-        parts == null
-            ? seating.holders().stream()
-                .filter(other -> other.id().equals(node))
-                .map(Endpoint::peerAddress)
-            : Stream.of(Drains.memberOf(parts.metadata().directory().view(), node).peerAddress());
-    return address
-        .findAny()
-        .map(
-            at ->
-                peers
-                    .ask(at, new Checkup(node), CHECKUP_MS)
-                    .handle((its, silence) -> its != null && its.sound()))
-        .orElse(CompletableFuture.completedFuture(false))
+  private CompletableFuture<Void> refuseIfSound(String node, String address) {
+    return peers
+        .ask(address, new Checkup(node), CHECKUP_MS)
+        .handle((its, silence) -> its != null && its.sound())
         .thenAccept(
             sound -> {
               if (sound) {
@@ -70,6 +79,24 @@ record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
                     node
                         + " is up and healthy, so there is nothing to give up; to take it out, drain it");
               }
+            });
+  }
+
+  /** The voters trust their disks only in place of a voter that is really missing. */
+  private CompletableFuture<Void> stopWaitingFor(Endpoint voter) {
+    return Voter.hasDatabase(voter, peers)
+        .thenCompose(
+            present -> {
+              if (!present) {
+                return Voter.overrule(seating.holders(), peers).thenAccept(reached -> {});
+              }
+              if (!joined.isDone() || !joined.join().metadata().connected()) {
+                throw Refusal.conflict(
+                    "the voter "
+                        + voter.id()
+                        + " is up with its database, so the others do not wait for it");
+              }
+              return completedFuture(null);
             });
   }
 }

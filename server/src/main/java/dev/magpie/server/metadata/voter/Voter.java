@@ -150,6 +150,16 @@ public final class Voter implements AutoCloseable {
             all -> asked.stream().map(CompletableFuture::join).filter(Objects::nonNull).toList());
   }
 
+  /** Whether that voter answers, and has its database open. Changes nothing. */
+  public static CompletableFuture<Boolean> hasDatabase(Endpoint voter, Peers peers) {
+    return peers
+        .ask(
+            voter.peerAddress(),
+            new Standing.Ask(null, List.of(), List.of(), false),
+            OtherVoters.ASK_MS)
+        .handle((its, silent) -> its != null && its.loaded());
+  }
+
   /** For an operator: why this voter does not serve. Empty when it does. */
   public List<String> waitingFor() {
     GuardedPeer now = peer;
