@@ -1,14 +1,21 @@
 package dev.magpie.summary;
 
+import dev.magpie.summary.RegionLatencies.Size;
 import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.counter.Recount;
 import dev.magpie.summary.counter.Shortlist;
 import dev.magpie.summary.counter.TopKeys;
+import dev.magpie.summary.latency.LatencySummary;
+import dev.magpie.summary.tree.MergePlan;
 import dev.magpie.summary.wire.Envelope;
 import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /**
  * The counts and latencies of one window over one set of shards. Immutable.
@@ -19,6 +26,9 @@ import java.util.List;
 public final class Contribution {
   /** How many merchants a merge keeps. */
   public static final int MERGE_KEEP = CounterSummary.DEFAULT_MERGE_KEEP;
+
+  /** Latency summaries beyond this are held as bytes. The reference load's fit. */
+  public static final int MAX_UNPACKED_BYTES = 1_500_000;
 
   private static final Envelope ENVELOPE = new Envelope('W', 3);
 
@@ -42,7 +52,7 @@ public final class Contribution {
         window,
         shards,
         Folded.leaf(counters, counterDepth, Gauge.COUNTERS),
-        Folded.leaf(latencies, latencyDepth, Gauge.LATENCY));
+        Folded.leaf(latencies.size(), latencyDepth, Gauge.LATENCY).with(latencies));
   }
 
   private Contribution(
@@ -76,22 +86,84 @@ public final class Contribution {
     List<Contribution> ordered =
         parts.stream().sorted(Comparator.comparingInt(part -> part.shards.first())).toList();
     long[] weights = ordered.stream().mapToLong(Contribution::events).toArray();
+    MergePlan plan = settings.latencyShape().plan(weights);
+    RegionLatencies.Fold latencies =
+        foldLatencies(
+            ordered.stream().map(Contribution::latencies).toList(), plan, stage, region -> {});
     return new Contribution(
         settings,
         parts.get(0).window,
         shards,
-        Folded.of(
-            ordered.stream().map(part -> part.counters).toList(),
-            settings.counterShape().plan(weights),
-            (inputs, share) -> CounterSummary.merge(inputs, MERGE_KEEP),
-            stage,
-            Gauge.COUNTERS),
-        Folded.of(
-            ordered.stream().map(part -> part.latencies).toList(),
-            settings.latencyShape().plan(weights),
-            (inputs, share) -> RegionLatencies.merge(inputs, stage.slackSpent(share)),
-            stage,
-            Gauge.LATENCY));
+        foldCounters(
+            ordered.stream().map(part -> part.counters).toList(), weights, settings, stage),
+        storyOf(latencies, plan, stage, (leaf, size) -> ordered.get(leaf).latencies.with(size)));
+  }
+
+  /**
+   * Gives the same as sealing each recorder and folding those at {@link Stage#GROUP}, but never
+   * holds more than one region's latencies as summaries.
+   *
+   * @param recorders at least one, with equal settings, and in the order of their shards
+   * @param whenFolded is told of each region whose latencies are no longer needed
+   */
+  public static Contribution seal(
+      List<ShardRecorder> recorders, long window, Consumer<String> whenFolded) {
+    FoldSettings settings = recorders.get(0).settings();
+    long[] weights = recorders.stream().mapToLong(ShardRecorder::events).toArray();
+    MergePlan plan = settings.latencyShape().plan(weights);
+    RegionLatencies.Fold latencies =
+        foldLatencies(
+            recorders.stream().map(ShardRecorder::latencies).toList(),
+            plan,
+            Stage.GROUP,
+            whenFolded);
+    List<Folded<CounterSummary>> counters =
+        recorders.stream().map(one -> Folded.leaf(one.counts(), 0, Gauge.COUNTERS)).toList();
+    return new Contribution(
+        settings,
+        window,
+        recorders.stream()
+            .map(one -> ShardSet.of(one.shard()))
+            .reduce(ShardSet.of(), ShardSet::plus),
+        foldCounters(counters, weights, settings, Stage.GROUP),
+        storyOf(latencies, plan, Stage.GROUP, (leaf, size) -> Folded.leaf(size, 0, Gauge.LATENCY)));
+  }
+
+  private static Folded<CounterSummary> foldCounters(
+      List<Folded<CounterSummary>> parts, long[] weights, FoldSettings settings, Stage stage) {
+    return Folded.of(
+        parts,
+        settings.counterShape().plan(weights),
+        (inputs, share) -> CounterSummary.merge(inputs, MERGE_KEEP),
+        stage,
+        Gauge.COUNTERS);
+  }
+
+  private static RegionLatencies.Fold foldLatencies(
+      List<? extends LatencySource> parts,
+      MergePlan plan,
+      Stage stage,
+      Consumer<String> whenFolded) {
+    return RegionLatencies.fold(
+        parts,
+        plan,
+        (inputs, share) -> LatencySummary.merge(inputs, stage.slackSpent(share)),
+        whenFolded);
+  }
+
+  /** Works out the tree's levels, by running its plan once more over the sizes that were seen. */
+  private static Folded<RegionLatencies> storyOf(
+      RegionLatencies.Fold fold,
+      MergePlan plan,
+      Stage stage,
+      BiFunction<Integer, Size, Folded<Size>> leaf) {
+    Iterator<Size> sizes = fold.sizes().iterator();
+    List<Folded<Size>> leaves = new ArrayList<>();
+    while (leaves.size() < plan.leaves()) {
+      leaves.add(leaf.apply(leaves.size(), sizes.next()));
+    }
+    return Folded.of(leaves, plan, (inputs, share) -> sizes.next(), stage, Gauge.LATENCY)
+        .with(fold.root());
   }
 
   /** The same with the counts of a second round, which must have asked just these shards. */
@@ -137,6 +209,11 @@ public final class Contribution {
 
   public List<Level> latencyLevels() {
     return latencies.levels();
+  }
+
+  /** An upper bound on what this holds on the heap. */
+  public long heapBytes() {
+    return 2048 + counters().heapBytes() + latencies().heapBytes();
   }
 
   public byte[] toBytes() {

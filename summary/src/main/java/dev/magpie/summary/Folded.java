@@ -65,8 +65,8 @@ record Folded<T>(T summary, int depth, List<Level> levels) {
     return new Folded<>(root.summary, rootDepth, List.copyOf(levels.values()));
   }
 
-  /** A better summary of the same events. */
-  Folded<T> with(T other) {
+  /** The same story, with another summary of the same events. */
+  <U> Folded<U> with(U other) {
     return new Folded<>(other, depth, levels);
   }
 }

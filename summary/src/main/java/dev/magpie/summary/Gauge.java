@@ -1,7 +1,6 @@
 package dev.magpie.summary;
 
 import dev.magpie.summary.counter.CounterSummary;
-import dev.magpie.summary.latency.LatencySummary;
 import java.util.List;
 
 /** How to measure one type of summary for its {@link Level}s. No bound rests on it. */
@@ -19,21 +18,16 @@ interface Gauge<T> {
         }
       };
 
-  Gauge<RegionLatencies> LATENCY =
+  Gauge<RegionLatencies.Size> LATENCY =
       new Gauge<>() {
         @Override
-        public long size(RegionLatencies summary) {
-          return summary.byName().values().stream().mapToLong(LatencySummary::tuples).sum();
+        public long size(RegionLatencies.Size size) {
+          return size.tuples();
         }
 
         @Override
-        public double rankError(RegionLatencies summary) {
-          // A histogram alone has no ranks, and so spends none.
-          return summary.byName().values().stream()
-              .mapToDouble(LatencySummary::rankError)
-              .filter(Double::isFinite)
-              .max()
-              .orElse(0);
+        public double rankError(RegionLatencies.Size size) {
+          return size.rankError();
         }
       };
 

@@ -31,6 +31,10 @@ public final class RangeSummary {
   public static final double RANK_ERROR_PER_FOLD = 0.005;
 
   private static final int MAX_FOLDS = 64;
+
+  /** Of all the parts of a fold. Beyond this, a summary is decoded a second time for its merge. */
+  private static final int MAX_UNPACKED_BYTES = 8 << 20;
+
   private static final Envelope ENVELOPE = new Envelope('R', 1);
   private static final Envelope LATENCIES = new Envelope('r', 1);
 
@@ -100,6 +104,7 @@ public final class RangeSummary {
       return parts.get(0);
     }
     long[] weights = parts.stream().mapToLong(part -> part.events).toArray();
+    long unpackedBytes = MAX_UNPACKED_BYTES / parts.size();
     int below = parts.stream().mapToInt(part -> part.folds).max().orElseThrow();
     return encode(
         parts.get(0).from,
@@ -112,11 +117,13 @@ public final class RangeSummary {
             parts,
             RangeSummary::counters,
             (inputs, share) -> CounterSummary.merge(inputs, Contribution.MERGE_KEEP)),
-        execute(
-            settings.latencyShape().plan(weights),
-            parts,
-            RangeSummary::latencies,
-            (inputs, share) -> RegionLatencies.mergeWithin(inputs, rankErrorAfter(below + share))));
+        RegionLatencies.fold(
+                parts.stream().map(part -> part.latencies(unpackedBytes)).toList(),
+                settings.latencyShape().plan(weights),
+                (inputs, share) ->
+                    RegionLatencies.mergeWithin(inputs, rankErrorAfter(below + share)),
+                region -> {})
+            .root());
   }
 
   /** Adds gaps that follow those in the list, and joins neighbours that lack the same. */
@@ -198,6 +205,11 @@ public final class RangeSummary {
     return ENVELOPE.unwrap(bytes, RangeSummary::readFrom);
   }
 
+  /** The number of regions with events. */
+  public int regionCount() {
+    return LATENCIES.peek(latencies).readCount("the number of regions", 1);
+  }
+
   /** About what this holds on the heap. */
   public long heapBytes() {
     return 200L + counters.length + latencies.length + 128L * gaps.size();
@@ -277,10 +289,16 @@ public final class RangeSummary {
   }
 
   private RegionLatencies latencies() {
+    return latencies(Contribution.MAX_UNPACKED_BYTES);
+  }
+
+  private RegionLatencies latencies(long maxUnpackedBytes) {
     RegionLatencies decoded =
         LATENCIES.unwrap(
             latencies,
-            in -> RegionLatencies.readFrom(in, found -> found.rankError() <= rankError()));
+            in ->
+                RegionLatencies.readFrom(
+                    in, found -> found.rankError() <= rankError(), maxUnpackedBytes));
     WireReader.check(decoded.events() == events, "the latencies cover other events");
     return decoded;
   }

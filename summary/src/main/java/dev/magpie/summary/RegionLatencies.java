@@ -3,93 +3,243 @@ package dev.magpie.summary;
 import dev.magpie.summary.latency.LatencySettings;
 import dev.magpie.summary.latency.LatencySettings.Parts;
 import dev.magpie.summary.latency.LatencySummary;
+import dev.magpie.summary.tree.MergePlan;
 import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** A latency summary for each region that has events. The map never changes. */
-record RegionLatencies(SortedMap<String, LatencySummary> byName) {
-  static RegionLatencies merge(List<RegionLatencies> parts, double slackSpent) {
-    return mergeEach(parts, all -> LatencySummary.merge(all, slackSpent));
+/**
+ * A latency summary for each region that has events. Immutable once it has been handed out.
+ *
+ * <p>As objects, summaries take five to ten times the room of their bytes. So only the first {@link
+ * Contribution#MAX_UNPACKED_BYTES} are held as objects, which is all of them in an ordinary window,
+ * and a fold works through one region at a time.
+ */
+final class RegionLatencies implements LatencySource {
+  /** What is measured of one node of a merge tree, over all its regions. */
+  record Size(long tuples, double rankError) {
+    static final Size NONE = new Size(0, 0);
+
+    Size plus(LatencySummary summary) {
+      // A histogram alone has no ranks, and so spends none.
+      double spent = Double.isFinite(summary.rankError()) ? summary.rankError() : 0;
+      return new Size(tuples + summary.tuples(), Math.max(rankError, spent));
+    }
+  }
+
+  /** {@code sizes} has the plan's leaves, and then the outputs of its steps. */
+  record Fold(RegionLatencies root, List<Size> sizes) {}
+
+  /** Exactly one of the two is there. */
+  private record Held(@Nullable LatencySummary summary, byte @Nullable [] packed) {
+    LatencySummary get() {
+      return packed == null
+          ? Objects.requireNonNull(summary)
+          : LatencySummary.readFrom(new WireReader(packed));
+    }
+  }
+
+  /** The map's entry and the objects around a region's arrays. */
+  private static final int REGION_BYTES = 300;
+
+  private final SortedMap<String, Held> byName = new TreeMap<>();
+  private long events;
+  private long unpackedBytes;
+  private long heapBytes;
+
+  private RegionLatencies() {}
+
+  RegionLatencies(SortedMap<String, LatencySummary> summaries) {
+    summaries.forEach(this::put);
+  }
+
+  /**
+   * Runs the plan for each region in turn.
+   *
+   * @param whenFolded is told of each region that the parts will not be asked about again
+   */
+  static Fold fold(
+      List<? extends LatencySource> parts,
+      MergePlan plan,
+      MergePlan.Merge<LatencySummary> merge,
+      Consumer<String> whenFolded) {
+    SortedSet<String> names = new TreeSet<>();
+    parts.forEach(part -> names.addAll(part.regions()));
+    List<Size> sizes = new ArrayList<>(Collections.nCopies(plan.nodes(), Size.NONE));
+    RegionLatencies root = new RegionLatencies();
+    for (String name : names) {
+      foldRegion(name, parts, plan, merge, sizes).ifPresent(summary -> root.put(name, summary));
+      whenFolded.accept(name);
+    }
+    return new Fold(root, sizes);
+  }
+
+  /** A leaf is made only for its step, so a chain holds two summaries however long it is. */
+  private static Optional<LatencySummary> foldRegion(
+      String name,
+      List<? extends LatencySource> parts,
+      MergePlan plan,
+      MergePlan.Merge<LatencySummary> merge,
+      List<Size> sizes) {
+    List<Supplier<Optional<LatencySummary>>> leaves = new ArrayList<>();
+    for (LatencySource part : parts) {
+      int node = leaves.size();
+      leaves.add(() -> measured(part.summaryOf(name), node, sizes));
+    }
+    int[] nextNode = {parts.size()};
+    return plan.execute(
+            leaves,
+            (inputs, share) -> {
+              List<LatencySummary> present = new ArrayList<>(inputs.size());
+              inputs.forEach(input -> input.get().ifPresent(present::add));
+              // A region that only one input has gains nothing here, and keeps its slack for later.
+              Optional<LatencySummary> merged =
+                  present.size() < 2
+                      ? present.stream().findAny()
+                      : Optional.of(merge.apply(present, share));
+              measured(merged, nextNode[0]++, sizes);
+              return () -> merged;
+            })
+        .get();
+  }
+
+  private static Optional<LatencySummary> measured(
+      Optional<LatencySummary> summary, int node, List<Size> sizes) {
+    summary.ifPresent(present -> sizes.set(node, sizes.get(node).plus(present)));
+    return summary;
   }
 
   /** Compresses to an ε that is at least every part's. A region keeps ranks if all parts have. */
-  static RegionLatencies mergeWithin(List<RegionLatencies> parts, double rankError) {
-    return mergeEach(
-        parts,
-        all -> {
-          boolean ranks = all.stream().allMatch(part -> part.settings().parts() == Parts.BOTH);
-          LatencySettings looser =
-              new LatencySettings(rankError, ranks ? Parts.BOTH : Parts.HISTOGRAM_ONLY);
-          return LatencySummary.merge(all.stream().map(part -> part.relaxedTo(looser)).toList());
-        });
+  static LatencySummary mergeWithin(List<LatencySummary> parts, double rankError) {
+    boolean ranks = parts.stream().allMatch(part -> part.settings().parts() == Parts.BOTH);
+    LatencySettings looser =
+        new LatencySettings(rankError, ranks ? Parts.BOTH : Parts.HISTOGRAM_ONLY);
+    return LatencySummary.merge(parts.stream().map(part -> part.relaxedTo(looser)).toList());
   }
 
-  private static RegionLatencies mergeEach(
-      List<RegionLatencies> parts, Function<List<LatencySummary>, LatencySummary> merge) {
-    Map<String, List<LatencySummary>> inputs = new TreeMap<>();
-    for (RegionLatencies part : parts) {
-      part.byName.forEach(
-          (name, summary) ->
-              inputs.computeIfAbsent(name, unused -> new ArrayList<>()).add(summary));
-    }
-    SortedMap<String, LatencySummary> merged = new TreeMap<>();
-    // A region that only one part has gains nothing here, so it keeps its slack for later.
-    inputs.forEach(
-        (name, all) -> merged.put(name, all.size() == 1 ? all.get(0) : merge.apply(all)));
-    return new RegionLatencies(merged);
+  @Override
+  public Collection<String> regions() {
+    return byName.keySet();
+  }
+
+  @Override
+  public Optional<LatencySummary> summaryOf(String region) {
+    return Optional.ofNullable(byName.get(region)).map(Held::get);
   }
 
   RegionLatencies withoutRanks() {
-    SortedMap<String, LatencySummary> histograms = new TreeMap<>(byName);
-    histograms.replaceAll(
-        (name, summary) -> summary.relaxedTo(summary.settings().with(Parts.HISTOGRAM_ONLY)));
-    return new RegionLatencies(histograms);
+    RegionLatencies histograms = new RegionLatencies();
+    byName.forEach(
+        (name, held) -> {
+          LatencySummary summary = held.get();
+          histograms.put(name, summary.relaxedTo(summary.settings().with(Parts.HISTOGRAM_ONLY)));
+        });
+    return histograms;
   }
 
   long events() {
-    return byName.values().stream().mapToLong(LatencySummary::count).reduce(0, Math::addExact);
+    return events;
+  }
+
+  /** An upper bound, with the names. */
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  Size size() {
+    Size size = Size.NONE;
+    for (Held held : byName.values()) {
+      size = size.plus(held.get());
+    }
+    return size;
   }
 
   List<Answer.Region> answer(double[] quantiles) {
     List<Answer.Region> regions = new ArrayList<>();
     byName.forEach(
-        (name, summary) ->
-            regions.add(
-                new Answer.Region(
-                    name,
-                    summary.count(),
-                    Arrays.stream(quantiles).mapToObj(summary::quantile).toList())));
+        (name, held) -> {
+          LatencySummary summary = held.get();
+          regions.add(
+              new Answer.Region(
+                  name,
+                  summary.count(),
+                  Arrays.stream(quantiles).mapToObj(summary::quantile).toList()));
+        });
     return List.copyOf(regions);
   }
 
   void writeTo(WireWriter out) {
     out.writeVarint(byName.size());
     byName.forEach(
-        (name, summary) -> {
+        (name, held) -> {
           out.writeString(name);
-          summary.writeTo(out);
+          byte[] packed = held.packed();
+          if (packed == null) {
+            held.get().writeTo(out);
+          } else {
+            out.writeBytes(packed, 0, packed.length);
+          }
         });
   }
 
   static RegionLatencies readFrom(WireReader in, Predicate<LatencySettings> allowed) {
-    SortedMap<String, LatencySummary> byName = new TreeMap<>();
+    return readFrom(in, allowed, Contribution.MAX_UNPACKED_BYTES);
+  }
+
+  /** Holds at most so many bytes of summaries as objects. */
+  static RegionLatencies readFrom(
+      WireReader in, Predicate<LatencySettings> allowed, long maxUnpackedBytes) {
+    RegionLatencies all = new RegionLatencies();
     for (int left = in.readCount("the number of regions", 1); left > 0; left--) {
       String name = in.readString();
       WireReader.check(
-          byName.isEmpty() || byName.lastKey().compareTo(name) < 0, "regions are out of order");
+          all.byName.isEmpty() || all.byName.lastKey().compareTo(name) < 0,
+          "regions are out of order");
+      int remaining = in.remaining();
       LatencySummary summary = LatencySummary.readFrom(in);
       WireReader.check(summary.count() > 0, "a region has no events");
       WireReader.check(allowed.test(summary.settings()), "a region has other settings");
-      byName.put(name, summary);
+      all.put(name, summary, maxUnpackedBytes, () -> in.readSince(remaining));
     }
-    return new RegionLatencies(byName);
+    return all;
+  }
+
+  private void put(String name, LatencySummary summary) {
+    put(name, summary, Contribution.MAX_UNPACKED_BYTES, () -> pack(summary));
+  }
+
+  private void put(
+      String name, LatencySummary summary, long maxUnpackedBytes, Supplier<byte[]> bytes) {
+    events = Math.addExact(events, summary.count());
+    heapBytes += REGION_BYTES + 2L * name.length();
+    if (unpackedBytes + summary.heapBytes() <= maxUnpackedBytes) {
+      unpackedBytes += summary.heapBytes();
+      heapBytes += summary.heapBytes();
+      byName.put(name, new Held(summary, null));
+    } else {
+      byte[] packed = bytes.get();
+      heapBytes += packed.length;
+      byName.put(name, new Held(null, packed));
+    }
+  }
+
+  private static byte[] pack(LatencySummary summary) {
+    WireWriter out = new WireWriter();
+    summary.writeTo(out);
+    return out.toByteArray();
   }
 }

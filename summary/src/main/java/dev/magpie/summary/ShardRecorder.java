@@ -2,12 +2,15 @@ package dev.magpie.summary;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.latency.LatencyRecorder;
 import dev.magpie.summary.latency.LatencySummary;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -107,6 +110,20 @@ public final class ShardRecorder {
         + regions.values().stream().mapToLong(region -> region.latencies.heapBytes()).sum();
   }
 
+  public int regionCount() {
+    return regions.size();
+  }
+
+  /** See {@link CounterTable#reservedBytes}. */
+  public long reservedTableBytes() {
+    return counters.reservedBytes();
+  }
+
+  /** The sum of {@link LatencyRecorder#reservedBytes} over the regions. */
+  public long reservedLatencyBytes() {
+    return regions.values().stream().mapToLong(region -> region.latencies.reservedBytes()).sum();
+  }
+
   /** What a second round can still ask after the seal. It holds no latencies. */
   public ShardTable table() {
     return new ShardTable(counters, shard % settings.columns(), settings.columns());
@@ -121,14 +138,41 @@ public final class ShardRecorder {
             latencies.put(name, region.latencies.summarize());
           }
         });
-    int columns = settings.columns();
     return new Contribution(
-        settings,
-        window,
-        ShardSet.of(shard),
-        counters.summarize(shard % columns, columns, CounterTable.DEFAULT_KEEP),
-        0,
-        new RegionLatencies(latencies),
-        0);
+        settings, window, ShardSet.of(shard), counts(), 0, new RegionLatencies(latencies), 0);
+  }
+
+  /** Gives up a region's latencies. The recorder can then no longer be sealed. */
+  public void forget(String region) {
+    regions.remove(region);
+  }
+
+  FoldSettings settings() {
+    return settings;
+  }
+
+  int shard() {
+    return shard;
+  }
+
+  CounterSummary counts() {
+    int columns = settings.columns();
+    return counters.summarize(shard % columns, columns, CounterTable.DEFAULT_KEEP);
+  }
+
+  LatencySource latencies() {
+    return new LatencySource() {
+      @Override
+      public Collection<String> regions() {
+        return regions.keySet();
+      }
+
+      @Override
+      public Optional<LatencySummary> summaryOf(String name) {
+        return Optional.ofNullable(regions.get(name))
+            .filter(region -> region.latencies.count() > 0)
+            .map(region -> region.latencies.summarize());
+      }
+    };
   }
 }

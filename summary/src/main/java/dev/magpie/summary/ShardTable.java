@@ -19,6 +19,10 @@ public final class ShardTable {
     this.columns = columns;
   }
 
+  public long heapBytes() {
+    return 400 + table.memoryBytes();
+  }
+
   public void addTo(Ceilings ceilings) {
     ceilings.add(table, column);
   }

@@ -77,6 +77,11 @@ public final class CounterSummary {
     return entries.size();
   }
 
+  /** An upper bound on what this holds on the heap. */
+  public long heapBytes() {
+    return 128 + 96L * columns.size() + entries.stream().mapToLong(e -> 64L + e.key().length).sum();
+  }
+
   /** The number of columns that keys are divided among. */
   public int columns() {
     return columnCount;

@@ -150,6 +150,24 @@ public final class CounterTable {
     return store.maxMemoryBytes() + floors.maxMemoryBytes() + (long) Long.BYTES * capacity;
   }
 
+  /**
+   * An upper bound on {@link #memoryBytes} that pays for each leap of the arrays in advance. A new
+   * key raises it by at most {@link #bytesForKeys}, and a known one by nothing.
+   */
+  public long reservedBytes() {
+    long most = maxMemoryBytes();
+    return isExact() ? Math.min(most, bytesForKeys(store.size(), store.tailBytes())) : most;
+  }
+
+  /**
+   * Arrays grow fourfold, and so have up to four places of 44 bytes for a key. Tails grow twofold.
+   * The rest saves up for the 12 bytes a place that the first eviction adds. The 8 places of a
+   * table's first growth are left to the caller.
+   */
+  public static long bytesForKeys(long keys, long keyBytes) {
+    return 190 * keys + 5 * keyBytes / 2;
+  }
+
   private boolean isExact() {
     return floors.highest() == 0;
   }

@@ -161,6 +161,10 @@ final class KeyStore {
     return KeyHash.finish(sum);
   }
 
+  long tailBytes() {
+    return (long) Long.BYTES * tailsUsed;
+  }
+
   long memoryBytes() {
     return (long) Long.BYTES * (entries.length + tails.length)
         + (long) Integer.BYTES * (index.length + tailStarts.length);

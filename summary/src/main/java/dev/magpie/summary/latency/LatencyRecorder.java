@@ -15,12 +15,21 @@ import org.jspecify.annotations.Nullable;
  * or 7 MB for 30 million.
  */
 public final class LatencyRecorder {
+  /** No value raises {@link #reservedBytes} by more. */
+  public static final int MAX_BYTES_PER_VALUE = 10;
+
   static final int BATCH = 4096;
   private static final int FIRST_CAPACITY = 8;
 
+  /** A full buffer with its high bits, 16-bit counters for all cells, and the objects' headers. */
+  private static final int FLUSHED_BYTES = 5 * BATCH + Character.BYTES * Cells.COUNT + 256;
+
+  private static final int WIDE_CELLS_BYTES = (Short.BYTES + Long.BYTES) * Cells.COUNT;
+
   private final LatencySettings settings;
-  private final RankRecorder ranks;
-  private final HistogramRecorder histogram = new HistogramRecorder();
+  // Absent until the first flush, which most recorders never see if regions are many.
+  private @Nullable RankRecorder ranks;
+  private @Nullable HistogramRecorder histogram;
   private long flushed;
 
   private int pending;
@@ -35,7 +44,6 @@ public final class LatencyRecorder {
 
   public LatencyRecorder(LatencySettings settings) {
     this.settings = settings;
-    this.ranks = new RankRecorder(settings);
   }
 
   /**
@@ -66,14 +74,38 @@ public final class LatencyRecorder {
     return new LatencySummary(
         settings,
         count(),
-        settings.keepsRanks() ? ranks.summarize(sorted, pending) : RankSummary.EMPTY,
-        settings.keepsHistogram() ? histogram.summarize(sorted, pending) : Histogram.EMPTY);
+        settings.keepsRanks() ? ranks().summarize(sorted, pending) : RankSummary.EMPTY,
+        settings.keepsHistogram() ? histogram().summarize(sorted, pending) : Histogram.EMPTY);
   }
 
   /** The bytes in this recorder's arrays. */
   public long heapBytes() {
     long buffer = (long) lowBits.length * Integer.BYTES + (highBits == null ? 0 : highBits.length);
-    return buffer + ranks.heapBytes() + histogram.heapBytes();
+    return buffer + ranks().heapBytes() + histogram().heapBytes();
+  }
+
+  /**
+   * At the default settings, an upper bound on what this recorder holds beyond an empty one, and on
+   * its summary as bytes. Arrays grow in leaps, but this pays for each leap in advance, so that one
+   * can tell what any further values may cost without seeing them.
+   */
+  public long reservedBytes() {
+    // A buffer is at most half empty, and has 5 bytes for a value.
+    long buffered = MAX_BYTES_PER_VALUE * count();
+    if (flushed == 0) {
+      return buffered;
+    }
+    // A flush adds under 3 bytes of tuples for each value. Wide cells come after 15 flushes.
+    long tuples = ranks().heapBytes() + 3L * pending;
+    return Math.min(buffered, FLUSHED_BYTES + tuples + Math.min(WIDE_CELLS_BYTES, count()));
+  }
+
+  private RankRecorder ranks() {
+    return ranks == null ? new RankRecorder(settings) : ranks;
+  }
+
+  private HistogramRecorder histogram() {
+    return histogram == null ? new HistogramRecorder() : histogram;
   }
 
   private void keepHighBits(long micros) {
@@ -81,7 +113,7 @@ public final class LatencyRecorder {
       throw new IllegalArgumentException("a latency must be in [0, 2^40): " + micros);
     }
     if (highBits == null) {
-      highBits = new byte[BATCH];
+      highBits = new byte[lowBits.length];
     }
     highBits[pending] = (byte) (micros >>> Integer.SIZE);
   }
@@ -89,13 +121,16 @@ public final class LatencyRecorder {
   private void makeRoom() {
     if (pending < BATCH) {
       lowBits = Arrays.copyOf(lowBits, 2 * pending);
+      highBits = highBits == null ? null : Arrays.copyOf(highBits, 2 * pending);
       return;
     }
     long[] sorted = sortPending();
     if (settings.keepsRanks()) {
+      ranks = ranks();
       ranks.add(sorted, pending);
     }
     if (settings.keepsHistogram()) {
+      histogram = histogram();
       histogram.add(sorted, pending);
     }
     flushed += pending;

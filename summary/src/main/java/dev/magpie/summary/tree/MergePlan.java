@@ -70,6 +70,15 @@ public final class MergePlan {
     return levels[levels.length - 1];
   }
 
+  public int leaves() {
+    return leaves;
+  }
+
+  /** The leaves and the steps together. */
+  public int nodes() {
+    return levels.length;
+  }
+
   /** The most merges between a leaf and the root. */
   public int depth() {
     return depth(new int[leaves]);

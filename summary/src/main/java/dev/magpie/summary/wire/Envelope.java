@@ -54,6 +54,11 @@ public record Envelope(char kind, int version) {
     }
   }
 
+  /** A reader at the start of the body, with nothing checked. */
+  public WireReader peek(byte[] bytes) {
+    return new WireReader(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+  }
+
   private static int checksum(byte[] bytes, int length) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, 0, length);

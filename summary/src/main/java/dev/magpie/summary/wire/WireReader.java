@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -97,6 +98,11 @@ public final class WireReader {
     } catch (CharacterCodingException e) {
       throw new DamagedBytesException("a name is not UTF-8");
     }
+  }
+
+  /** A copy of what has been read since {@link #remaining} returned this. */
+  public byte[] readSince(int remaining) {
+    return Arrays.copyOfRange(bytes, end - remaining, position);
   }
 
   public int remaining() {
