@@ -188,6 +188,11 @@ public final class Batch implements BatchHead {
     return bytes;
   }
 
+  /** An upper bound on what this holds on the heap. A name may take twice its bytes as a string. */
+  public int heapBytes() {
+    return 300 + bytes.length + 2 * eventsOffset + 52 * regions.size();
+  }
+
   @Override
   public BatchId id() {
     return id;

@@ -22,6 +22,8 @@ public enum Reason {
   SESSIONS_FULL,
   /** The group's memory for recognising OpenTelemetry exports is full. */
   EXPORTS_FULL,
+  /** The group's allowance of memory is full, or this source's part of it. */
+  MEMORY_FULL,
   /** The cluster's list of regions is full or fixed. */
   REGIONS_FULL,
   /** The source holds all the sessions that one source may. */

@@ -103,12 +103,14 @@ public final class Contribution {
    * Gives the same as sealing each recorder and folding those at {@link Stage#GROUP}, but never
    * holds more than one region's latencies as summaries.
    *
-   * @param recorders at least one, with equal settings, and in the order of their shards
+   * @param recorders at least one, with these settings, and in the order of their shards
    * @param whenFolded is told of each region whose latencies are no longer needed
    */
   public static Contribution seal(
-      List<ShardRecorder> recorders, long window, Consumer<String> whenFolded) {
-    FoldSettings settings = recorders.get(0).settings();
+      List<ShardRecorder> recorders,
+      FoldSettings settings,
+      long window,
+      Consumer<String> whenFolded) {
     long[] weights = recorders.stream().mapToLong(ShardRecorder::events).toArray();
     MergePlan plan = settings.latencyShape().plan(weights);
     RegionLatencies.Fold latencies =

@@ -110,6 +110,15 @@ public final class ShardRecorder {
         + regions.values().stream().mapToLong(region -> region.latencies.heapBytes()).sum();
   }
 
+  public long keyCount() {
+    return counters.size();
+  }
+
+  /** The length of the merchants' names that the table holds. */
+  public long keyBytes() {
+    return counters.keyBytes();
+  }
+
   public int regionCount() {
     return regions.size();
   }
@@ -145,10 +154,6 @@ public final class ShardRecorder {
   /** Gives up a region's latencies. The recorder can then no longer be sealed. */
   public void forget(String region) {
     regions.remove(region);
-  }
-
-  FoldSettings settings() {
-    return settings;
   }
 
   int shard() {

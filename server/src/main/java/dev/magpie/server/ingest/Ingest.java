@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Saves clients' batches. It keeps nothing, so a retry may come through any node. Thread-safe. */
 public final class Ingest {
-  private static final long MAX_UNANSWERED_BYTES =
-      Math.min(96 << 20, Runtime.getRuntime().maxMemory() / 4);
-
   /** Roughly what a piece takes on its way, beside its bytes. */
   private static final int PIECE_OVERHEAD_BYTES = 400;
 
@@ -39,10 +36,17 @@ public final class Ingest {
   private final Groups groups;
   private final RegionRegistry regions;
   private final List<Courier> couriers;
+  private final long maxUnansweredBytes;
   private final AtomicLong unansweredBytes = new AtomicLong();
   private volatile IngestNodes ingestNodes;
 
-  public Ingest(Context context, List<Loop> loops, Groups groups, RegionRegistry regions) {
+  public Ingest(
+      Context context,
+      List<Loop> loops,
+      Groups groups,
+      RegionRegistry regions,
+      long maxUnansweredBytes) {
+    this.maxUnansweredBytes = maxUnansweredBytes;
     this.context = context;
     this.layout = context.layout();
     this.groups = groups;
@@ -57,11 +61,11 @@ public final class Ingest {
 
   /** Gives the receipt once every event is durable, or fails with a {@link Refusal}. */
   public CompletableFuture<Receipt> save(Batch batch) {
-    if (unansweredBytes.get() >= MAX_UNANSWERED_BYTES) {
+    if (unansweredBytes.get() >= maxUnansweredBytes) {
       return CompletableFuture.failedFuture(Refusal.overloaded("this node has too much to save"));
     }
     List<Piece> pieces = Piece.split(batch, layout);
-    long weight = batch.bytes().length + (long) PIECE_OVERHEAD_BYTES * pieces.size();
+    long weight = weightOf(batch, pieces);
     unansweredBytes.addAndGet(weight);
     CompletableFuture<Receipt> saved =
         regions.knowsAll(batch.regions())
@@ -78,6 +82,16 @@ public final class Ingest {
           }
         });
     return answer;
+  }
+
+  private static long weightOf(Batch batch, List<Piece> pieces) {
+    long weight = batch.heapBytes() + (long) PIECE_OVERHEAD_BYTES * pieces.size();
+    if (pieces.size() > 1) {
+      for (Piece piece : pieces) {
+        weight += piece.batch().heapBytes();
+      }
+    }
+    return weight;
   }
 
   /** Makes sure that no more of the batch is ever saved, and tells what already is. */

@@ -67,7 +67,9 @@ public final class Core {
     logs = Context.logsOf(context.layout());
     feed = new ResultFeed(context, control, resultsRetentionMs);
     groups = new Groups(context, control, feed::latest);
-    ingest = new Ingest(context, groupLoops, groups, regions);
+    // A node without shards has their share to spare.
+    long ingestBytes = context.heap().ingest() + (ownsShards ? 0 : context.heap().groups() / 2);
+    ingest = new Ingest(context, groupLoops, groups, regions, ingestBytes);
     replays = new Replays(context, control);
     rollups = new Rollups(context, rollupLoop, feed);
     NodeFold.serve(context, control, groups);
@@ -139,6 +141,11 @@ public final class Core {
       return log.equals(Context.RESULTS_LOG)
           ? CompletableFuture.completedFuture(null)
           : groups.catchUp(logs.indexOf(log), mark);
+    }
+
+    @Override
+    public boolean lacksMemory(Throwable failure) {
+      return Groups.lacksMemory(failure);
     }
 
     @Override

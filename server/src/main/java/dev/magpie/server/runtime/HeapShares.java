@@ -4,7 +4,7 @@ package dev.magpie.server.runtime;
  * Divides a node's heap among everything that input can make grow. Each user of a share refuses or
  * evicts when it is full, so the sum holds even if all are full at once.
  *
- * <p>The shares add up to 72%. The rest is for the storage and metadata engines, for what a thread
+ * <p>The shares add up to 73%. The rest is for the storage and metadata engines, for what a thread
  * holds during one step of its work, and for the collector, which needs free space to be quick.
  */
 public record HeapShares(long heapBytes) {
@@ -32,7 +32,7 @@ public record HeapShares(long heapBytes) {
 
   /** Batches that wait for an entry in the logs of this node's groups. */
   public long inboxes() {
-    return percent(3);
+    return percent(4);
   }
 
   /** The parts of the windows that the publisher is gathering. */

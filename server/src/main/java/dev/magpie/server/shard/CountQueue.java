@@ -11,8 +11,14 @@ import dev.magpie.summary.ShardRecorder;
 final class CountQueue {
   private static final int FULL_BYTES = 60_000;
 
+  /** The most that a count takes beside its name. */
+  static final int ITEM_BYTES = 6;
+
+  /** The array doubles as it grows. */
+  static final int MAX_HEAP_BYTES = 2 * (FULL_BYTES + 200);
+
   private final ShardRecorder shard;
-  private final ByteSink waiting = new ByteSink(0);
+  private ByteSink waiting = new ByteSink(0);
 
   CountQueue(ShardRecorder shard) {
     this.shard = shard;
@@ -23,6 +29,14 @@ final class CountQueue {
     if (waiting.size() >= FULL_BYTES) {
       drain();
     }
+  }
+
+  /** Drains, and gives up the array too. */
+  void release() {
+    if (waiting.size() > 0) {
+      drain();
+    }
+    waiting = new ByteSink(0);
   }
 
   void drain() {

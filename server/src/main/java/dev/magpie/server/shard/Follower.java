@@ -23,6 +23,8 @@ final class Follower {
   private final Context context;
   private final int group;
   private final GroupLog log;
+  private final GroupMemory memory;
+  private final GroupMemory.Lease lease;
   private final LongSupplier published;
   // Each replay continues the one before. After a failure, the next starts afresh.
   private CompletableFuture<GroupState.@Nullable Replayer> last =
@@ -33,16 +35,28 @@ final class Follower {
   private volatile @Nullable Tenure tenure;
   private volatile @Nullable Wish wish;
 
-  Follower(Context context, int group, LongSupplier published) {
+  // What the part that was last wished for takes.
+  private volatile long partBytes;
+
+  Follower(Context context, int group, GroupMemory memory, LongSupplier published) {
+    this.memory = memory;
+    this.lease = memory.newLease();
     this.context = context;
     this.group = group;
     this.log = new GroupLog(context, group);
     this.published = published;
   }
 
+  /** Holds the memory of the replays, and then of the owner. Close it when both are over. */
+  GroupMemory.Lease lease() {
+    return lease;
+  }
+
   /** Replays the entries below the mark, unless it is still busy with earlier ones. */
   synchronized CompletableFuture<?> catchUp(DurableMark mark) {
-    if (last.isDone() && mark.end() > 0) {
+    if (last.isDone()
+        && mark.end() > 0
+        && (!last.isCompletedExceptionally() || lease.isWorthTrying())) {
       if (followed != null && followed.writer() != mark.writer()) {
         last = CompletableFuture.completedFuture(null);
       }
@@ -61,6 +75,7 @@ final class Follower {
     if (current == null || current.window() > window || current.window() <= published.getAsLong()) {
       current = new Wish(window, new CompletableFuture<>(), new AtomicBoolean());
       wish = current;
+      partBytes = 0;
     }
     return current.window() == window
         ? current.part()
@@ -81,7 +96,15 @@ final class Follower {
     if (followed != null && !taken.follows(followed)) {
       last = CompletableFuture.completedFuture(null);
     }
-    return extend(taken.nextIndex(), false).thenApply(GroupState.Replayer::state);
+    partBytes = 0;
+    return lease.insist(taken, () -> replayAll(taken)).thenApply(GroupState.Replayer::state);
+  }
+
+  private synchronized CompletableFuture<GroupState.Replayer> replayAll(Tenure taken) {
+    CompletableFuture<GroupState.Replayer> replayed = extend(taken.nextIndex(), false);
+    // A further attempt starts afresh, and nothing must hold on to this one's state meanwhile.
+    last = CompletableFuture.completedFuture(null);
+    return replayed;
   }
 
   private GroupState.Replayer grantWish(GroupState.Replayer replayer) {
@@ -95,6 +118,7 @@ final class Follower {
     if (state.oldestOpen() > current.window() && state.recordedFrom() == current.window()) {
       WindowRecorder recorder = state.release(current.window());
       state.dropRecordersBelow(current.window() + 1);
+      partBytes = recorder.charge().bytes();
       current.part().completeAsync(recorder::seal, context.compute());
     }
     return replayer;
@@ -108,10 +132,27 @@ final class Follower {
                     ? begin(end)
                     : CompletableFuture.completedFuture(replayer))
         .thenCompose(
-            replayer ->
-                log.scan(replayer.next(), end)
-                    .forEach(entry -> apply(entry, replayer))
-                    .thenApply(done -> replayer));
+            replayer -> {
+              reserve(replayer.state(), replayer.next() < end ? memory.readBytes() : 0);
+              return log.scan(replayer.next(), end)
+                  .forEach(entry -> apply(entry, replayer))
+                  .thenApply(done -> replayer);
+            })
+        .whenComplete(
+            (replayer, failure) ->
+                lease.resize(replayer == null ? 0 : replayer.state().heapBytes() + partBytes));
+  }
+
+  /** Once measured and without the sealed window, the state takes no more than it was charged. */
+  private void reserve(GroupState state, long readBytes) {
+    long besides = readBytes + partBytes;
+    if (state.heapBytes() > memory.allowance() || !lease.tryResize(state.heapBytes() + besides)) {
+      state.measure();
+      if (state.heapBytes() > memory.allowance()) {
+        state.dropRecordersBelow(state.oldestOpen());
+      }
+      lease.resizeOrFail(state.heapBytes() + besides);
+    }
   }
 
   private CompletableFuture<GroupState.Replayer> begin(long end) {
@@ -149,5 +190,6 @@ final class Follower {
       taken.noteProgress();
     }
     replayer.apply(entry, published.getAsLong());
+    reserve(replayer.state(), memory.readBytes());
   }
 }

@@ -15,9 +15,6 @@ import java.util.function.Consumer;
  * Finds and reads the entries of one group's log. Every {@code end} must be known to be durable.
  */
 final class GroupLog {
-  /** A read is bounded in packed bytes, which may unpack to a hundred times as many. */
-  private static final int MAX_STEP_BYTES = 6 << 20;
-
   private final LogStore logs;
   private final String name;
   private final Executor compute;
@@ -127,12 +124,10 @@ final class GroupLog {
       return oldestBeyond;
     }
 
-    /** The next entries, or none at the end. */
-    CompletableFuture<List<GroupEntry>> next() {
-      return next(MAX_STEP_BYTES);
-    }
-
-    /** The same, but stops with the entry that reaches this size. */
+    /**
+     * The next entries, or none at the end. A read may unpack to a hundred times its size, so this
+     * stops with the entry that reaches the given one.
+     */
     CompletableFuture<List<GroupEntry>> next(int stepBytes) {
       if (next >= end) {
         return CompletableFuture.completedFuture(List.of());
@@ -142,37 +137,43 @@ final class GroupLog {
 
     private List<GroupEntry> take(List<byte[]> read, int stepBytes) {
       List<GroupEntry> entries = new ArrayList<>();
-      for (int bytes = 0; entries.size() < read.size() && bytes < stepBytes; next++) {
-        GroupEntry entry = GroupEntry.parse(read.get(entries.size()));
-        if (entry.open().oldest() > lastWindow) {
-          end = next;
-          oldestBeyond = entry.open().oldest();
+      int bytes = 0;
+      for (byte[] stored : read) {
+        if (bytes >= stepBytes || !advanceOver(stored)) {
           break;
         }
+        GroupEntry entry = GroupEntry.parse(stored);
         entries.add(entry);
         bytes += entry.itemBytes();
       }
       return entries;
     }
 
-    /** Visits the rest in order, off any loop, reading the next step meanwhile. */
+    /** Visits the rest in order, off any loop. Only one entry is unpacked at a time. */
     CompletableFuture<Void> forEach(Consumer<GroupEntry> visitor) {
       CompletableFuture<Void> done = new CompletableFuture<>();
-      visit(next(), visitor, done);
+      visit(readFrom(next), visitor, done);
       return done;
     }
 
+    private CompletableFuture<List<byte[]>> readFrom(long index) {
+      return index >= end
+          ? CompletableFuture.completedFuture(List.of())
+          : logs.read(name, index, end);
+    }
+
     private void visit(
-        CompletableFuture<List<GroupEntry>> step,
+        CompletableFuture<List<byte[]>> step,
         Consumer<GroupEntry> visitor,
         CompletableFuture<Void> done) {
       step.thenAcceptAsync(
-              entries -> {
-                if (entries.isEmpty()) {
+              read -> {
+                List<byte[]> wanted = read.stream().takeWhile(this::advanceOver).toList();
+                if (wanted.isEmpty()) {
                   done.complete(null);
                 } else {
-                  CompletableFuture<List<GroupEntry>> following = next();
-                  entries.forEach(visitor);
+                  CompletableFuture<List<byte[]>> following = readFrom(next);
+                  wanted.forEach(entry -> visitor.accept(GroupEntry.parse(entry)));
                   visit(following, visitor, done);
                 }
               },
@@ -182,6 +183,18 @@ final class GroupLog {
                 done.completeExceptionally(failure);
                 return null;
               });
+    }
+
+    /** Steps over the entry, or ends the scan at it. */
+    private boolean advanceOver(byte[] entry) {
+      long oldest = GroupEntry.parseHead(entry).open().oldest();
+      if (oldest > lastWindow) {
+        end = next;
+        oldestBeyond = oldest;
+        return false;
+      }
+      next++;
+      return true;
     }
   }
 }

@@ -47,13 +47,23 @@ final class GroupOwner {
   private final GroupLog log;
   private final LongSupplier published;
   private final Inbox inbox;
+  private final GroupMemory memory;
+  private final GroupMemory.Lease lease;
   // Completes on the loop, once the log is replayed.
   private final CompletableFuture<Serving> serving = new CompletableFuture<>();
   private volatile long lastAppendMs;
   private volatile SessionUsage sessionUsage = SessionUsage.NONE;
 
   /** {@code published} gives the latest window that this node knows to have a result. */
-  GroupOwner(Context context, int group, Tenure tenure, Follower follower, LongSupplier published) {
+  GroupOwner(
+      Context context,
+      int group,
+      Tenure tenure,
+      Follower follower,
+      GroupMemory memory,
+      LongSupplier published) {
+    this.memory = memory;
+    this.lease = follower.lease();
     this.context = context;
     this.layout = context.layout();
     this.tenure = tenure;
@@ -121,8 +131,10 @@ final class GroupOwner {
   }
 
   private void start(Follower follower) {
+    lease.becomeOwner();
     tenure.atEnd(
         () -> {
+          lease.close();
           serving.completeExceptionally(moved());
           refuse(inbox.close(moved()));
         });
@@ -171,6 +183,7 @@ final class GroupOwner {
   private final class Serving {
     private final GroupState state;
     private final SealedParts parts;
+    private final Admission admission;
     // Senders may have been unable to reach the group, so its overdue windows get more time.
     private final long graceEndMs;
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
@@ -181,7 +194,8 @@ final class GroupOwner {
 
     Serving(GroupState state, long graceEndMs) {
       this.state = state;
-      this.parts = new SealedParts(context, tenure, log, state);
+      this.parts = new SealedParts(context, tenure, log, state, memory);
+      this.admission = new Admission(memory, lease, state, parts::heapBytes);
       this.graceEndMs = graceEndMs;
       this.served = new ServedTime(loop, state.stamp());
       this.trimmedAtMs = state.checkpointServedMs();
@@ -200,6 +214,7 @@ final class GroupOwner {
     private void tick() {
       stamp();
       parts.dropThrough(published.getAsLong());
+      admission.settle();
       long graceMs = context.settings().graceMs();
       long due =
           loop.nowMs() < graceEndMs ? Long.MIN_VALUE : layout.windowOf(context.timeMs() - graceMs);
@@ -272,6 +287,7 @@ final class GroupOwner {
         throw Refusal.unavailable("storage is full");
       }
       state.sessions().checkRoom(batch, open);
+      admission.admit(batch, open);
       return state.sessions().add(batch, open);
     }
 
@@ -294,6 +310,7 @@ final class GroupOwner {
           () -> {
             parts.sealBelow(sealedBelow, end);
             trimIfDue(checkpoint, stamp);
+            admission.noteSeal();
           });
     }
 

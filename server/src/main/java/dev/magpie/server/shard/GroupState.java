@@ -32,6 +32,7 @@ final class GroupState {
   private final Context context;
   private final FoldSettings foldSettings;
   private final int group;
+  private final long maxBacklogBytes;
 
   private final NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
   // Invariant: the windows from this one on have all their durable events in the recorders.
@@ -49,6 +50,7 @@ final class GroupState {
     this.context = context;
     this.foldSettings = context.foldSettings();
     this.group = group;
+    this.maxBacklogBytes = Math.min(WindowRecorder.RUN_BYTES, context.heap().groups() / 256);
     this.sessions = newSessions();
     this.oldestOpen = context.firstWindow();
     this.reached = oldestOpen;
@@ -200,6 +202,40 @@ final class GroupState {
         window++) {
       recorders.computeIfAbsent(window, this::newRecorder).add(columns, entry.open());
     }
+    if (recorders.values().stream().mapToLong(WindowRecorder::backlogBytes).sum()
+        > maxBacklogBytes) {
+      recorders.values().forEach(WindowRecorder::catchUp);
+    }
+  }
+
+  /** The recorders of the windows in which the batch may have events. */
+  List<WindowRecorder> recordersFor(Batch batch, OpenWindows open) {
+    List<WindowRecorder> found = new ArrayList<>(2);
+ if (batch.size() == 0) {
+ return found;
+ }
+    long last = Math.min(open.newest(), context.layout().windowOf(batch.latestMs()));
+    for (long window = open.oldest(); window <= Math.max(last, open.oldest()); window++) {
+      WindowRecorder recorder = recorders.computeIfAbsent(window, this::newRecorder);
+      if (recorder.mayCount(batch, open)) {
+        found.add(recorder);
+      }
+    }
+    return found;
+  }
+
+  /** An upper bound on what this takes, until its windows' parts are made. */
+  long heapBytes() {
+    long bytes = maxBacklogBytes + sessions.heapBytes();
+    for (WindowRecorder recorder : recorders.values()) {
+      bytes += recorder.charge().bytes();
+    }
+    return bytes;
+  }
+
+  /** Lowers {@link #heapBytes} as far as it will go. */
+  void measure() {
+    recorders.values().forEach(WindowRecorder::measure);
   }
 
   /** The oldest window that can be released. */

@@ -6,6 +6,8 @@ import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Role;
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
@@ -14,9 +16,11 @@ import dev.magpie.server.takeover.Demand;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
@@ -41,12 +45,19 @@ public final class Groups {
   /** A follower that has not been needed for this long is not worth its memory. */
   private static final long FOLLOWER_IDLE_MS = 3000;
 
+  /** A group may have this much waiting, even if those that are stuck have filled the share. */
+  private static final long OWN_INBOX_BYTES = 256 << 10;
+
   private final Context context;
   private final Loop loop;
   private final Map<Integer, Following> followers = new HashMap<>();
   private final LongSupplier published;
   private final AtomicReferenceArray<GroupOwner> owners;
   private final AtomicLongArray events;
+  private final GroupMemory memory;
+  // What the batches take that wait for an answer: by group, and of all together.
+  private final AtomicLongArray unansweredBytes;
+  private final AtomicLong allUnansweredBytes = new AtomicLong();
 
   /** {@code published} gives the latest window that this node knows to have a result. */
   public Groups(Context context, Loop loop, LongSupplier published) {
@@ -55,6 +66,9 @@ public final class Groups {
     this.published = published;
     this.owners = new AtomicReferenceArray<>(context.layout().groups());
     this.events = new AtomicLongArray(context.layout().groups());
+    this.unansweredBytes = new AtomicLongArray(context.layout().groups());
+    long openMs = 3 * context.layout().windowMs() + context.settings().graceMs();
+    this.memory = new GroupMemory(context.heap().groups(), loop::nowMs, openMs + FOLLOWER_IDLE_MS);
     Peers peers = context.peers();
     peers.serve(SealedQuery.class, query -> ask(query.group(), GroupOwner::sealed));
     peers.serve(
@@ -62,9 +76,39 @@ public final class Groups {
         query ->
             ask(query.group(), owner -> owner.hasSaved(query.id(), query.label()))
                 .thenApply(Saved::new));
-    loop.repeat(
-        FOLLOWER_IDLE_MS / 4,
-        () -> followers.values().removeIf(one -> loop.nowMs() - one.askedMs() > FOLLOWER_IDLE_MS));
+    loop.repeat(FOLLOWER_IDLE_MS / 12, this::tidy);
+  }
+
+  private void tidy() {
+    for (Iterator<Following> all = followers.values().iterator(); all.hasNext(); ) {
+      Following one = all.next();
+      if (loop.nowMs() - one.askedMs() > FOLLOWER_IDLE_MS) {
+        one.follower().lease().close();
+        all.remove();
+      }
+    }
+    // Nodes that are down still count, or each failure would shrink the allowances.
+    ClusterView view = context.directory().view();
+    long nodes =
+        view.members().values().stream()
+            .filter(node -> node.has(Role.SHARD) && !view.guidance().isDraining(node.id()))
+            .count();
+    memory.planFor(context.layout().groups(), (int) nodes);
+  }
+
+  /** What is reserved for all groups that this node runs or replays. */
+  public long reservedBytes() {
+    return memory.usedBytes();
+  }
+
+  /** The most that one group may take here. */
+  public long allowanceBytes() {
+    return memory.allowance();
+  }
+
+  /** Whether a replay failed because this node cannot hold the log. */
+  public static boolean lacksMemory(Throwable failure) {
+    return failure instanceof GroupMemory.Shortage;
   }
 
   /** Like {@link #partOf}, for a group that this node only stands by for. */
@@ -97,12 +141,15 @@ public final class Groups {
 
   private Follower takeFollower(int group) {
     Following following = followers.remove(group);
-    return following == null ? new Follower(context, group, published) : following.follower();
+    return following == null
+        ? new Follower(context, group, memory, published)
+        : following.follower();
   }
 
   /** Runs the group until the tenure ends. Call on the loop. */
   public void start(int group, Tenure tenure) {
-    GroupOwner owner = new GroupOwner(context, group, tenure, takeFollower(group), published);
+    GroupOwner owner =
+        new GroupOwner(context, group, tenure, takeFollower(group), memory, published);
     owners.set(group, owner);
     tenure.loop().execute(() -> tenure.atEnd(() -> owners.compareAndSet(group, owner, null)));
   }
@@ -113,11 +160,25 @@ public final class Groups {
 
   /** Saves a batch whose events all belong to the group, and says how they were dated. */
   public CompletableFuture<OpenWindows> save(int group, Batch batch) {
+    // The other half of the share is for the batches' copies in entries that are being written.
+    if (allUnansweredBytes.get() >= context.heap().inboxes() / 2
+        && unansweredBytes.get(group) >= OWN_INBOX_BYTES) {
+      return CompletableFuture.failedFuture(
+          Refusal.overloaded("this node's shards have too much to save"));
+    }
     CompletableFuture<OpenWindows> saved = ask(group, owner -> owner.save(batch));
     if (!saved.isCompletedExceptionally()) {
       events.addAndGet(group, batch.size());
+      int bytes = batch.heapBytes();
+      addUnanswered(group, bytes);
+      saved.whenComplete((dating, failure) -> addUnanswered(group, -bytes));
     }
     return saved;
+  }
+
+  private void addUnanswered(int group, long bytes) {
+    unansweredBytes.addAndGet(group, bytes);
+    allUnansweredBytes.addAndGet(bytes);
   }
 
   /** How many events the group has let in here. Refused ones come again, and would count twice. */

@@ -101,7 +101,7 @@ public final class Rehearsal {
       }
     }
     for (int fold = 1; fold < FOLDS; fold++) {
-      sent(recorder.seal());
+      sent(recorder.preview());
     }
     tables.addAll(recorder.tables());
     return sent(recorder.seal());

@@ -7,6 +7,7 @@ import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * tenure's loop.
  */
 final class SealedParts {
-  /** Bounds memory while the publisher is away. Well above the windows that it works on at once. */
+  /** While the publisher is away. Well above the windows that it works on at once. */
   private static final int KEPT = 32;
+
+  /** Parts may take this fraction of the group's allowance. The oldest is kept in any case. */
+  private static final int CACHE_FRACTION = 4;
 
   /** The windows in {@code [from, to)} have no events. An outage leaves thousands in a row. */
   private record Gap(long from, long to) {
@@ -32,22 +36,31 @@ final class SealedParts {
     }
   }
 
+  private record Rebuilt(WindowPart part, Gap emptyAfter) {}
+
   private record Tables(long window, CompletableFuture<List<ShardTable>> whenSealed) {}
 
   private final Context context;
   private final Tenure tenure;
   private final GroupLog log;
   private final GroupState state;
+  private final GroupMemory memory;
   // Also holds the futures of those who ask for a window before its seal.
   private final NavigableMap<Long, CompletableFuture<WindowPart>> parts = new TreeMap<>();
   // Gives the last run of windows that a rebuild found to be empty.
   private CompletableFuture<Gap> lastRebuild = CompletableFuture.completedFuture(Gap.NONE);
   // For a second round, and of the last window only: an older one is too late for that.
   private @Nullable Tables tables;
+  // The size of each part that is done, and the charges of the windows that are being folded.
+  private final NavigableMap<Long, Long> sizes = new TreeMap<>();
+  private long cachedBytes;
+  private long sealingBytes;
+  private long tableBytes;
   private long sealedBelow;
   private long sealEnd;
 
-  SealedParts(Context context, Tenure tenure, GroupLog log, GroupState state) {
+  SealedParts(Context context, Tenure tenure, GroupLog log, GroupState state, GroupMemory memory) {
+    this.memory = memory;
     this.context = context;
     this.tenure = tenure;
     this.log = log;
@@ -72,16 +85,16 @@ final class SealedParts {
     return sealEnd;
   }
 
+  /** Without a part that is being made again, which has a lease of its own. */
+  long heapBytes() {
+    return sealingBytes + cachedBytes + tableBytes;
+  }
+
   /** Notes a durable seal. */
   void sealBelow(long window, long end) {
     for (long next = sealedBelow; next < Math.min(window, sealedBelow + KEPT); next++) {
       if (parts.containsKey(next) || parts.size() < KEPT) {
-        WindowRecorder recorder = state.release(next);
-        CompletableFuture<WindowPart> sealed = seal(recorder);
-        finish(next, sealed);
-        if (context.settings().secondRound()) {
-          tables = new Tables(next, sealed.thenApply(part -> recorder.tables()));
-        }
+        seal(next, state.release(next));
       }
     }
     long skippedFrom = Math.min(window, sealedBelow + KEPT);
@@ -91,10 +104,35 @@ final class SealedParts {
     parts.subMap(skippedFrom, window).keySet().forEach(this::rebuild);
   }
 
+  private void seal(long window, WindowRecorder recorder) {
+    long charge = recorder.charge().bytes();
+    sealingBytes += charge;
+    CompletableFuture<WindowPart> sealed = fold(recorder);
+    finish(window, sealed);
+    CompletableFuture<List<ShardTable>> whole = sealed.thenApply(part -> recorder.tables());
+    if (context.settings().secondRound()) {
+      tables = new Tables(window, whole);
+      tableBytes = 0;
+    }
+    tenure.after(
+        whole,
+        done -> {
+          sealingBytes -= charge;
+          if (tables != null && tables.window() == window) {
+            tableBytes = done.stream().mapToLong(ShardTable::heapBytes).sum();
+          }
+        });
+  }
+
   /** Completes once the window is sealed and summarised. */
   CompletableFuture<WindowPart> partOf(long window) {
     CompletableFuture<WindowPart> part = parts.get(window);
     if (part == null || part.isCompletedExceptionally()) {
+      Map.Entry<Long, Long> older = sizes.lowerEntry(window);
+      if (window < sealedBelow && older != null && cachedBytes + older.getValue() > cacheLimit()) {
+        // It would be made only to be evicted.
+        return CompletableFuture.failedFuture(Refusal.unavailable("an older window comes first"));
+      }
       part = new CompletableFuture<>();
       parts.put(window, part);
       if (window < sealedBelow) {
@@ -113,43 +151,67 @@ final class SealedParts {
   void dropThrough(long published) {
     if (tables != null && tables.window() <= published) {
       tables = null;
+      tableBytes = 0;
     }
     NavigableMap<Long, CompletableFuture<WindowPart>> done = parts.headMap(published, true);
     done.values().forEach(part -> part.cancel(false));
     done.clear();
+    while (!sizes.isEmpty() && sizes.firstKey() <= published) {
+      cachedBytes -= sizes.pollFirstEntry().getValue();
+    }
+  }
+
+  private long cacheLimit() {
+    return memory.allowance() / CACHE_FRACTION;
   }
 
   /** One at a time, so that a backlog takes no more memory than one open window. */
   private void rebuild(long window) {
-    WindowRecorder recorder = state.newRecorder(window);
     long end = sealEnd;
-    CompletableFuture<Gap> replayed =
+    CompletableFuture<Rebuilt> rebuilt =
         lastRebuild.thenCompose(
             gap ->
                 gap.contains(window)
-                    ? CompletableFuture.completedFuture(gap)
-                    : replay(window, end, recorder));
-    CompletableFuture<WindowPart> rebuilt = replayed.thenCompose(gap -> seal(recorder));
-    lastRebuild = rebuilt.thenCompose(part -> replayed).exceptionally(failure -> Gap.NONE);
-    finish(window, rebuilt);
+                    ? fold(state.newRecorder(window)).thenApply(part -> new Rebuilt(part, gap))
+                    : replayWithLease(window, end));
+    lastRebuild = rebuilt.thenApply(Rebuilt::emptyAfter).exceptionally(failure -> Gap.NONE);
+    finish(window, rebuilt.thenApply(Rebuilt::part));
   }
 
-  /** Fills the recorder, and returns the empty windows that follow its own. */
-  private CompletableFuture<Gap> replay(long window, long end, WindowRecorder recorder) {
+  private CompletableFuture<Rebuilt> replayWithLease(long window, long end) {
+    GroupMemory.Lease lease = memory.newLease();
+    return lease
+        .insist(tenure, () -> replay(window, end, lease))
+        .whenComplete((rebuilt, failure) -> lease.close());
+  }
+
+  private CompletableFuture<Rebuilt> replay(long window, long end, GroupMemory.Lease lease) {
+    WindowRecorder recorder = state.newRecorder(window);
     AtomicLong reached = new AtomicLong(window);
     Consumer<GroupEntry> record =
         entry -> {
+          if (tenure.hasEnded()) {
+            throw Groups.moved(tenure.log());
+          }
           reached.accumulateAndGet(entry.reached(), Math::max);
           recorder.add(entry.columns(), entry.open());
+          long bytes = recorder.charge().bytes() + recorder.backlogBytes();
+          if (bytes > memory.allowance() || !lease.tryResize(bytes + memory.readBytes())) {
+            recorder.measure();
+            lease.resizeOrFail(recorder.charge().bytes() + memory.readBytes());
+          }
         };
     return log.scanWindows(window, window, end)
         .thenCompose(
             scan ->
                 scan.forEach(record)
-                    .thenApply(done -> new Gap(reached.get() + 1, scan.oldestBeyond())));
+                    .thenCompose(done -> fold(recorder))
+                    .thenApply(
+                        part ->
+                            new Rebuilt(part, new Gap(reached.get() + 1, scan.oldestBeyond()))));
   }
 
-  private CompletableFuture<WindowPart> seal(WindowRecorder recorder) {
+  private CompletableFuture<WindowPart> fold(WindowRecorder recorder) {
     return CompletableFuture.supplyAsync(recorder::seal, context.compute());
   }
 
@@ -157,6 +219,24 @@ final class SealedParts {
     CompletableFuture<WindowPart> part =
         parts.computeIfAbsent(window, unused -> new CompletableFuture<>());
     Loop loop = tenure.loop();
-    loop.after(work, part::complete, part::completeExceptionally);
+    loop.after(
+        work,
+        made -> {
+          if (part.complete(made)) {
+            keep(window, made.summaries().heapBytes());
+          }
+        },
+        part::completeExceptionally);
+  }
+
+  /** Evicts the newest parts, since the publisher needs them last. */
+  private void keep(long window, long bytes) {
+    sizes.put(window, bytes);
+    cachedBytes += bytes;
+    while (cachedBytes > cacheLimit() && sizes.size() > 1) {
+      Map.Entry<Long, Long> newest = sizes.pollLastEntry();
+      cachedBytes -= newest.getValue();
+      parts.remove(newest.getKey());
+    }
   }
 }

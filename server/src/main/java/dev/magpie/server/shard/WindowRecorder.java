@@ -1,19 +1,25 @@
 package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Names;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.shard.WindowCharge.Growth;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.ShardTable;
-import dev.magpie.summary.Stage;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** Summarises one window of one group, shard by shard. Not thread-safe. */
 final class WindowRecorder {
@@ -21,12 +27,15 @@ final class WindowRecorder {
    * Entries are summarised in runs of about this many events, a few milliseconds of work. Between
    * two entries the summaries would drop out of the processor's cache.
    */
-  private static final int RUN_WEIGHT = 40_000;
+  private static final int RUN_EVENTS = 40_000;
 
-  /** The memory that a waiting batch or entry takes beside its events, in events. */
-  private static final int HEAD_WEIGHT = 12;
+  /** Or of so many bytes, which that many ordinary events do not reach. */
+  static final int RUN_BYTES = 1_500_000;
 
   private record Waiting(Columns columns, OpenWindows open) {}
+
+  /** A region in each shard that has seen it. They share the one copy of its name. */
+  private record Handles(String name, ShardRecorder.Region[] byShard) {}
 
   private final Layout layout;
   private final FoldSettings foldSettings;
@@ -35,9 +44,14 @@ final class WindowRecorder {
   private final ShardRecorder[] shards;
   private final CountQueue[] counts;
   // For each region, its handle in each shard that has seen it: one lookup an entry, not an event.
-  private final Map<String, ShardRecorder.Region[]> regions = new HashMap<>();
+  private final Map<String, Handles> regions = new HashMap<>();
   private final List<Waiting> backlog = new ArrayList<>();
-  private int backlogWeight;
+  private final WindowCharge charge;
+  private long backlogEvents;
+  private long backlogBytes;
+  // The size of the batches that were charged for, and have not yet come back from the log.
+  private long coming;
+  private boolean measured = true;
   private long redated;
 
   WindowRecorder(Layout layout, FoldSettings foldSettings, int group, long window) {
@@ -48,6 +62,7 @@ final class WindowRecorder {
     this.shards = new ShardRecorder[layout.firstShardOf(group + 1) - firstShard];
     Arrays.setAll(shards, i -> new ShardRecorder(foldSettings, firstShard + i));
     this.counts = Arrays.stream(shards).map(CountQueue::new).toArray(CountQueue[]::new);
+    this.charge = new WindowCharge(shards.length);
   }
 
   /** The latest window in which any of the batch's events counts. */
@@ -63,24 +78,87 @@ final class WindowRecorder {
     return last;
   }
 
+  /** Covers the seal too, but not {@link #backlogBytes}. */
+  WindowCharge charge() {
+    return charge;
+  }
+
+  /** What the batch adds to this window, by a look at each of its events. */
+  Growth growthOf(Batch batch, OpenWindows open) {
+    Set<ByteBuffer> merchants = new HashSet<>();
+    Set<Integer> recorders = new HashSet<>();
+    Set<String> used = new HashSet<>();
+    long events = 0;
+    long nameBytes = 0;
+    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      if (open.place(layout.windowOf(event.timeMs())) == window) {
+        events++;
+        int offset = event.merchantOffset();
+        int length = event.merchantLength();
+        nameBytes += merchants.add(ByteBuffer.wrap(batch.bytes(), offset, length)) ? length : 0;
+        int column = layout.columnOf(batch.bytes(), offset, length);
+        recorders.add(event.regionIndex() * layout.columns() + column);
+        used.add(event.region());
+      }
+    }
+    return new Growth(
+        events, WindowCharge.bytesForKeys(merchants.size(), nameBytes), recorders.size(), used);
+  }
+
+  /** Charges for a batch that {@link #mayCount} here, and is about to be appended. */
+  void expect(Batch batch, Growth growth, int newRegions) {
+    charge.add(growth, newRegions);
+    coming += batch.size();
+  }
+
   /** Records those of an entry's events that count in this window. */
   void add(Columns columns, OpenWindows open) {
-    if (!open.contains(window)
-        || columns.heads().stream().noneMatch(head -> mayCount(head, open))) {
+    long events = 0;
+    for (Columns.Head head : columns.heads()) {
+      events += mayCount(head, open) ? head.size() : 0;
+    }
+    if (events == 0) {
       return;
     }
+    if (coming >= events) {
+      coming -= events;
+    } else {
+      // An entry of another tenure, which nobody here has charged for.
+      Growth growth = Growth.atWorst(events, events * Names.MAX_BYTES, columns.regions());
+      charge.add(growth, charge.countNew(columns.regions()));
+    }
+    measured = false;
     backlog.add(new Waiting(columns, open));
-    backlogWeight += HEAD_WEIGHT + columns.regions().size(); // A batch may list unused ones.
-    columns.heads().forEach(head -> backlogWeight += HEAD_WEIGHT + head.size());
-    if (backlogWeight >= RUN_WEIGHT) {
+    backlogEvents += events;
+    backlogBytes += columns.heapBytes();
+    if (backlogEvents >= RUN_EVENTS || backlogBytes >= RUN_BYTES) {
       catchUp();
     }
   }
 
-  private void catchUp() {
+  long backlogBytes() {
+    return backlogBytes;
+  }
+
+  void catchUp() {
     backlog.forEach(entry -> summarise(entry.columns(), entry.open()));
     backlog.clear();
-    backlogWeight = 0;
+    backlogEvents = 0;
+    backlogBytes = 0;
+  }
+
+  /** Lowers the charge as far as it will go. That visits every latency recorder. */
+  void measure() {
+    if (!measured) {
+      flush();
+      charge.measure(shards, regions.keySet(), coming);
+      measured = true;
+    }
+  }
+
+  private void flush() {
+    catchUp();
+    Arrays.stream(counts).forEach(CountQueue::release);
   }
 
   private void summarise(Columns columns, OpenWindows open) {
@@ -103,9 +181,11 @@ final class WindowRecorder {
     tally.finish();
   }
 
-  private boolean mayCount(Columns.Head head, OpenWindows open) {
-    return (head.earliestMs() < layout.endOf(window) && head.latestMs() >= layout.startOf(window))
-        || (window == open.oldest() && open.redatesAny(head, layout));
+  /** False only if none of the batch's events counts in this window. */
+  boolean mayCount(BatchHead head, OpenWindows open) {
+    return open.contains(window)
+        && ((head.earliestMs() < layout.endOf(window) && head.latestMs() >= layout.startOf(window))
+            || (window == open.oldest() && open.redatesAny(head, layout)));
   }
 
   /** Adds up an entry's events by merchant, so that a counter table is searched once for each. */
@@ -160,15 +240,19 @@ final class WindowRecorder {
     private ShardRecorder.Region handle(int region, int shard) {
       ShardRecorder.Region[] byShard = handles[region];
       if (byShard == null) {
-        byShard =
-            regions.computeIfAbsent(
-                columns.regions().get(region), name -> new ShardRecorder.Region[shards.length]);
+        byShard = handlesOf(region).byShard();
         handles[region] = byShard;
       }
       if (byShard[shard] == null) {
-        byShard[shard] = shards[shard].region(columns.regions().get(region));
+        byShard[shard] = shards[shard].region(handlesOf(region).name());
       }
       return byShard[shard];
+    }
+
+    private Handles handlesOf(int region) {
+      return regions.computeIfAbsent(
+          columns.regions().get(region),
+          name -> new Handles(name, new ShardRecorder.Region[shards.length]));
     }
   }
 
@@ -177,15 +261,26 @@ final class WindowRecorder {
     return Arrays.stream(shards).map(ShardRecorder::table).toList();
   }
 
-  /** Folds the group's shards: the first stage of both trees. */
+  /**
+   * Folds the group's shards: the first stage of both trees. Each region's recorders are let go as
+   * the part grows, so the two together stay within the charge. Only {@link #tables} may follow.
+   */
   WindowPart seal() {
-    catchUp();
-    Arrays.stream(counts).forEach(CountQueue::drain);
+    return fold(
+        region -> {
+          regions.remove(region);
+          Arrays.stream(shards).forEach(shard -> shard.forget(region));
+        });
+  }
+
+  /** The same part, but nothing is let go. */
+  WindowPart preview() {
+    return fold(region -> {});
+  }
+
+  private WindowPart fold(Consumer<String> whenFolded) {
+    flush();
     return new WindowPart(
-        Contribution.fold(
-            Arrays.stream(shards).map(shard -> shard.seal(window)).toList(),
-            foldSettings,
-            Stage.GROUP),
-        redated);
+        Contribution.seal(List.of(shards), foldSettings, window, whenFolded), redated);
   }
 }

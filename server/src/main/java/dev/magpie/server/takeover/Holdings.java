@@ -174,7 +174,9 @@ final class Holdings {
           boolean stuck =
               failing || tenure.stalledMs() > (tenure.isServing() ? STUCK_MS : STUCK_RECOVERING_MS);
           String trouble = null;
-          if (!tenure.isServing()) {
+          if (!tenure.isServing() && !tenure.hasEnded() && tenure.hindrance() != null) {
+            trouble = tenure.hindrance();
+          } else if (!tenure.isServing()) {
             trouble = holding.lastFailure == null ? "recovering" : holding.lastFailure;
           } else if (stuck) {
             trouble = tenure.whyStalled();

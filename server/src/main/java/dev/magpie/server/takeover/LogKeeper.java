@@ -57,6 +57,9 @@ public final class LogKeeper {
     /** Does, up to the mark, the replay that a tenure would begin with. May be called often. */
     CompletableFuture<?> catchUp(String log, DurableMark mark);
 
+    /** Whether {@link #catchUp} failed because this node cannot hold the log. */
+    boolean lacksMemory(Throwable failure);
+
     Demand demandOn(String log);
 
     /** True just after a result, when a new owner has the least to replay. */
@@ -268,7 +271,13 @@ public final class LogKeeper {
     } else if (stands(offer)) {
       context.logs().expectReads(offer.log(), offer.mark());
       loop.after(
-          duties.catchUp(offer.log(), offer.mark()), done -> take.run(), failed -> take.run());
+          duties.catchUp(offer.log(), offer.mark()),
+          done -> take.run(),
+          failed -> {
+            if (offer.urgent() || !duties.lacksMemory(failed)) {
+              take.run();
+            }
+          });
     }
   }
 

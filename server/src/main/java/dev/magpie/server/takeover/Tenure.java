@@ -256,6 +256,10 @@ public final class Tenure {
     return loop.nowMs() - lastRefusalMs > OVERLOAD_GAP_MS ? 0 : lastRefusalMs - firstRefusalMs;
   }
 
+  @Nullable String hindrance() {
+    return hindrance;
+  }
+
   String whyStalled() {
     return Objects.requireNonNullElse(hindrance, "its entries are slow to become durable");
   }

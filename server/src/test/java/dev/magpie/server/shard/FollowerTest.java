@@ -36,7 +36,8 @@ class FollowerTest {
           "n", settings, 0, null, log, null, () -> 0, Runnable::run, new HeapShares(2L << 30));
 
   private final GroupState owner = new GroupState(context, 0, 0);
-  private final Follower follower = new Follower(context, 0, () -> -1);
+  private final Follower follower =
+      new Follower(context, 0, new GroupMemory(1 << 30, () -> 0, 0), () -> -1);
 
   @BeforeEach
   void followTheFirstWriter() {

@@ -117,8 +117,13 @@ public final class CounterTable {
   }
 
   /** The entries are numbered from 0 to this. */
-  int size() {
+  public int size() {
     return store.size();
+  }
+
+  /** The sum of the keys' lengths. */
+  public long keyBytes() {
+    return store.keyBytes();
   }
 
   long upper(int entry) {

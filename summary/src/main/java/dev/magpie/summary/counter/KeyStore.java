@@ -2,6 +2,7 @@ package dev.magpie.summary.counter;
 
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * A bounded map from keys to counts, in flat arrays. It knows nothing of errors or eviction.
@@ -159,6 +160,10 @@ final class KeyStore {
       sum += function.tail()[i].share(tails[tailStarts[entry] + i]);
     }
     return KeyHash.finish(sum);
+  }
+
+  long keyBytes() {
+    return IntStream.range(0, size).mapToLong(this::length).sum();
   }
 
   long tailBytes() {

@@ -138,6 +138,16 @@ public final class Columns {
     return regions;
   }
 
+  /** An upper bound on what this holds on the heap. A name may take twice its bytes as a string. */
+  public long heapBytes() {
+    return 500
+        + columns.stream().mapToLong(column -> column.length).sum()
+        + 2L * (columns.get(HEADS).length + columns.get(REGION_NAMES).length)
+        + 260L * heads.size()
+        + 56L * regions.size()
+        + 8L * nameOffsets.length;
+  }
+
   public int merchantCount() {
     return nameOffsets.length;
   }

@@ -1,0 +1,146 @@
+package dev.magpie.server.shard;
+
+import dev.magpie.protocol.Names;
+import dev.magpie.summary.Contribution;
+import dev.magpie.summary.ShardRecorder;
+import dev.magpie.summary.counter.CounterTable;
+import dev.magpie.summary.latency.LatencyRecorder;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * An upper bound on the heap that one window of one group takes, from now until its part is made.
+ * Not thread-safe.
+ *
+ * <p>Each batch is charged the most that it could add, which takes no look at its events. Most add
+ * far less, so when the sum gets in the way it is brought down to what the summaries have in fact
+ * reserved. That amount depends on the events alone, and so is the same in any replay.
+ */
+final class WindowCharge {
+  /**
+   * The most that some events add.
+   *
+   * @param keyBytes to the counter tables
+   * @param recorders the pairs of a shard and a region that may be new
+   */
+  record Growth(long events, long keyBytes, long recorders, Collection<String> regions) {
+    static final Growth NONE = new Growth(0, 0, 0, Set.of());
+
+    /** If every event has a new merchant and a new recorder. */
+    static Growth atWorst(long events, long nameBytes, Collection<String> regions) {
+      return new Growth(events, bytesForKeys(events, nameBytes), events, regions);
+    }
+  }
+
+  /** A shard's objects, and the first growth of its table. */
+  private static final int SHARD_BYTES = 1200;
+
+  /** A latency recorder with its first buffer, and its place in the shard's map. */
+  private static final int RECORDER_BYTES = 220;
+
+  /** Two copies of the longest name, and its places in three maps and the part. */
+  private static final int REGION_BYTES = 1100;
+
+  private static final long MAX_TABLE_BYTES =
+      new CounterTable(CounterTable.DEFAULT_CAPACITY).maxMemoryBytes() + CountQueue.MAX_HEAP_BYTES;
+
+  /** A listed merchant in the sealed part, without its name. */
+  private static final int LISTED_BYTES = 64;
+
+  private static final long MAX_LIST_BYTES =
+      (long) Contribution.MERGE_KEEP * (LISTED_BYTES + Names.MAX_BYTES);
+
+  /** A tuple and a histogram cell in the part, unless they are packed. */
+  private static final int UNPACKED_VALUE_BYTES = 34;
+
+  private final int shards;
+  private final Set<String> regions = new HashSet<>();
+  private long events;
+  private long keyBytes;
+  private long recorders;
+  private long latencyBytes;
+  private long bytes;
+
+  WindowCharge(int shards) {
+    this.shards = shards;
+    this.bytes = bytesWith(Growth.NONE, 0);
+  }
+
+  /** For distinct merchants: in a table, in its queue, which is at most half empty, and listed. */
+  static long bytesForKeys(long keys, long nameBytes) {
+    return CounterTable.bytesForKeys(keys, nameBytes)
+        + 2 * (CountQueue.ITEM_BYTES * keys + nameBytes)
+        + LISTED_BYTES * keys
+        + nameBytes;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  int regionCount() {
+    return regions.size();
+  }
+
+  /** How many of these would be new. A name that is listed twice may count twice. */
+  int countNew(Collection<String> names) {
+    int fresh = 0;
+    for (String name : names) {
+      fresh += regions.contains(name) ? 0 : 1;
+    }
+    return fresh;
+  }
+
+  /** What the charge would be. {@code newRegions} is from {@link #countNew}. */
+  long bytesWith(Growth growth, int newRegions) {
+    long regionCount = (long) regions.size() + newRegions;
+    return (long) SHARD_BYTES * shards
+        + regionCount * (REGION_BYTES + 4L * shards)
+        + Math.min(keyBytes + growth.keyBytes(), MAX_TABLE_BYTES * shards + MAX_LIST_BYTES)
+        + Math.min(recorders + growth.recorders(), regionCount * shards) * RECORDER_BYTES
+        + latencyBytes
+        + growth.events() * LatencyRecorder.MAX_BYTES_PER_VALUE
+        + Math.min(
+            (events + growth.events()) * UNPACKED_VALUE_BYTES, Contribution.MAX_UNPACKED_BYTES);
+  }
+
+  void add(Growth growth, int newRegions) {
+    if (newRegions > 0) {
+      regions.addAll(growth.regions());
+    }
+    events += growth.events();
+    keyBytes += growth.keyBytes();
+    recorders += growth.recorders();
+    latencyBytes += growth.events() * LatencyRecorder.MAX_BYTES_PER_VALUE;
+    bytes = bytesWith(Growth.NONE, 0);
+  }
+
+  /**
+   * Lowers the charge to what the shards have reserved. No event may wait in a queue.
+   *
+   * @param coming the events that were charged for, and are still on their way to the log
+   */
+  void measure(ShardRecorder[] recorded, Set<String> usedRegions, long coming) {
+    long seenEvents = coming;
+    long seenKeyBytes = bytesForKeys(coming, coming * Names.MAX_BYTES);
+    long seenRecorders = coming;
+    long seenLatencyBytes = coming * LatencyRecorder.MAX_BYTES_PER_VALUE;
+    long listBytes = 0;
+    for (ShardRecorder shard : recorded) {
+      seenEvents += shard.events();
+      seenKeyBytes += shard.reservedTableBytes();
+      listBytes += LISTED_BYTES * shard.keyCount() + shard.keyBytes();
+      seenRecorders += shard.regionCount();
+      seenLatencyBytes += shard.reservedLatencyBytes();
+    }
+    if (coming == 0) {
+      regions.retainAll(usedRegions);
+    }
+    events = Math.min(events, seenEvents);
+    keyBytes = Math.min(keyBytes, seenKeyBytes + Math.min(listBytes, MAX_LIST_BYTES));
+    recorders = Math.min(recorders, seenRecorders);
+    latencyBytes = Math.min(latencyBytes, seenLatencyBytes);
+    bytes = bytesWith(Growth.NONE, 0);
+  }
+}
