@@ -1,8 +1,8 @@
 package dev.magpie.server.shard;
 
-import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.shard.WindowCharge.Growth;
 import dev.magpie.summary.latency.LatencyRecorder;
@@ -49,7 +49,7 @@ final class Admission {
 
   /** Charges for the batch, which must then be appended, or throws a {@link Refusal}. */
   void admit(Batch batch, OpenWindows open) {
-    
+
     List<WindowRecorder> recorders = state.recordersFor(batch, open);
     Growth worst = Growth.atWorst(batch.size(), batch.bytes().length, batch.regions());
     if (tryCharge(batch, claims(recorders, recorder -> worst))) {

@@ -211,9 +211,9 @@ final class GroupState {
   /** The recorders of the windows in which the batch may have events. */
   List<WindowRecorder> recordersFor(Batch batch, OpenWindows open) {
     List<WindowRecorder> found = new ArrayList<>(2);
- if (batch.size() == 0) {
- return found;
- }
+    if (batch.size() == 0) {
+      return found;
+    }
     long last = Math.min(open.newest(), context.layout().windowOf(batch.latestMs()));
     for (long window = open.oldest(); window <= Math.max(last, open.oldest()); window++) {
       WindowRecorder recorder = recorders.computeIfAbsent(window, this::newRecorder);
