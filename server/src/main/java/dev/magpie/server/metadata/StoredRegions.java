@@ -74,9 +74,22 @@ final class StoredRegions implements RegionRegistry {
 
   @Override
   public CompletableFuture<Void> register(List<String> regions, String token, int tokenLimit) {
-    return knowsAll(regions)
-        ? CompletableFuture.completedFuture(null)
-        : change(old -> adding(old, regions, token, tokenLimit)).thenAccept(listing -> {});
+    Set<String> listed = known;
+    List<String> distinct = regions.stream().distinct().toList();
+    String fresh =
+        distinct.stream().filter(name -> !listed.contains(name)).findFirst().orElse(null);
+    if (fresh == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    // Changes are made on the thread that all calls to the metadata store share, so the sender must
+    // not be the one who decides how long they take.
+    if (distinct.size() > NodeConfig.MAX_REGION_LIMIT) {
+      return CompletableFuture.failedFuture(
+          Refusal.invalid(
+                  "region", "'" + fresh + "' is new, and one of more than any cluster allows")
+              .because(Reason.REGIONS_FULL));
+    }
+    return change(old -> adding(old, distinct, token, tokenLimit)).thenAccept(listing -> {});
   }
 
   @Override

@@ -60,7 +60,7 @@ final class GroupLog {
   /**
    * Deletes what only expired windows need, but nothing from the checkpoint on.
    *
-   * @param stamp the checkpoint's
+   * @param stamp that of a durable seal, no older than the checkpoint
    */
   CompletableFuture<Void> trim(long checkpoint, Stamp stamp) {
     return logs.firstIndex(name)

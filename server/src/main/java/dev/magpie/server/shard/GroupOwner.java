@@ -203,7 +203,7 @@ final class GroupOwner {
 
     void begin() {
       tenure.atEnd(() -> unanswered.forEach(GroupOwner.this::refuse));
-      // Every log begins with a checkpoint, and a new one spares the next owner this replay.
+      // Every log begins with a checkpoint, and a new one may spare the next owner this replay.
       sealBelow(oldestAllowed());
       tenure.beginServing();
       serving.complete(this);
@@ -299,10 +299,12 @@ final class GroupOwner {
     private void sealBelow(long window) {
       stamp();
       Stamp stamp = state.stamp();
-      long checkpoint = tenure.nextIndex();
-      state
-          .sealBelow(window, checkpoint)
-          .forEach(entry -> tenure.append(entry.toBytes(), () -> {}));
+      Deque<GroupEntry> entries = state.sealBelow(window, tenure.nextIndex(), tenure.hasRoom());
+      // Each part is let go once it is packed, so the heap holds one copy of the checkpoint.
+      while (!entries.isEmpty()) {
+        tenure.append(entries.remove().toBytes(), () -> {});
+      }
+      long checkpoint = state.checkpoint();
       sessionUsage = state.sessions().usage();
       long sealedBelow = state.oldestOpen();
       long end = tenure.nextIndex();

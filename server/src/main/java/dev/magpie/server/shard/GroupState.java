@@ -9,7 +9,9 @@ import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.shard.session.Sessions;
 import dev.magpie.summary.FoldSettings;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
@@ -29,6 +31,12 @@ final class GroupState {
    */
   private static final int WITNESSES_OF_TIME = 8;
 
+  /** A checkpoint of up to this size is written at every seal. The reference load's is smaller. */
+  private static final int SMALL_CHECKPOINT_BYTES = 32 << 10;
+
+  /** Sessions that take no more heap than this are checkpointed even while the disks are full. */
+  private static final int SMALL_TABLE_BYTES = 256 << 10;
+
   private final Context context;
   private final FoldSettings foldSettings;
   private final int group;
@@ -43,6 +51,9 @@ final class GroupState {
   private long checkpoint;
   private Stamp stamp = Stamp.NONE;
   private long checkpointServedMs;
+  private long checkpointBytes;
+  // The batches since the last checkpoint, and a small checkpoint's worth for each seal.
+  private long bytesSinceCheckpoint;
   private long servedUntilMs = Long.MIN_VALUE;
 
   /** Empty, and will summarise the windows from this one on. */
@@ -84,12 +95,21 @@ final class GroupState {
       stamp = entry.stamp();
       // Of the sealed windows, only the last is worth its memory, and only until it is published.
       dropRecordersBelow(published < oldestOpen - 1 ? oldestOpen - 1 : oldestOpen);
-      if (entry.kind() != GroupEntry.Kind.BATCHES) {
-        parts.put(next, entry.items().get(0));
-      }
-      if (entry.kind() == GroupEntry.Kind.CHECKPOINT_END) {
-        checkpointServedMs = stamp.servedMs();
-        loadCheckpoint();
+      switch (entry.kind()) {
+        case BATCHES -> bytesSinceCheckpoint += entry.itemBytes();
+        case SEAL, UNTIMELY_SEAL -> {
+          bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
+          if (entry.kind() == GroupEntry.Kind.SEAL) {
+            sessions.age(oldestOpen);
+          }
+          // A new owner seals first, so this follows every checkpoint that is torn and not redone.
+          parts.clear();
+        }
+        case CHECKPOINT_PART -> parts.put(next, entry.items().get(0));
+        case CHECKPOINT_END -> {
+          parts.put(next, entry.items().get(0));
+          loadCheckpoint();
+        }
       }
       Columns columns = entry.columns();
       for (BatchHead batch : columns.heads()) {
@@ -114,6 +134,7 @@ final class GroupState {
       if (parts.containsKey(checkpoint)) {
         sessions = newSessions();
         parts.tailMap(checkpoint).values().forEach(sessions::load);
+        noteCheckpoint(parts.tailMap(checkpoint).values());
         checkpointLoaded = true;
       }
       parts.clear();
@@ -143,7 +164,7 @@ final class GroupState {
     return stamp;
   }
 
-  /** The served time of the last checkpoint that was replayed. */
+  /** The served time of the last checkpoint. */
   long checkpointServedMs() {
     return checkpointServedMs;
   }
@@ -163,14 +184,19 @@ final class GroupState {
     for (Batch batch : batches) {
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
-    return new GroupEntry(
-        GroupEntry.Kind.BATCHES, open, reached, checkpoint, stamp, Columns.encode(batches));
+    GroupEntry entry =
+        new GroupEntry(
+            GroupEntry.Kind.BATCHES, open, reached, checkpoint, stamp, Columns.encode(batches));
+    bytesSinceCheckpoint += entry.itemBytes();
+    return entry;
   }
 
   /**
-   * The entries, to go at this index, of a checkpoint that seals all windows below the given one.
+   * The entries, to go at this index, that seal all windows below the given one: a checkpoint if
+   * one is due, and otherwise a bare seal.
    */
-  List<GroupEntry> sealBelow(long window, long index) {
+  Deque<GroupEntry> sealBelow(long window, long index, boolean hasRoom) {
+    GroupEntry.Kind seal = GroupEntry.Kind.UNTIMELY_SEAL;
     if (window > oldestOpen) {
       oldestOpen = window;
       reached = Math.max(reached, window);
@@ -178,11 +204,18 @@ final class GroupState {
       // time is behind. That must not pass for time.
       if (window == context.layout().windowOf(context.timeMs() - context.settings().graceMs())) {
         sessions.age(window);
+        seal = GroupEntry.Kind.SEAL;
       }
     }
     OpenWindows open = openWindows();
+    Deque<GroupEntry> entries = new ArrayDeque<>();
+    bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
+    if (!isCheckpointDue(hasRoom)) {
+      entries.add(new GroupEntry(seal, open, reached, checkpoint, stamp, List.of()));
+      return entries;
+    }
     List<byte[]> parts = sessions.checkpoint();
-    List<GroupEntry> entries = new ArrayList<>();
+    noteCheckpoint(parts);
     for (byte[] part : parts) {
       boolean last = entries.size() == parts.size() - 1;
       if (last) {
@@ -193,6 +226,31 @@ final class GroupState {
       entries.add(new GroupEntry(kind, open, reached, checkpoint, stamp, List.of(part)));
     }
     return entries;
+  }
+
+  /**
+   * Senders decide how large a checkpoint is. So a large one waits until as much else has been
+   * logged, which at most doubles both what is written and what a new owner reads. It takes from
+   * the disks' reserve only once the last one is what keeps expired events from being trimmed.
+   */
+  private boolean isCheckpointDue(boolean hasRoom) {
+    // The table's heap bounds the next checkpoint, and is the lesser once a flood has expired.
+    long bytes = Math.min(checkpointBytes, sessions.heapBytes());
+    return bytesSinceCheckpoint >= bytes
+        && (hasRoom
+            || sessions.heapBytes() <= SMALL_TABLE_BYTES
+            || stamp.servedMs() - checkpointServedMs > context.settings().retentionMs());
+  }
+
+  private void noteCheckpoint(Collection<byte[]> parts) {
+    checkpointServedMs = stamp.servedMs();
+    checkpointBytes = parts.stream().mapToLong(part -> part.length).sum();
+    bytesSinceCheckpoint = 0;
+  }
+
+  /** Where the last whole checkpoint begins. */
+  long checkpoint() {
+    return checkpoint;
   }
 
   /** Adds the batches of a durable entry to their windows. */

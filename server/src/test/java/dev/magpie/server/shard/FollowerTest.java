@@ -41,7 +41,7 @@ class FollowerTest {
 
   @BeforeEach
   void followTheFirstWriter() {
-    owner.sealBelow(0, 0).forEach(entry -> log.append(entry.toBytes()));
+    owner.sealBelow(0, 0, true).forEach(entry -> log.append(entry.toBytes()));
     save("first");
     follower.catchUp(log.mark()).join();
   }

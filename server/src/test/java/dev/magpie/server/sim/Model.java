@@ -239,6 +239,9 @@ final class Model {
     }
     group.sealedBelow = oldest;
     group.inCheckpoint = kind == 1;
+    if (kind > 2) {
+      scheduler.reach(Rare.SEAL_WITHOUT_A_CHECKPOINT);
+    }
     long lastWindow = UNSAVED;
     scheduler.check(version == 4, Promise.SAVED_ONCE, () -> "an entry of version " + version);
     List<ByteSource> items = new ArrayList<>();

@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One entry of a group's log. There is no entry for a seal: an entry seals every window below its
- * oldest open one.
+ * One entry of a group's log. Whatever its kind, an entry seals every window below its oldest open
+ * one.
  *
  * <p>Along a log, {@code open.oldest()} and {@code reached} never fall, so the entries of a window
  * can be found by binary search.
@@ -26,7 +26,11 @@ public record GroupEntry(
   public enum Kind {
     BATCHES,
     CHECKPOINT_PART,
-    CHECKPOINT_END
+    CHECKPOINT_END,
+    /** Has no items. The sessions are those of the entries before it, and one seal older. */
+    SEAL,
+    /** Has no items, and makes no session older. */
+    UNTIMELY_SEAL
   }
 
   /** An entry is closed at this size, which leaves room below the log's limit for a large batch. */
@@ -96,7 +100,7 @@ public record GroupEntry(
     return items.stream().mapToInt(item -> item.length).sum();
   }
 
-  /** The entry's batches, of which a part of a checkpoint has none. */
+  /** The entry's batches, of which the other kinds have none. */
   public Columns columns() {
     return new Columns(kind == Kind.BATCHES ? items : Columns.encode(List.of()));
   }

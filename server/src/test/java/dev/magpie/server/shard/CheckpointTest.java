@@ -1,0 +1,127 @@
+package dev.magpie.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.Context;
+import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.shard.entry.GroupEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A sender decides how large the table of sessions is, so it must not be written at every seal. */
+class CheckpointTest {
+  private static final long WINDOW_MS = 10_000;
+  private static final int RETAINED_WINDOWS = 360;
+  private static final int SESSIONS = 6000;
+  private static final long TABLE_BYTES = SESSIONS * 280L;
+
+  private final List<GroupEntry> log = new ArrayList<>();
+  private long window;
+  private GroupState owner = newState();
+
+  @BeforeEach
+  void saveAFloodOfSessions() {
+    seal(true);
+    save(IntStream.range(0, SESSIONS).mapToObj(i -> batchOf("%0128d".formatted(i))).toList());
+    seal(true);
+  }
+
+  @Test
+  void anIdleGroupWritesLittleHoweverManySessionsItHas() {
+    long before = bytesLogged();
+    for (int i = 0; i < RETAINED_WINDOWS; i++) {
+      seal(true);
+    }
+
+    assertThat(bytesLogged() - before).isBetween(TABLE_BYTES, RETAINED_WINDOWS * (32L << 10));
+  }
+
+  @Test
+  void withoutRoomNoOwnerWritesTheTableUntilItHoldsUpTrimming() {
+    long checkpoint = owner.checkpoint();
+    for (int i = 0; i < RETAINED_WINDOWS; i++) {
+      seal(false);
+      if (i % 100 == 0) {
+        owner = replay();
+      }
+    }
+    assertThat(owner.checkpoint()).isEqualTo(checkpoint);
+
+    seal(false);
+    assertThat(owner.checkpoint()).isGreaterThan(checkpoint);
+  }
+
+  @Test
+  void aReplayThroughBareSealsHasTheOwnersSessions() {
+    for (int i = 0; i < 500; i++) {
+      if (i % 7 == 0) {
+        save(List.of(batchOf("api-" + i)));
+      }
+      seal(false);
+      if (i % 50 == 0) {
+        assertThat(replay().sessions().usage())
+            .usingRecursiveComparison()
+            .ignoringFields("largestSource")
+            .isEqualTo(owner.sessions().usage());
+      }
+    }
+    assertThat(owner.sessions().usage().all()).as("the flood has expired").isLessThan(100);
+  }
+
+  private void save(List<Batch> batches) {
+    OpenWindows open = owner.openWindows();
+    batches.forEach(batch -> owner.sessions().add(batch, open));
+    log.add(owner.entryOf(batches, open));
+  }
+
+  private void seal(boolean hasRoom) {
+    window++;
+    owner.advanceStamp(window * WINDOW_MS, window);
+    log.addAll(owner.sealBelow(window, log.size(), hasRoom));
+  }
+
+  private GroupState replay() {
+    int from = (int) log.get(log.size() - 1).checkpoint();
+    GroupState.Replayer replayer = newState().new Replayer(from);
+    log.subList(from, log.size())
+        .forEach(entry -> replayer.apply(GroupEntry.parse(entry.toBytes()), window));
+    return replayer.state();
+  }
+
+  private long bytesLogged() {
+    return log.stream().mapToLong(GroupEntry::itemBytes).sum();
+  }
+
+  private Batch batchOf(String name) {
+    return Batch.of(
+        new BatchId(name, name, 0), List.of(new Event(window * WINDOW_MS, "m", "r", 1)));
+  }
+
+  @SuppressWarnings("NullAway")
+  private GroupState newState() {
+    Layout layout = Layout.of(WINDOW_MS, 1, 1);
+    ClusterSettings settings =
+        new ClusterSettings(layout, "auto", "auto", 0, 8000, RETAINED_WINDOWS * WINDOW_MS);
+    Context context =
+        new Context(
+            "n",
+            settings,
+            0,
+            null,
+            null,
+            null,
+            () -> window * WINDOW_MS,
+            Runnable::run,
+            new HeapShares(2L << 30));
+    return new GroupState(context, 0, window);
+  }
+}
