@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.client.SimulatedHost.Node;
 import dev.magpie.client.SimulatedHost.State;
+import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Refusal;
 import java.util.ArrayList;
@@ -279,6 +280,47 @@ class SenderTest {
     world.host.run(5_000);
     assertThat(world.outcomes).singleElement().isInstanceOf(Outcome.Unknown.class);
     assertThat(world.sender.stats().unknown()).isEqualTo(2);
+  }
+
+  /** The host demands that every try has the same bytes, and so the same stamp. */
+  @Test
+  void batchesAreStampedWithTheClustersTimeAndNotTheClients() {
+    World world = new World();
+    world.load(5_000);
+    world.host.kill("a");
+    world.load(5_000);
+
+    assertThat(world.host.stored.values())
+        .isNotEmpty()
+        .allSatisfy(
+            stored -> {
+              assertThat(stored.batch().label().stamped()).isTrue();
+              assertThat(stored.batch().label().madeMs() - world.host.clusterAheadMs)
+                  .isBetween(stored.atMs() - 1_000, stored.atMs());
+            });
+  }
+
+  /** The monotonic clock of a machine stands still while it is suspended. */
+  @Test
+  void aClientWhoseStampsAreRefusedLearnsTheTimeAgain() {
+    World world = new World();
+    world.load(1_000);
+    world.host.clusterAheadMs += 86_400_000;
+    Refusal tooOld = new Refusal(Refusal.TOO_OLD, Batch.STAMP, "too old");
+    long forgottenBelowMs = world.host.clusterTimeMs() - 3_600_000;
+    world
+        .host
+        .nodes
+        .values()
+        .forEach(
+            node ->
+                node.refuse = batch -> batch.label().madeMs() < forgottenBelowMs ? tooOld : null);
+    world.load(5_000);
+    world.host.run(1_000);
+
+    ClientStats stats = world.sender.stats();
+    assertThat(stats.unknown()).isBetween(1L, 20L);
+    assertThat(stats.saved() + stats.unknown()).isEqualTo(world.recorded);
   }
 
   @Test

@@ -43,6 +43,7 @@ final class SimulatedHost implements Host {
 
   final Map<String, Node> nodes = new TreeMap<>();
   final Map<Long, Stored> stored = new TreeMap<>();
+  long clusterAheadMs = 1L << 40;
   private final Map<Long, byte[]> sent = new HashMap<>();
   private final List<Pipe> pipes = new ArrayList<>();
   private final PriorityQueue<Task> tasks =
@@ -58,6 +59,10 @@ final class SimulatedHost implements Host {
   void kill(String url) {
     node(url).state = State.DEAD;
     pipes.stream().filter(pipe -> pipe.url.equals(url)).forEach(Pipe::reset);
+  }
+
+  long clusterTimeMs() {
+    return nowMs + clusterAheadMs;
   }
 
   long openLinks() {
@@ -114,7 +119,9 @@ final class SimulatedHost implements Host {
     if (node.state == State.DEAD) {
       pipe.reset();
     }
-    pipe.reply(2 * node.roundTripMs, new Reply.Greeting(WINDOW_MS, List.copyOf(nodes.keySet())));
+    pipe.reply(
+        2 * node.roundTripMs,
+        new Reply.Greeting(WINDOW_MS, List.copyOf(nodes.keySet()), clusterTimeMs()));
     return pipe;
   }
 

@@ -58,6 +58,40 @@ class BatchTest {
   }
 
   @Test
+  void theDigestIsOfTheEventsAndNotOfTheirEncoding() {
+    List<Event> events = List.of(new Event(1000, "m", "eu", 5), new Event(999, "n", "us", 6));
+    // Stamped, with a region that is not used and one that is listed twice, and a padded number.
+    ByteSink other =
+        new ByteSink(64).unsigned(2).text("a").text("s").unsigned(9).unsigned(8).signed(77);
+    other.unsigned(4).text("us").text("unused").text("eu").text("eu").unsigned(2);
+    other.text("m").unsigned(3).signed(1000).raw(new byte[] {(byte) 0x85, 0}, 0, 2);
+    other.text("n").unsigned(0).signed(-1).unsigned(6);
+    BatchLabel label = Batch.parse(other.toBytes()).label();
+
+    assertThat(label).isEqualTo(new BatchLabel(digestOf(events), 77, true, false, ""));
+    assertThat(label.digest()).as("logs hold it, so it must not change").isEqualTo(-2132427112);
+  }
+
+  @Test
+  void anyChangeToTheEventsChangesTheDigest() {
+    List<List<Event>> batches = new ArrayList<>(List.of(List.of()));
+    List<Event> events = new ArrayList<>();
+    for (int bits = 0; bits < 16; bits++) {
+      events.add(new Event(bits & 1, "n" + (bits >> 1 & 1), "n" + (bits >> 2 & 1), bits >> 3));
+    }
+    for (Event first : events) {
+      batches.add(List.of(first));
+      events.forEach(second -> batches.add(List.of(first, second)));
+    }
+
+    assertThat(batches).map(BatchTest::digestOf).doesNotHaveDuplicates();
+  }
+
+  private static int digestOf(List<Event> events) {
+    return Batch.of(ID, events).label().digest();
+  }
+
+  @Test
   void anyOtherLengthIsRefused() {
     byte[] bytes = Batch.of(ID, EVENTS).bytes();
     for (int length = 0; length < bytes.length + 3; length++) {

@@ -10,6 +10,7 @@ import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.shard.session.Sessions;
 import dev.magpie.summary.FoldSettings;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;

@@ -1,0 +1,53 @@
+package dev.magpie.cli.e2e;
+
+import dev.magpie.protocol.Frames;
+import dev.magpie.protocol.Reply;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One connection in the binary protocol, which sends whatever bytes it is given. */
+final class BinaryCaller implements AutoCloseable {
+  private final Socket socket;
+  private final DataInputStream in;
+  private final DataOutputStream out;
+
+  BinaryCaller(URI node) throws IOException {
+    socket = new Socket(node.getHost(), node.getPort());
+    socket.setSoTimeout((int) Eventually.LIMIT_MS);
+    in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+    out.write(Frames.opening());
+    out.flush();
+    read();
+  }
+
+  /** Returns as many replies, in the order in which they came. */
+  List<Reply> send(List<byte[]> batches) throws IOException {
+    for (byte[] batch : batches) {
+      out.writeInt(batch.length);
+      out.write(batch);
+    }
+    out.flush();
+    List<Reply> replies = new ArrayList<>();
+    while (replies.size() < batches.size()) {
+      replies.add(read());
+    }
+    return replies;
+  }
+
+  private Reply read() throws IOException {
+    return Reply.parse(in.readNBytes(in.readInt()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}
