@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The disks of all voters fill at once. The events are on a fourth node, which is left alone. */
+/** The disks of all voters fill at once. The events are on other nodes, which are left alone. */
 @EndToEnd
 class FullVotersIT {
   // Enough that every change of the list needs new blocks of the disk.
@@ -25,11 +25,11 @@ class FullVotersIT {
 
   @Test
   void theVotersStopSayWhyAndResumeWithAllTheirData() throws Exception {
-    try (Rig rig = new Rig(4, 16, 3000);
+    try (Rig rig = new Rig(5, 16, 3000);
         LoopDisks disks = new LoopDisks(rig.cluster, 300)) {
-      rig.assignRoles("voter", "voter", "voter", "storage shard ingest api");
+      rig.assignRoles("voter", "voter", "voter", "storage shard ingest api", "storage");
       for (LocalNode node : rig.cluster.nodes()) {
-        Rig.edit(node, toml -> toml.replaceFirst("(?m)^copies = .*$", "copies = 1"));
+        Rig.edit(node, toml -> toml.replaceFirst("(?m)^copies = .*$", "copies = 2"));
       }
       List<LocalNode> voters = rig.cluster.nodes().subList(0, 3);
       rig.cluster.start();

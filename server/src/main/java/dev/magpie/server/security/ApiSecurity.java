@@ -11,7 +11,7 @@ import java.util.List;
 import javax.net.ssl.X509TrustManager;
 
 /** What guards the port for clients and readers: TLS proves the node, and tokens its callers. */
-public record ApiSecurity(SslContext tls, Tokens tokens) implements AutoCloseable {
+public record ApiSecurity(SslContext tls, Tokens tokens, AuditLog audit) implements AutoCloseable {
   // For TLS 1.2, only those with forward secrecy and authenticated encryption.
   private static final List<String> CIPHERS =
       List.of(
@@ -30,7 +30,8 @@ public record ApiSecurity(SslContext tls, Tokens tokens) implements AutoCloseabl
     }
     SslContextBuilder server = shown.asServer();
     SslContext tls = Credentials.resumable(server.protocols("TLSv1.3", "TLSv1.2").ciphers(CIPHERS));
-    return new ApiSecurity(tls, new Tokens(files.tokens()));
+    AuditLog audit = new AuditLog();
+    return new ApiSecurity(tls, new Tokens(files.tokens(), audit), audit);
   }
 
   /** Its key is often shared with balancers, and its authority signs for other servers too. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.security.AuditLog.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,9 +31,11 @@ public final class Tokens implements AutoCloseable {
   private record Listed(Set<Scope> scopes, Grant grant) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
+  private static final String RELOAD = "reload tokens";
   private static final long POLL_MS = 500;
 
   private final Path file;
+  private final AuditLog audit;
   private final ScheduledExecutorService thread = Threads.scheduler("tokens");
   // Looked up by hash, so the time that it takes says nothing about any token.
   private volatile Map<String, Listed> byHash;
@@ -40,7 +43,9 @@ public final class Tokens implements AutoCloseable {
   private String lastUsed;
   private String complaint = "";
 
-  public Tokens(Path file) throws IOException {
+  public Tokens(Path file, AuditLog audit) throws IOException {
+    this.audit = audit;
+    audit.declare(RELOAD);
     this.file = file;
     lastRead = Files.readString(file);
     lastUsed = lastRead;
@@ -81,8 +86,13 @@ public final class Tokens implements AutoCloseable {
       // Only once it reads the same twice: a file that is half written would lock callers out.
       if (text.equals(lastRead) && !text.equals(lastUsed)) {
         byHash = index(text);
+        String change =
+            "added or changed "
+                + namesOnlyIn(text, lastUsed)
+                + ", revoked or changed "
+                + namesOnlyIn(lastUsed, text);
         lastUsed = text;
-        LOG.info("{} has changed; tokens accepted now: {}", file, byHash.size());
+        audit.ended(RELOAD, "The file " + file, RELOAD, Outcome.DONE, change);
       }
       lastRead = text;
       complaint = "";
@@ -90,8 +100,17 @@ public final class Tokens implements AutoCloseable {
       if (!complaint.equals(bad.toString())) {
         complaint = bad.toString();
         LOG.warn("The tokens stay as they were, because their file cannot be used: {}", complaint);
+        audit.ended(RELOAD, "The file " + file, RELOAD, Outcome.REFUSED, "it cannot be used");
       }
     }
+  }
+
+  private List<String> namesOnlyIn(String text, String other) {
+    Set<TokenFile.Entry> others = Set.copyOf(TokenFile.parse(file, other));
+    return TokenFile.parse(file, text).stream()
+        .filter(entry -> !others.contains(entry))
+        .map(TokenFile.Entry::name)
+        .toList();
   }
 
   private Map<String, Listed> index(String text) {

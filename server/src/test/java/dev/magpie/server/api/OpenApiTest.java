@@ -3,6 +3,7 @@ package dev.magpie.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.api.routes.Routes;
+import dev.magpie.server.security.AuditLog;
 import io.swagger.v3.oas.models.Operation;
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import io.swagger.v3.parser.core.models.ParseOptions;
@@ -39,7 +40,7 @@ class OpenApiTest extends ServedApi {
                                         scopeOf(operation)))));
     assertThat(described)
         .containsExactlyInAnyOrderElementsOf(
-            Routes.of(backend, Runnable::run, ROOMY, page -> {}).list());
+            Routes.of(backend, Runnable::run, ROOMY, new AuditLog(), page -> {}).list());
   }
 
   private static String scopeOf(Operation operation) {

@@ -11,6 +11,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
@@ -20,6 +24,7 @@ import dev.magpie.protocol.Pem;
 import dev.magpie.protocol.Reply;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.security.ApiSecurity;
+import dev.magpie.server.security.AuditLog;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Secrets;
 import dev.magpie.server.security.TokenFile;
@@ -36,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
@@ -44,6 +50,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.slf4j.LoggerFactory;
 
 @SuppressWarnings("NullAway.Init")
 class SecuredApiTest extends ServedApi {
@@ -106,6 +113,48 @@ class SecuredApiTest extends ServedApi {
         assertThat(answer).startsWith("HTTP/1.1 403");
       }
     }
+  }
+
+  @Test
+  void everyAdministrativeActIsLoggedAndCounted() throws Exception {
+    Logger logger = (Logger) LoggerFactory.getLogger(AuditLog.class);
+    Queue<String> lines = new ConcurrentLinkedQueue<>();
+    AppenderBase<ILoggingEvent> recorder =
+        new AppenderBase<>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            lines.add(event.getFormattedMessage().replaceFirst(":\\d+ ask", ":PORT ask"));
+          }
+        };
+    recorder.start();
+    logger.addAppender(recorder);
+    logger.setLevel(Level.INFO);
+    try {
+      String admin = bearer(requireNonNull(onlyFor.get(Scope.ADMIN)));
+      ask("POST /v1/nodes/n2/give-up", admin);
+      ask("PUT /v1/voters/n2?forged=%0Aline", admin);
+      ask("PUT /v1/nodes/n2/drain", admin);
+      TokenFile.revoke(secrets.tokens(), "ingest-only");
+      await(() -> lines.stream().anyMatch(line -> line.contains("[ingest-only]")));
+    } finally {
+      logger.detachAppender(recorder);
+      logger.setLevel(null);
+    }
+
+    String who = "Token admin-only at /127.0.0.1:PORT ";
+    assertThat(String.join("\n", lines))
+        .contains(
+            who + "asks: POST /v1/nodes/n2/give-up\n",
+            who + "asked: POST /v1/nodes/n2/give-up; outcome: done",
+            who + "asked: PUT /v1/voters/n2 {forged=[?line]}; outcome: refused (400",
+            who + "asked: PUT /v1/nodes/n2/drain; outcome: unknown (503",
+            "outcome: done (added or changed [], revoked or changed [ingest-only])");
+    assertThat(ask("GET /metrics?only=node", bearer(requireNonNull(onlyFor.get(Scope.READ)))))
+        .contains(
+            "magpie_admin_acts_total{act=\"POST /v1/nodes/*/give-up\",outcome=\"done\"} 1",
+            "magpie_admin_acts_total{act=\"PUT /v1/voters/*\",outcome=\"refused\"} 1",
+            "magpie_admin_acts_total{act=\"PUT /v1/regions\",outcome=\"done\"} 0",
+            "magpie_admin_acts_total{act=\"reload tokens\",outcome=\"done\"} 1");
   }
 
   @Test

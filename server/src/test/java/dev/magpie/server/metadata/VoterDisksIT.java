@@ -112,6 +112,27 @@ class VoterDisksIT {
     assertAcknowledgedExist();
   }
 
+  /** Such as those of a long list of regions, which is written whole for each new one. */
+  @Test
+  void largeWritesDoNotFillTheHeap() throws Exception {
+    byte[] large = new byte[700_000];
+    for (int number = 0; number < 250; number++) {
+      await(
+          "it is written",
+          () -> {
+            for (VoterProcess voter : voters) {
+              voter.servedSince(0);
+            }
+            return documents
+                .readLatest("large")
+                .thenCompose(old -> documents.write("large", large, old.version()))
+                .exceptionally(busy -> false)
+                .get();
+          });
+    }
+    assertAllIsKept();
+  }
+
   /** Once the disks work, the voters resume by themselves, and what they hold is really on disk. */
   private void assertAllIsKept() throws Exception {
     voters.forEach(voter -> voter.disk.heal());

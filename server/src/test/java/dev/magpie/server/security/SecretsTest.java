@@ -104,7 +104,7 @@ class SecretsTest {
   void aSpoiltTokenFileChangesNothingUntilItIsMended(@TempDir Path dir) throws Exception {
     Path file = dir.resolve("tokens.toml");
     String token = TokenFile.add(file, "old", Set.of(Scope.READ));
-    try (Tokens tokens = new Tokens(file)) {
+    try (Tokens tokens = new Tokens(file, new AuditLog())) {
       Tokens.Pass pass = tokens.check(token, Scope.READ);
       Files.writeString(file, "[old]\nsha256 = 'cut sh");
       Thread.sleep(1500);

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,16 +23,23 @@ public record Request(
     Map<String, List<String>> query,
     HttpHeaders headers,
     byte[] body,
-    Grant grant) {
+    Grant grant,
+    SocketAddress caller) {
 
-  public static Request of(HttpRequest head, byte[] body, Grant grant) {
+  public static Request of(HttpRequest head, byte[] body, Grant grant, SocketAddress caller) {
     // A proxy may send the whole URL.
     String uri = head.uri();
     QueryStringDecoder target =
         new QueryStringDecoder(uri.startsWith("/") ? uri : uri.replaceFirst("^https?://[^/]*", ""));
     try {
       return new Request(
-          head.method().name(), target.rawPath(), target.parameters(), head.headers(), body, grant);
+          head.method().name(),
+          target.rawPath(),
+          target.parameters(),
+          head.headers(),
+          body,
+          grant,
+          caller);
     } catch (IllegalArgumentException badEscape) {
       throw new Refusal(Refusal.INVALID, null, "the query is not percent-encoded");
     }

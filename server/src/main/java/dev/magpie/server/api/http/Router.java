@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.security.AuditLog;
+import dev.magpie.server.security.AuditLog.Outcome;
 import dev.magpie.server.security.Scope;
 import java.net.URLDecoder;
 import java.util.ArrayList;
@@ -26,6 +28,11 @@ public final class Router {
       String method, String template, Pattern path, @Nullable Scope scope, Handler handler) {}
 
   private final List<Route> routes = new ArrayList<>();
+  private final AuditLog audit;
+
+  public Router(AuditLog audit) {
+    this.audit = audit;
+  }
 
   public void ingest(String path, Handler handler) {
     add("POST", path, Scope.INGEST, handler);
@@ -39,8 +46,11 @@ public final class Router {
     add("GET", path, Scope.REPLAY, handler);
   }
 
+  /** Each call of such a route is logged and counted. */
   public void admin(String method, String path, Handler handler) {
-    add(method, path, Scope.ADMIN, handler);
+    String act = method + " " + path;
+    audit.declare(act);
+    add(method, path, Scope.ADMIN, (request, name) -> audited(act, handler, request, name));
   }
 
   /** Needs no token, so it must tell nothing of the events or the cluster. */
@@ -96,6 +106,33 @@ public final class Router {
                     route.template,
                     route.scope == null ? "public" : route.scope.name()))
         .toList();
+  }
+
+  private CompletableFuture<Response> audited(
+      String act, Handler handler, Request request, String name) {
+    String token = request.grant().token();
+    String who = (token.isEmpty() ? "A caller" : "Token " + token) + " at " + request.caller();
+    String what = describe(request);
+    audit.began(who, what);
+    return completedFuture(request)
+        .thenCompose(same -> handler.handle(request, name))
+        .handle(
+            (response, failure) -> {
+              if (failure == null) {
+                audit.ended(act, who, what, Outcome.DONE, new String(response.bytes(), UTF_8));
+                return response;
+              }
+              Refusal refusal = Problems.refusalOf(failure);
+              Outcome outcome = refusal.retryable() ? Outcome.UNKNOWN : Outcome.REFUSED;
+              audit.ended(act, who, what, outcome, refusal.status() + " " + refusal.detail());
+              throw refusal;
+            });
+  }
+
+  /** Without the body, which may be large. The answer to a change says what has come of it. */
+  private static String describe(Request request) {
+    String query = request.query().isEmpty() ? "" : " " + request.query();
+    return request.method() + " " + request.path() + query;
   }
 
   private void add(String method, String path, @Nullable Scope scope, Handler handler) {

@@ -12,6 +12,7 @@ import dev.magpie.server.api.routes.Routes;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.security.ApiSecurity;
+import dev.magpie.server.security.AuditLog;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -52,6 +53,7 @@ public final class ApiServer implements AutoCloseable {
   private final Map<EventExecutor, Set<Connection>> connectionsByLoop = new HashMap<>();
   private final List<Future<?>> tickers = new ArrayList<>();
   private final Channel listener;
+  private final AuditLog audit;
   private volatile boolean closed;
 
   /** Starts listening. The backend need not have joined its cluster yet. */
@@ -79,7 +81,8 @@ public final class ApiServer implements AutoCloseable {
         Executors.newFixedThreadPool(
             Math.min(4, Runtime.getRuntime().availableProcessors()),
             new DefaultThreadFactory("magpie-api", true));
-    router = Routes.of(backend, workers, limits, this::describe);
+    audit = security == null ? new AuditLog() : security.audit();
+    router = Routes.of(backend, workers, limits, audit, this::describe);
     channels = new DefaultChannelGroup(loops.group().next(), true);
     loops.group().forEach(loop -> connectionsByLoop.put(loop, new HashSet<>()));
     listener = loops.listen(listen, this::accept);
@@ -99,6 +102,16 @@ public final class ApiServer implements AutoCloseable {
     page.gauge("connections", "Open connections of clients and readers.", channels.size());
     page.gauge("connections_limit", "The most that it accepts.", limits.connections());
     refusals.writeTo(page);
+    audit.forEachCount(
+        (series, count) ->
+            page.counter(
+                "admin_acts",
+                "Administrative acts through this node, by their outcome.",
+                count,
+                "act",
+                series.act(),
+                "outcome",
+                series.outcome().label()));
   }
 
   private void accept(Channel channel) {

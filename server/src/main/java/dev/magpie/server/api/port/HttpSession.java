@@ -31,6 +31,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import java.net.SocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
 
   private final Connection connection;
   private final Channel channel;
+  private final SocketAddress caller;
   private final Router router;
   private final RequestBuffer body;
   private final Queue<HttpObject> pipelined = new ArrayDeque<>(2);
@@ -62,6 +64,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   HttpSession(Connection connection, Router router, RequestBuffer body) {
     this.connection = connection;
     this.channel = connection.channel();
+    this.caller = channel.remoteAddress();
     this.router = router;
     this.body = body;
   }
@@ -115,7 +118,8 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
     }
     if (part instanceof LastHttpContent) {
       connection.progressed(false);
-      answer(() -> router.answer(Request.of(head, body.toBytes(), connection.gate().grant())));
+      answer(
+          () -> router.answer(Request.of(head, body.toBytes(), connection.gate().grant(), caller)));
     }
   }
 
@@ -124,7 +128,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
     idle = false;
     lastRequest |= !HttpUtil.isKeepAlive(request);
     // Before any of the body is taken, so that strangers cannot use up the room for bodies.
-    Scope scope = router.scopeFor(Request.of(request, StreamedBody.END, Grant.ANYONE));
+    Scope scope = router.scopeFor(Request.of(request, StreamedBody.END, Grant.ANYONE, caller));
     if (scope != null) {
       connection.gate().admit(request.headers(), scope);
     }

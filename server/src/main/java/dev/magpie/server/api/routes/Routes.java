@@ -15,6 +15,7 @@ import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.Router;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.metrics.Page;
+import dev.magpie.server.security.AuditLog;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,16 +32,18 @@ public final class Routes {
 
   private final Backend backend;
   private final Executor workers;
-  private final Router router = new Router();
+  private final Router router;
 
-  private Routes(Backend backend, Executor workers) {
+  private Routes(Backend backend, Executor workers, AuditLog audit) {
+    this.router = new Router(audit);
     this.backend = backend;
     this.workers = workers;
   }
 
   /** {@code port} adds the listener's own figures to a scrape. */
-  public static Router of(Backend backend, Executor workers, Limits limits, Consumer<Page> port) {
-    Routes routes = new Routes(backend, workers);
+  public static Router of(
+      Backend backend, Executor workers, Limits limits, AuditLog audit, Consumer<Page> port) {
+    Routes routes = new Routes(backend, workers, audit);
     routes.forSenders(new Parsers(limits));
     routes.forReaders(limits);
     routes.forOperators(new Scrapes(backend, workers, port));

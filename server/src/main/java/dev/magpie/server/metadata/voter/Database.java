@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -37,8 +39,13 @@ final class Database extends ZKDatabase {
   private static final int KEPT_SNAPSHOTS = 3;
   private static final int LEAST_ROOM_BYTES = 256 * 1024;
   private static final long NOT_READ = -1;
+  // The heap holds each of these writes up to three times.
+  private static final long MAX_RECENT_BYTES = Runtime.getRuntime().maxMemory() / 200;
 
   private final FailStopFiles files;
+  // The sizes of the writes in committedLog, and their sum. Guarded by logLock.
+  private final Deque<Integer> recentSizes = new ArrayDeque<>();
+  private long recentBytes;
   // Not the last applied: the other voters may commit a write before this one has logged it.
   private volatile long lastLogged;
   // The files must reach this far whenever they are read again.
@@ -269,6 +276,34 @@ final class Database extends ZKDatabase {
   public void clear() {
     super.clear();
     lastLogged = 0;
+  }
+
+  /**
+   * ZooKeeper keeps its last 500 writes for followers that lag, though each may take a megabyte. We
+   * keep fewer if they are large, and a follower that needs more gets the tree.
+   */
+  @Override
+  public void addCommittedProposal(Request request) {
+    logLock.writeLock().lock();
+    try {
+      if (!committedLog.isEmpty() && request.zxid <= maxCommittedLog) {
+        return;
+      }
+      super.addCommittedProposal(request);
+      recentSizes.add(request.getSerializeData().length);
+      recentBytes += recentSizes.getLast();
+      // ZooKeeper has dropped its oldest, or was cleared.
+      while (recentSizes.size() > committedLog.size()) {
+        recentBytes -= recentSizes.remove();
+      }
+      while (recentBytes > MAX_RECENT_BYTES && committedLog.size() > 1) {
+        committedLog.remove();
+        recentBytes -= recentSizes.remove();
+      }
+      minCommittedLog = committedLog.element().getZxid();
+    } finally {
+      logLock.writeLock().unlock();
+    }
   }
 
   /**

@@ -55,7 +55,7 @@ public final class Voter implements AutoCloseable {
           Map.entry("zookeeper.preAllocSize", "1024"),
           Map.entry("zookeeper.snapCount", "10000"),
           // Each start writes the log since the last snapshot again.
-          Map.entry("zookeeper.snapSizeLimitInKb", "65536"));
+          Map.entry("zookeeper.snapSizeLimitInKb", "16384"));
 
   // Where ZooKeeper would end the process, it fails the voter whose thread that is.
   private static final InheritableThreadLocal<BlockingQueue<IOException>> FAILURES =
