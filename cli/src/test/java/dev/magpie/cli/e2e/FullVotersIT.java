@@ -25,12 +25,9 @@ class FullVotersIT {
 
   @Test
   void theVotersStopSayWhyAndResumeWithAllTheirData() throws Exception {
-    try (Rig rig = new Rig(5, 16, 3000);
-        LoopDisks disks = new LoopDisks(rig.cluster, 300)) {
-      rig.assignRoles("voter", "voter", "voter", "storage shard ingest api", "storage");
-      for (LocalNode node : rig.cluster.nodes()) {
-        Rig.edit(node, toml -> toml.replaceFirst("(?m)^copies = .*$", "copies = 2"));
-      }
+    try (Rig rig = new Rig(6, 16, 3000);
+        LoopDisks disks = new LoopDisks(rig.cluster, 900)) {
+      rig.assignRoles("voter", "voter", "voter", "storage shard ingest api", "storage", "storage");
       List<LocalNode> voters = rig.cluster.nodes().subList(0, 3);
       rig.cluster.start();
       try (Senders senders = new Senders(rig, 500)) {
