@@ -427,3 +427,26 @@ covers one round whole and the ends of two others, which was sometimes enough.
 **Test.** `ElasticScenariosTest.aHotSpotThatWandersMovesNothing`, unchanged. It failed when an unrelated change
 altered the simulation's random draws. The same scenario fails on 0.2.0 in 7 of 300 seeds.
 **Why it was missed.** The scenario runs two seeds, and the bug needs a particular phase between burst and rounds.
+
+## Idle connections could exhaust a node's memory
+
+A caller that opened a stream and pipelined more requests behind it made the node keep up to 64 KiB of direct memory, or over
+100 KB of parsed headers, for as long as the connection lasted. Nothing was charged for it. With 13,000 such connections the node ran out
+of heap, and with 17,000 it ran out of the direct memory that storage needs too. An outside reviewer found it.
+
+Everything that a connection keeps between two reads now counts towards one limit (`HeldBytes`), and beyond it the connection that
+has kept something for the longest is closed. We did not refuse the newest instead, because the stalling callers would then shut out
+the prompt ones. Our first version still ran out of heap: Netty tells a closed connection's handlers only after it has read from every other
+ready socket, so thousands of evicted connections were still holding their memory. They are now told at once.
+
+`HostileCallersIT` tests it, and fails on 0.2.0. The earlier tests of the limits each used a few connections, and the limit on their
+number rested on a guess of 32 KiB for each that nobody had held against the worst case.
+
+## Readers of old results could stop all writing
+
+Every request for a result that had left the cache began a read of up to 2 MB from storage, over the connections that appends use.
+A burst of 1,500 such requests to each node stopped receipts for over 20 s, and made windows partial. A node now makes two such reads at
+a time. For the same reason it builds only two pages of metrics at a time, and it no longer copies a result for each reader of the stream.
+
+`HostileCallersIT` tests it, and fails on 0.2.0. Replays and rollups had such limits; these reads looked too small to need one, since our
+tests' results have 16 regions and not 1,000.

@@ -1,6 +1,7 @@
 package dev.magpie.server.api;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.magpie.server.runtime.HeapShares;
 import java.lang.management.ManagementFactory;
 
 /**
@@ -24,19 +25,26 @@ public record Limits(
   /** The unanswered batches of one binary connection. */
   public static final int MAX_IN_FLIGHT = 256;
 
-  private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
+  // Beside its held bytes, a connection was measured to take 2.2 KB, or 4.3 KB with TLS.
+  private static final int HEAP_BYTES_PER_CONNECTION = 6 << 10;
   private static final int HEAP_BYTES_PER_REPLAY = 16 << 20;
 
   public static Limits forThisProcess() {
-    long heap = Runtime.getRuntime().maxMemory();
-    long connections = Math.min(100_000, heap / HEAP_BYTES_PER_CONNECTION);
+    HeapShares shares = HeapShares.ofThisProcess();
+    long heap = shares.heapBytes();
+    long connections = Math.min(100_000, shares.connections() / HEAP_BYTES_PER_CONNECTION);
     if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
       // Callers must not take the descriptors that storage needs.
       long descriptors = unix.getMaxFileDescriptorCount();
       connections = Math.min(connections, Math.max(descriptors / 2, descriptors - 2048));
     }
-    long bufferBytes = Math.max(heap / 8, 2L * MAX_BODY_BYTES);
+    long bufferBytes = Math.max(shares.portBuffer(), 2L * MAX_BODY_BYTES);
     int replays = (int) Math.max(16, Math.min(64, heap / HEAP_BYTES_PER_REPLAY));
     return new Limits((int) connections, replays, bufferBytes, 60_000, 300_000, 5_000);
+  }
+
+  /** For what all connections together keep between two reads. */
+  public long heldBytes() {
+    return Math.max(bufferBytes, MAX_BODY_BYTES);
   }
 }

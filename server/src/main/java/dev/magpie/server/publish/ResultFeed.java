@@ -8,9 +8,11 @@ import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Retry;
+import dev.magpie.server.runtime.Throttle;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -62,6 +64,8 @@ public final class ResultFeed {
   private final AtomicReference<Expired> expired;
   private final AtomicLong latest;
   private final NavigableMap<Long, byte[]> cache = new ConcurrentSkipListMap<>();
+  // Readers share the connections to storage with appends, and must leave them room.
+  private final Throttle reads;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final SharedQuestion<Long> confirmations;
   // As the publisher: each proof costs the metadata store a vote.
@@ -82,6 +86,7 @@ public final class ResultFeed {
     this.retentionMs = retentionMs;
     this.expired = new AtomicReference<>(nothingExpired());
     this.latest = new AtomicLong(context.firstWindow() - 1);
+    this.reads = new Throttle(2, 128, "this node is reading too many old results", loop);
     this.relays = new Relays(context.self());
     this.confirmations = new SharedQuestion<>(loop, this::confirm);
     this.proofs = new SharedQuestion<>(loop, this::confirmAsPublisher);
@@ -161,14 +166,16 @@ public final class ResultFeed {
     }
     long first = context.firstWindow();
     long end = Math.min(to, latest()) + 1;
-    return Retry.within(
-        PATIENCE_MS,
-        loop,
+    return reads.run(
         () ->
-            context
-                .logs()
-                .read(Context.RESULTS_LOG, from - first, end - first)
-                .thenApply(entries -> resultsOf(entries, from)));
+            Retry.within(
+                PATIENCE_MS,
+                loop,
+                () ->
+                    context
+                        .logs()
+                        .read(Context.RESULTS_LOG, from - first, end - first)
+                        .thenApply(entries -> resultsOf(entries, from))));
   }
 
   /** Reads the latest result from the log although it is at hand, to try the way to storage. */
@@ -237,6 +244,14 @@ public final class ResultFeed {
   private void remember(long window, byte[] json) {
     cache.put(window, json);
     cache.headMap(latest() - CACHED).clear();
+    long bytes = 0;
+    for (Map.Entry<Long, byte[]> newer : cache.descendingMap().entrySet()) {
+      bytes += newer.getValue().length;
+      if (bytes > context.heap().results()) {
+        cache.headMap(newer.getKey()).clear();
+        break;
+      }
+    }
   }
 
   private CompletableFuture<Latest> answer(Follow request) {

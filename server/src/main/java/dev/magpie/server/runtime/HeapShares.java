@@ -4,7 +4,7 @@ package dev.magpie.server.runtime;
  * Divides a node's heap among everything that input can make grow. Each user of a share refuses or
  * evicts when it is full, so the sum holds even if all are full at once.
  *
- * <p>The shares add up to 73%. The rest is for the storage and metadata engines, for what a thread
+ * <p>The shares add up to 81%. The rest is for the storage and metadata engines, for what a thread
  * holds during one step of its work, and for the collector, which needs free space to be quick.
  */
 public record HeapShares(long heapBytes) {
@@ -50,19 +50,22 @@ public record HeapShares(long heapBytes) {
     return percent(4);
   }
 
-  /** Requests that are arriving or being parsed. */
+  /** Requests that are being parsed. */
   public long requests() {
     return percent(4);
   }
 
-  /** Answers that their readers have not yet taken. */
-  public long answers() {
-    return percent(3);
+  /**
+   * Each of the client port's three buffers: large requests that are arriving, answers that their
+   * readers have not yet taken, and what connections keep between two reads.
+   */
+  public long portBuffer() {
+    return percent(2);
   }
 
   /** What open connections hold, even when they are idle. */
   public long connections() {
-    return percent(2);
+    return percent(7);
   }
 
   /** Saved events on their way from the logs to a reader. */

@@ -1,6 +1,7 @@
 package dev.magpie.server.api.http;
 
 import dev.magpie.protocol.Refusal;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -10,8 +11,11 @@ import java.util.concurrent.CompletableFuture;
 public interface StreamedBody {
   byte[] END = {};
 
-  /** The next piece, which is empty only at the end. One call at a time. */
-  CompletableFuture<byte[]> next();
+  /**
+   * The next piece, or an empty list at the end. It comes in parts, so that a result that goes to
+   * thousands of readers at once need not be copied for each. One call at a time.
+   */
+  CompletableFuture<List<byte[]>> next();
 
   /**
    * The last bytes of a body that failed midway. HTTP shows the failure too, but only to the first

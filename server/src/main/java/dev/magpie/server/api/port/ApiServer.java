@@ -1,5 +1,6 @@
 package dev.magpie.server.api.port;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Frames;
@@ -51,6 +52,7 @@ public final class ApiServer implements AutoCloseable {
   private final ChannelGroup channels;
   // Each set belongs to its loop, which wakes once to tick them all.
   private final Map<EventExecutor, Set<Connection>> connectionsByLoop = new HashMap<>();
+  private final Map<EventExecutor, HeldBytes> heldByLoop = new HashMap<>();
   private final List<Future<?>> tickers = new ArrayList<>();
   private final Channel listener;
   private final AuditLog audit;
@@ -85,6 +87,8 @@ public final class ApiServer implements AutoCloseable {
     router = Routes.of(backend, workers, limits, audit, this::describe);
     channels = new DefaultChannelGroup(loops.group().next(), true);
     loops.group().forEach(loop -> connectionsByLoop.put(loop, new HashSet<>()));
+    long heldOnEach = limits.heldBytes() / connectionsByLoop.size();
+    loops.group().forEach(loop -> heldByLoop.put(loop, new HeldBytes(heldOnEach)));
     listener = loops.listen(listen, this::accept);
     long tickMs = limits.patienceMs() / 20;
     connectionsByLoop.forEach(
@@ -123,7 +127,13 @@ public final class ApiServer implements AutoCloseable {
     }
     Connection connection =
         new Connection(
-            channel, new Gate(channel, port), limits, unreadAnswers, strangersAnswers, refusals);
+            channel,
+            new Gate(channel, port),
+            limits,
+            unreadAnswers,
+            strangersAnswers,
+            requireNonNull(heldByLoop.get(channel.eventLoop())),
+            refusals);
     neighbours.add(connection);
     channels.add(channel);
     channel
@@ -147,11 +157,13 @@ public final class ApiServer implements AutoCloseable {
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf first = (ByteBuf) message;
       RequestBuffer buffer = new RequestBuffer(arrivingRequests);
+      connection.add(buffer);
       if (Frames.startsOpening(first.getByte(first.readerIndex()))) {
         context.pipeline().addLast(new BinarySession(connection, backend, buffer));
       } else {
         HttpSession session = new HttpSession(connection, router, buffer);
-        context.pipeline().addLast(new RequestDecoder(), session.encoder(), session);
+        connection.add(session);
+        context.pipeline().addLast(session.decoder(), session.encoder(), session);
       }
       context.fireChannelRead(first);
       context.pipeline().remove(this);

@@ -14,6 +14,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 
 /**
@@ -38,6 +40,8 @@ final class Connection extends ChannelDuplexHandler {
   private final Limits limits;
   private final Budget unreadAnswers;
   private final RefusalCounts refusals;
+  private final HeldBytes heldOnLoop;
+  private final List<HeldBytes.Holder> holders = new ArrayList<>(4);
   private final Queue<ByteBuf> backlog = new ArrayDeque<>(2);
   private boolean held;
   private boolean feeding;
@@ -55,7 +59,10 @@ final class Connection extends ChannelDuplexHandler {
       Limits limits,
       Budget unreadAnswers,
       Budget strangersAnswers,
+      HeldBytes heldOnLoop,
       RefusalCounts refusals) {
+    this.heldOnLoop = heldOnLoop;
+    holders.add(gate);
     this.refusals = refusals;
     this.channel = channel;
     this.gate = gate;
@@ -79,6 +86,22 @@ final class Connection extends ChannelDuplexHandler {
 
   Gate gate() {
     return gate;
+  }
+
+  /** Counts what it keeps as this connection's. */
+  void add(HeldBytes.Holder holder) {
+    holders.add(holder);
+  }
+
+  /** Closes at once, past TLS, which would wait to say goodbye to a caller that does not read. */
+  void evict(Connection atWork) {
+    refusals.ofConnection();
+    channel.pipeline().firstContext().close();
+    if (!equals(atWork)) {
+      // Netty tells the handlers only after it has read from every other socket that is ready.
+      // That can be thousands, so they must let go of their memory now.
+      channel.pipeline().fireChannelInactive();
+    }
   }
 
   /** Stops or resumes input. It also stops while the caller is not reading its answers. */
@@ -119,6 +142,7 @@ final class Connection extends ChannelDuplexHandler {
 
   /** Time is counted in ticks, so that a pause of this node is not blamed on its callers. */
   void tick(long elapsedMs) {
+    countHeld();
     waitedMs += elapsedMs;
     stalledMs = channel.isWritable() ? 0 : stalledMs + elapsedMs;
     long allowedMs = midRequest && !held ? limits.patienceMs() : limits.idleMs();
@@ -133,6 +157,29 @@ final class Connection extends ChannelDuplexHandler {
   public void channelRead(ChannelHandlerContext context, Object message) {
     backlog.add((ByteBuf) message);
     feed();
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    context.fireChannelReadComplete();
+    // TLS may have kept a part of a record, and passed nothing on.
+    countHeld();
+  }
+
+  private void countHeld() {
+    long bytes = 0;
+    if (channel.isActive()) {
+      // Unread answers are counted here until they make the channel unwritable.
+      bytes = channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable();
+      bytes = Math.max(0, bytes);
+      for (ByteBuf waiting : backlog) {
+        bytes += HeldBytes.of(waiting);
+      }
+      for (HeldBytes.Holder holder : holders) {
+        bytes += holder.heldBytes();
+      }
+    }
+    heldOnLoop.set(this, bytes);
   }
 
   private void feed() {
@@ -153,6 +200,7 @@ final class Connection extends ChannelDuplexHandler {
     }
     // Reading goes on until something is left over, or a caller that hangs up would go unnoticed.
     channel.config().setAutoRead(backlog.isEmpty());
+    countHeld();
   }
 
   private void feedSlice() {
@@ -179,6 +227,7 @@ final class Connection extends ChannelDuplexHandler {
   public void flush(ChannelHandlerContext context) {
     context.flush();
     chargeForUnread();
+    countHeld();
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -25,10 +26,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what one connection may do. Without tokens to check, that is everything. */
-final class Gate {
+final class Gate implements HeldBytes.Holder {
   /** What the gates of one listener share. */
   static final class Port {
     private final InetSocketAddress address;
@@ -56,6 +58,7 @@ final class Gate {
   private final Port port;
   private final @Nullable Tokens tokens;
   private final Runnable leaveLobby;
+  private @Nullable Tls tls;
   private final Set<Scope> used = EnumSet.noneOf(Scope.class);
   private Tokens.@Nullable Pass pass;
   private boolean refused;
@@ -139,24 +142,40 @@ final class Gate {
     return pass != null && !pass.isValid();
   }
 
+  @Override
+  public int heldBytes() {
+    return tls == null ? 0 : tls.undecodedBytes();
+  }
+
+  private static final class Tls extends SslHandler {
+    Tls(SSLEngine engine) {
+      super(engine);
+    }
+
+    int undecodedBytes() {
+      return HeldBytes.of(internalBuffer());
+    }
+  }
+
   /** Gives way to TLS, and tells a caller that tries plain HTTP what is wrong. */
-  private static final class TlsOnly extends ChannelInboundHandlerAdapter {
+  private final class TlsOnly extends ChannelInboundHandlerAdapter {
     private static final byte HANDSHAKE = 22;
     private static final byte[] ADVICE =
         "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: 26\r\n\r\nthis port takes only https"
             .getBytes(UTF_8);
 
-    private final SslContext tls;
+    private final SslContext settings;
 
-    TlsOnly(SslContext tls) {
-      this.tls = tls;
+    TlsOnly(SslContext settings) {
+      this.settings = settings;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf first = (ByteBuf) message;
       if (first.getByte(first.readerIndex()) == HANDSHAKE) {
-        context.pipeline().replace(this, "tls", tls.newHandler(context.alloc()));
+        tls = new Tls(settings.newEngine(context.alloc()));
+        context.pipeline().replace(this, "tls", tls);
         context.fireChannelRead(first);
       } else {
         first.release();

@@ -33,6 +33,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.net.SocketAddress;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -40,7 +41,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Speaks HTTP/1.1 on one connection. It takes up a request when the one before is answered. */
-final class HttpSession extends ChannelInboundHandlerAdapter {
+final class HttpSession extends ChannelInboundHandlerAdapter implements HeldBytes.Holder {
   private static final HttpRequest NO_REQUEST =
       new DefaultHttpRequest(HTTP_1_1, HttpMethod.GET, "/");
 
@@ -49,6 +50,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
   private final SocketAddress caller;
   private final Router router;
   private final RequestBuffer body;
+  private final RequestDecoder decoder = new RequestDecoder();
   private final Queue<HttpObject> pipelined = new ArrayDeque<>(2);
 
   private HttpRequest head = NO_REQUEST;
@@ -67,6 +69,20 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
     this.caller = channel.remoteAddress();
     this.router = router;
     this.body = body;
+  }
+
+  RequestDecoder decoder() {
+    return decoder;
+  }
+
+  @Override
+  public int heldBytes() {
+    // Beside those that wait, one head is being answered and another decoded.
+    int bytes = (pipelined.size() + 2) * decoder.largestHeadBytes() + decoder.undecodedBytes();
+    for (HttpObject part : pipelined) {
+      bytes += part instanceof HttpContent piece ? HeldBytes.of(piece.content()) : 0;
+    }
+    return bytes;
   }
 
   /** The encoder for this session's answers. */
@@ -198,18 +214,19 @@ final class HttpSession extends ChannelInboundHandlerAdapter {
           HttpResponse start = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
           HttpUtil.setTransferEncodingChunked(start, chunked);
           channel.write(withHeaders(start, response));
-          sendPiece(head.method().equals(HttpMethod.HEAD) ? StreamedBody.END : first);
+          sendPiece(head.method().equals(HttpMethod.HEAD) ? List.of() : first);
         });
   }
 
-  private void sendPiece(byte[] piece) {
+  private void sendPiece(List<byte[]> piece) {
     connection.progressed(false);
-    if (piece.length == 0) {
+    if (piece.isEmpty()) {
       channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
       answered();
       return;
     }
-    channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)));
+    channel.writeAndFlush(
+        new DefaultHttpContent(Unpooled.wrappedBuffer(piece.toArray(byte[][]::new))));
     awaitingReader = true;
     continueStream();
   }

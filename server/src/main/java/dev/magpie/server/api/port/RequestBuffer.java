@@ -9,8 +9,8 @@ import java.util.Arrays;
  * Collects a connection's requests, one at a time. Memory follows the bytes that really came, so
  * announcing a large request claims nothing.
  */
-final class RequestBuffer {
-  /** Not charged, so that large requests cannot shut out ordinary ones. */
+final class RequestBuffer implements HeldBytes.Holder {
+  /** Counted as held instead, so that large requests cannot shut out ordinary ones. */
   private static final int FREE_BYTES = 16 << 10;
 
   private static final byte[] NONE = {};
@@ -22,6 +22,11 @@ final class RequestBuffer {
 
   RequestBuffer(Budget budget) {
     this.budget = budget;
+  }
+
+  @Override
+  public int heldBytes() {
+    return charged == 0 ? bytes.length : 0;
   }
 
   int size() {

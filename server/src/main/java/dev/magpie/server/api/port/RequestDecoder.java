@@ -1,10 +1,14 @@
 package dev.magpie.server.api.port;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
+import java.util.List;
 
 /**
  * Bounds what a request's head costs before anyone has seen its token. Netty counts only bytes, but
@@ -14,7 +18,13 @@ final class RequestDecoder extends HttpRequestDecoder {
   private static final int MAX_HEADER_BYTES = 8 << 10;
   private static final int MAX_FIELDS = 64;
 
+  private static final int OBJECT_BYTES = 128;
+
+  private static final int MAX_HEAD_BYTES = 2 * MAX_HEADER_BYTES + MAX_FIELDS * OBJECT_BYTES;
+
   private int fields;
+  private int headBytes;
+  private int largestHeadBytes;
 
   RequestDecoder() {
     super(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES));
@@ -23,15 +33,45 @@ final class RequestDecoder extends HttpRequestDecoder {
   @Override
   protected HttpMessage createMessage(String[] initialLine) throws Exception {
     fields = 0;
+    headBytes = 0;
+    grow(4 * OBJECT_BYTES);
     return super.createMessage(initialLine);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+      throws Exception {
+    int before = in.readerIndex();
+    super.decode(context, in, out);
+    int bodyBytes = 0;
+    for (Object part : out) {
+      bodyBytes += part instanceof HttpContent body ? body.content().readableBytes() : 0;
+    }
+    // The lines between chunks count too, which only errs on the safe side.
+    grow(Math.min(in.readerIndex() - before - bodyBytes, MAX_HEAD_BYTES - headBytes));
   }
 
   /** Sees trailers too. */
   @Override
   protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+    grow(OBJECT_BYTES);
     if (++fields > MAX_FIELDS) {
       throw new TooLongHttpHeaderException("a request has at most " + MAX_FIELDS + " headers");
     }
     return super.splitHeaderName(line, start, length);
+  }
+
+  /** An upper bound on the heap that each head of this connection has taken. */
+  int largestHeadBytes() {
+    return largestHeadBytes;
+  }
+
+  int undecodedBytes() {
+    return HeldBytes.of(internalBuffer());
+  }
+
+  private void grow(int bytes) {
+    headBytes += bytes;
+    largestHeadBytes = Math.max(largestHeadBytes, headBytes);
   }
 }

@@ -8,7 +8,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Backend.Published;
 import dev.magpie.server.api.http.StreamedBody;
-import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,11 +34,11 @@ final class EventStream implements StreamedBody {
   }
 
   @Override
-  public CompletableFuture<byte[]> next() {
+  public CompletableFuture<List<byte[]>> next() {
     Published known = backend.known();
     if (!opened) {
       opened = true;
-      return completedFuture(OPENING);
+      return completedFuture(List.of(OPENING));
     }
     if (canSend(known)) {
       return send(known);
@@ -52,7 +52,7 @@ final class EventStream implements StreamedBody {
             woken -> {
               published.cancel(false);
               Published now = backend.known();
-              return canSend(now) ? send(now) : completedFuture(KEEP_ALIVE);
+              return canSend(now) ? send(now) : completedFuture(List.of(KEEP_ALIVE));
             });
   }
 
@@ -60,7 +60,7 @@ final class EventStream implements StreamedBody {
     return Math.max(next, known.first()) <= known.latest();
   }
 
-  private CompletableFuture<byte[]> send(Published known) {
+  private CompletableFuture<List<byte[]>> send(Published known) {
     if (next < known.first()) {
       if (sentAny) {
         throw new Refusal(Refusal.EXPIRED, null, "window " + next + " has expired");
@@ -71,15 +71,15 @@ final class EventStream implements StreamedBody {
     return results.page(next, known.latest()).thenApply(this::encode);
   }
 
-  private byte[] encode(List<byte[]> page) {
-    ByteArrayOutputStream events = new ByteArrayOutputStream(page.get(0).length + 64);
+  private List<byte[]> encode(List<byte[]> page) {
+    List<byte[]> events = new ArrayList<>();
     for (byte[] json : page) {
-      events.writeBytes(("id: " + next + "\ndata: ").getBytes(UTF_8));
-      events.writeBytes(json);
-      events.writeBytes(EVENT_END);
+      events.add(("id: " + next + "\ndata: ").getBytes(UTF_8));
+      events.add(json);
+      events.add(EVENT_END);
       next++;
     }
-    return events.toByteArray();
+    return events;
   }
 
   @Override

@@ -94,10 +94,10 @@ final class ReplayBody implements StreamedBody {
   }
 
   @Override
-  public CompletableFuture<byte[]> next() {
+  public CompletableFuture<List<byte[]>> next() {
     CompletableFuture<byte[]> piece = new CompletableFuture<>();
     workers.execute(() -> fill(Unpooled.buffer(), piece));
-    return piece;
+    return piece.thenApply(bytes -> bytes.length == 0 ? List.of() : List.of(bytes));
   }
 
   private void fill(ByteBuf out, CompletableFuture<byte[]> piece) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Backend.Published;
@@ -17,6 +16,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of published results. None says "not yet" or "latest" from a view that may lag. */
@@ -166,17 +166,15 @@ final class ResultReads {
     }
 
     @Override
-    public CompletableFuture<byte[]> next() {
+    public CompletableFuture<List<byte[]>> next() {
       if (next > last) {
-        return completedFuture(END);
+        return completedFuture(List.of());
       }
       return page(next, last)
           .thenApply(
               page -> {
-                ByteSink lines = new ByteSink(page.size() * (page.get(0).length + 1));
-                page.forEach(json -> lines.raw(json, 0, json.length).raw(NEWLINE, 0, 1));
                 next += page.size();
-                return lines.toBytes();
+                return page.stream().flatMap(json -> Stream.of(json, NEWLINE)).toList();
               });
     }
 

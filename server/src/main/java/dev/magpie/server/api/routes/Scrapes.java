@@ -11,9 +11,11 @@ import dev.magpie.server.metrics.Jvm;
 import dev.magpie.server.metrics.LatestAnswer;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.metrics.ResultTally;
+import dev.magpie.server.runtime.Throttle;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** {@code /metrics}. It asks no other node, so it answers whatever state the cluster is in. */
 final class Scrapes {
@@ -21,11 +23,13 @@ final class Scrapes {
   private final Executor workers;
   private final Consumer<Page> port;
   private final ResultTally tally;
+  private final Throttle pages;
 
   Scrapes(Backend backend, Executor workers, Consumer<Page> port) {
     this.backend = backend;
     this.workers = workers;
     this.port = port;
+    this.pages = new Throttle(2, 64, "this node has too many scrapes to answer", workers);
     this.tally = new ResultTally(backend::results);
   }
 
@@ -35,6 +39,10 @@ final class Scrapes {
       throw Refusal.invalid("only", "must be node or answer");
     }
     int merchants = merchantsOf(request);
+    return pages.run(() -> page(only, merchants));
+  }
+
+  private CompletableFuture<Response> page(@Nullable String only, int merchants) {
     return catchUp()
         .thenApplyAsync(
             done -> {
