@@ -15,8 +15,10 @@ from judges import answers, judge, ledger, receipted, unless
 from traffic import document, now_ms
 from wire import call
 
-QUOTA = 9091
-LEAST_QUOTA = 8900  # The quota is a tenth of what is free, and our other senders hold under 2,000 sessions.
+
+def quota_on(heap, others=0):
+    """A source gets a third of what is free of 0.7% of the heap. Each of the hoarder's sessions takes 335 bytes, and another's under 500."""
+    return int((0.007 * heap - 500 * others) / 4 / 335)
 
 
 def hoard(cluster):
@@ -28,11 +30,14 @@ def hoard(cluster):
         while load.post(rng, batch, timeout=10, spare=vars(spare)) in (0, 429, 503) and not over_quota(batch) and not load.over.wait(0.1):
             pass
 
+    page = call(cluster.urls()[0], "GET", "/metrics?only=node")[1]
+    cluster.record["heap"] = float(re.search(rb'jvm_memory_max_bytes\{area="heap"\} (\S+)', page)[1])
+    beyond = quota_on(cluster.record["heap"]) + 200
     with ThreadPoolExecutor(48) as pool:
-        list(pool.map(offer, itertools.repeat("hoarder"), range(QUOTA + 200)))
+        list(pool.map(offer, itertools.repeat("hoarder"), range(beyond)))
         cluster.outage(list(cluster.nodes), SIGKILL, 0, 1)
         cluster.settle()
-        list(pool.map(offer, itertools.repeat("hoarder"), range(QUOTA + 200, QUOTA + 400)))
+        list(pool.map(offer, itertools.repeat("hoarder"), range(beyond, beyond + 200)))
         list(pool.map(lambda i: (offer("hoarder", i, 1, "valid"), offer(f"newcomer-{i}", 0, 0, "valid")), range(1500)[::5]))
 
     def shown():
@@ -76,11 +81,12 @@ FAULTS.update({"hoard": hoard, "overload": overload})
 
 @judge
 def quota(record):
-    """A source gets a tenth of its group's free sessions, also across a crash. Its known sessions and other sources go on."""
+    """A source gets a third of its group's free memory for sessions, also across a crash. Its known sessions and other sources go on."""
     hoarded = [b for b in record["batches"] if b["kind"] == "hoard"]
     if hoarded:
         held = sum(bool(answers(b, 200)) for b in hoarded)
-        yield unless(LEAST_QUOTA <= held <= QUOTA and set(record["hoard_gauges"]) == {held}, "held, and shown", held, record["hoard_gauges"])
+        least, most = quota_on(record["heap"], others=500), quota_on(record["heap"]) + 10  # The first names are shorter.
+        yield unless(least <= held <= most and set(record["hoard_gauges"]) == {held}, "held, and shown", held, record["hoard_gauges"])
         groups = {row[1]: row[5] // 16 for row in record["replay"] if row[1].startswith(("hoarder", "newcomer-"))}
         yield unless(Counter(groups.values())[groups["hoarder"]] > 1, "no newcomer was saved in the hoarder's group")
         for batch in record["batches"]:

@@ -159,11 +159,28 @@ groups:
           runbook: docs/operations.md#magpiesourcewastessessions
 
       - alert: MagpieSessionsFilling
-        expr: max by (cluster) (magpie_sessions) > 70000
+        expr: max by (cluster) (magpie_sessions_fullness) > 0.7
         labels: {severity: warning}
         annotations:
-          summary: "A group remembers over 70,000 sessions, and refuses new senders at 100,000."
+          summary: "A group has used 70% of its memory for sessions, and refuses new senders when it is full."
           runbook: docs/operations.md#magpiesessionsfilling
+
+      - alert: MagpieSendersLockedOut
+        expr: >
+          sum by (cluster, reason, token) (rate(magpie_refusal_reasons_total{
+            reason=~"token_limit|source_limit|sessions_full|exports_full|regions_full|foreign_source"}[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Senders keep being refused for {{ $labels.reason }}."
+          runbook: docs/operations.md#magpiesenderslockedout
+
+      - alert: MagpieSequencesReused
+        expr: sum by (cluster, token) (increase(magpie_refusal_reasons_total{reason="sequence_reused"}[10m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "A sender numbers different batches alike, so their events are not saved."
+          runbook: docs/operations.md#magpiesequencesreused
 
       - alert: MagpieCallersRefused
         expr: sum by (cluster, status) (rate(magpie_refusals_total{status=~"400|401|403|413"}[5m])) > 0.1

@@ -226,7 +226,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'magpie_largest_source_sessions{cluster="main",instance="n1",log="group-0",source="api-17"}', values: 0+500x10}
-      - {series: 'magpie_sessions{cluster="main",instance="n1",log="group-0"}', values: 60000+1500x10}
+      - {series: 'magpie_sessions_fullness{cluster="main",instance="n1",log="group-0"}', values: 0.6+0.015x10}
     alert_rule_test:
       - {alertname: MagpieSourceWastesSessions, eval_time: 5m}
       - alertname: MagpieSourceWastesSessions
@@ -239,7 +239,27 @@ tests:
         eval_time: 9m
         exp_alerts:
           - exp_labels: {cluster: main, severity: warning}
-            exp_annotations: {summary: "A group remembers over 70,000 sessions, and refuses new senders at 100,000.", runbook: "docs/operations.md#magpiesessionsfilling"}
+            exp_annotations: {summary: "A group has used 70% of its memory for sessions, and refuses new senders when it is full.", runbook: "docs/operations.md#magpiesessionsfilling"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_refusal_reasons_total{cluster="main",instance="n1",reason="too_old",token="shop"}', values: 0+60x20}
+      - {series: 'magpie_refusal_reasons_total{cluster="main",instance="n1",reason="token_limit",token="brief"}', values: 0 0 50x18}
+      - {series: 'magpie_refusal_reasons_total{cluster="main",instance="n1",reason="token_limit",token="shop"}', values: 0x10 6+6x9}
+      - {series: 'magpie_refusal_reasons_total{cluster="main",instance="n1",reason="sequence_reused",token="shop"}', values: 0 1x9 3+3x9}
+    alert_rule_test:
+      - {alertname: MagpieSendersLockedOut, eval_time: 9m}
+      - alertname: MagpieSendersLockedOut
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {cluster: main, reason: token_limit, token: shop, severity: warning}
+            exp_annotations: {summary: "Senders keep being refused for token_limit.", runbook: "docs/operations.md#magpiesenderslockedout"}
+      - {alertname: MagpieSequencesReused, eval_time: 9m}
+      - alertname: MagpieSequencesReused
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {cluster: main, token: shop, severity: warning}
+            exp_annotations: {summary: "A sender numbers different batches alike, so their events are not saved.", runbook: "docs/operations.md#magpiesequencesreused"}
 
   - interval: 1m
     input_series:
