@@ -16,9 +16,9 @@ from traffic import document, now_ms
 from wire import call
 
 
-def quota_on(heap, others=0):
-    """A source gets a third of what is free of 0.7% of the heap. Each of the hoarder's sessions takes 335 bytes, and another's under 500."""
-    return int((0.007 * heap - 500 * others) / 4 / 335)
+def quota_on(budget, others=0):
+    """A source gets a third of what is free of 70% of the budget. Each of the hoarder's sessions takes 335 bytes, and another's under 500."""
+    return int((0.7 * budget - 500 * others) / 4 / 335)
 
 
 def hoard(cluster):
@@ -30,9 +30,9 @@ def hoard(cluster):
         while load.post(rng, batch, timeout=10, spare=vars(spare)) in (0, 429, 503) and not over_quota(batch) and not load.over.wait(0.1):
             pass
 
-    page = call(cluster.urls()[0], "GET", "/metrics?only=node")[1]
-    cluster.record["heap"] = float(re.search(rb'jvm_memory_max_bytes\{area="heap"\} (\S+)', page)[1])
-    beyond = quota_on(cluster.record["heap"]) + 200
+    page = b"".join(call(url, "GET", "/metrics?only=node")[1] for url in cluster.urls())
+    cluster.record["budget"] = float(re.search(rb"magpie_sessions_budget_bytes\{.*\} (\S+)", page)[1])
+    beyond = quota_on(cluster.record["budget"]) + 200
     with ThreadPoolExecutor(48) as pool:
         list(pool.map(offer, itertools.repeat("hoarder"), range(beyond)))
         cluster.outage(list(cluster.nodes), SIGKILL, 0, 1)
@@ -85,7 +85,7 @@ def quota(record):
     hoarded = [b for b in record["batches"] if b["kind"] == "hoard"]
     if hoarded:
         held = sum(bool(answers(b, 200)) for b in hoarded)
-        least, most = quota_on(record["heap"], others=500), quota_on(record["heap"]) + 10  # The first names are shorter.
+        least, most = quota_on(record["budget"], others=500), quota_on(record["budget"]) + 10  # The first names are shorter.
         yield unless(least <= held <= most and set(record["hoard_gauges"]) == {held}, "held, and shown", held, record["hoard_gauges"])
         groups = {row[1]: row[5] // 16 for row in record["replay"] if row[1].startswith(("hoarder", "newcomer-"))}
         yield unless(Counter(groups.values())[groups["hoarder"]] > 1, "no newcomer was saved in the hoarder's group")

@@ -155,6 +155,8 @@ final class NodeMetrics {
     page.gauge(
         "sessions_bytes", "The heap that it uses to recognise retries.", usage.bytes(), "log", log);
     page.gauge(
+        "sessions_budget_bytes", "The most that it may use.", usage.budgetBytes(), "log", log);
+    page.gauge(
         "largest_source_sessions",
         "The most of them that one source has.",
         usage.ofLargestSource(),

@@ -1,11 +1,14 @@
 package dev.magpie.server.shard;
 
+import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -60,8 +63,26 @@ final class GroupMemory {
 
   /** Makes room for two nodes' even shares of the groups. */
   void planFor(int groups, int nodes) {
+    plannedGroups = plannedGroups(groups, nodes);
+  }
+
+  /**
+   * What one group's sessions may take. Where a source's row spans several groups, each of them has
+   * that many times the sessions, and gets more as far as the cluster is large enough to afford it.
+   */
+  static long sessionBudget(HeapShares heap, Layout layout, IntSupplier nodes) {
+    long usual = heap.sessionsOfGroup();
+    int groupsInRow = layout.groups() / layout.spread();
+    if (groupsInRow <= 1) {
+      return usual;
+    }
+    long affordable = heap.groups() / plannedGroups(layout.groups(), nodes.getAsInt()) / 3;
+    return Math.max(usual, Math.min(groupsInRow * usual, affordable));
+  }
+
+  private static int plannedGroups(int groups, int nodes) {
     int others = Math.max(1, nodes);
-    plannedGroups = Math.min(groups, Math.max(2, (2 * groups + others - 1) / others));
+    return Math.min(groups, Math.max(2, (2 * groups + others - 1) / others));
   }
 
   /** What one group may take. */

@@ -143,8 +143,12 @@ final class GroupState {
   }
 
   private Sessions newSessions() {
-    return new Sessions(
-        context.settings(), context.firstWindow(), context.heap().sessionsOfGroup());
+    return new Sessions(context.settings(), context.firstWindow(), sessionBudget());
+  }
+
+  private long sessionBudget() {
+    return GroupMemory.sessionBudget(
+        context.heap(), context.layout(), () -> Groups.shardNodes(context));
   }
 
   Sessions sessions() {
@@ -197,6 +201,7 @@ final class GroupState {
    * one is due, and otherwise a bare seal.
    */
   Deque<GroupEntry> sealBelow(long window, long index, boolean hasRoom) {
+    sessions.setBudget(sessionBudget());
     GroupEntry.Kind seal = GroupEntry.Kind.UNTIMELY_SEAL;
     if (window > oldestOpen) {
       oldestOpen = window;

@@ -87,13 +87,16 @@ public final class Groups {
         all.remove();
       }
     }
-    // Nodes that are down still count, or each failure would shrink the allowances.
+    memory.planFor(context.layout().groups(), shardNodes(context));
+  }
+
+  /** Nodes that are down still count, or each failure would shrink the allowances. */
+  static int shardNodes(Context context) {
     ClusterView view = context.directory().view();
-    long nodes =
+    return (int)
         view.members().values().stream()
             .filter(node -> node.has(Role.SHARD) && !view.guidance().isDraining(node.id()))
             .count();
-    memory.planFor(context.layout().groups(), (int) nodes);
   }
 
   /** What is reserved for all groups that this node runs or replays. */

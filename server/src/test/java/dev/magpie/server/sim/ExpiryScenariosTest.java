@@ -63,7 +63,7 @@ class ExpiryScenariosTest {
     private static final int SAVED = 200;
     private static final long EXPIRY_MS = 20 * 60_000;
 
-    /** With this heap a group keeps under 100 tombstones, and has room for 200 sessions. */
+    /** With this heap a group keeps under 200 tombstones, and has room for 600 sessions. */
     private static final HeapShares SMALL = new HeapShares(24 << 20);
 
     private final Simulation world;
@@ -88,7 +88,7 @@ class ExpiryScenariosTest {
       assertAnswers(first, Refusal.TOO_OLD);
 
       assertAnswers(
-          IntStream.range(0, 150).mapToObj(i -> batch("other-" + i, 0, 0, false)).toList(), SAVED);
+          IntStream.range(0, 250).mapToObj(i -> batch("other-" + i, 0, 0, false)).toList(), SAVED);
       world.scheduler.runFor(EXPIRY_MS);
       restartAnOwner();
       assertAnswers(first, Refusal.TOO_OLD);

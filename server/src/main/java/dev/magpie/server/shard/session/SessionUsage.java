@@ -5,8 +5,14 @@ package dev.magpie.server.shard.session;
  *
  * @param fullness from 0 to 1, where new sessions or exports are refused
  * @param bytes of the heap, for everything by which the group recognises retries
+ * @param budgetBytes the most that this may be
  */
 public record SessionUsage(
-    int all, String largestSource, int ofLargestSource, double fullness, long bytes) {
-  public static final SessionUsage NONE = new SessionUsage(0, "", 0, 0, 0);
+    int all,
+    String largestSource,
+    int ofLargestSource,
+    double fullness,
+    long bytes,
+    long budgetBytes) {
+  public static final SessionUsage NONE = new SessionUsage(0, "", 0, 0, 0, 0);
 }

@@ -76,7 +76,6 @@ public final class Sessions {
 
   private final Layout layout;
   private final long clusterBeganMs;
-  private final long budgetBytes;
   // Age is counted in seals, so neither an outage nor a leap of the clock makes a session old.
   private final long shrinkAfterSeals;
   private final long expireAfterSeals;
@@ -85,6 +84,7 @@ public final class Sessions {
   private final Datings datings = new Datings();
   private final Tombstones tombstones;
   private final Fingerprints fingerprints;
+  private long budgetBytes;
   // The sums over all accounts.
   private long sessionBytes;
   private long historyBytes;
@@ -92,12 +92,17 @@ public final class Sessions {
   public Sessions(ClusterSettings settings, long firstWindow, long budgetBytes) {
     this.layout = settings.layout();
     this.clusterBeganMs = layout.startOf(firstWindow);
-    this.budgetBytes = Math.min(budgetBytes, MAX_BUDGET_BYTES);
+    setBudget(budgetBytes);
     fingerprints = new Fingerprints(layout.windowMs(), budgetBytes);
     tombstones =
         new Tombstones((int) Math.min(Tombstones.MAX, budgetBytes / 16 / Tombstones.BYTES_EACH));
     shrinkAfterSeals = IDLE_MS / layout.windowMs() + 2;
     expireAfterSeals = shrinkAfterSeals + settings.retentionMs() / layout.windowMs() + 1;
+  }
+
+  /** If it is less than the sessions and exports take, new ones are refused until enough expire. */
+  public void setBudget(long bytes) {
+    budgetBytes = Math.min(bytes, MAX_BUDGET_BYTES);
   }
 
   /**
@@ -281,7 +286,7 @@ public final class Sessions {
 
   /** The token that holds the most history gives way, and its longest histories first. */
   private void shortenHistoriesToFit() {
-    while (heapBytes() > budgetBytes) {
+    while (freeForHistories() < 0) {
       Account largest =
           accounts.values().stream()
               .filter(account -> account.depth > 1)
@@ -296,6 +301,12 @@ public final class Sessions {
       sessions.values().forEach(session -> keepLatest(session, session.source.account.depth));
       datings.compact(sessions.values());
     }
+  }
+
+  /** Histories keep their share even if the log came from a node with a larger budget. */
+  private long freeForHistories() {
+    long excess = sessionBytes + fingerprints.bytes() - (long) (SHARE_OF_BOTH * budgetBytes);
+    return budgetBytes + Math.max(0, excess) - heapBytes();
   }
 
   private void keepLatest(Session session, int batches) {
@@ -328,7 +339,7 @@ public final class Sessions {
     datings.compact(sessions.values());
     accounts.values().removeIf(Account::isEmpty);
     for (Account account : accounts.values()) {
-      if (heapBytes() + account.historyBytes < budgetBytes) {
+      if (account.historyBytes < freeForHistories()) {
         account.depth = Math.min(Session.REMEMBERED, 2 * account.depth);
       }
     }
@@ -380,7 +391,8 @@ public final class Sessions {
         largest == null ? "" : largest.name,
         largest == null ? 0 : largest.sessions,
         Math.min(1, 1 - free / Math.floor(SHARE_OF_EACH * budgetBytes)),
-        heapBytes());
+        heapBytes(),
+        budgetBytes);
   }
 
   /** What all of this takes now, with one copy of its checkpoint. */

@@ -14,7 +14,6 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
-import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.HashMap;
@@ -238,15 +237,16 @@ class SessionsTest {
     offer(export(new Random(1)));
   }
 
-  /** At spread 1 every group has a session for every source. */
   @Test
-  void theDefaultHeapAdmitsFourLivesOfEverySenderUnderOneToken() {
-    budgetBytes = new HeapShares(2L << 30).sessionsOfGroup();
+  void sendersGoOnWhenASmallerNodeTakesOverAFullTable() {
+    fill(i -> firstBatchOf("source-" + i, "s"), Reason.SESSIONS_FULL);
+    budgetBytes /= 4;
     reload();
-    for (int i = 0; i < 4 * 6000; i++) {
-      Batch batch = firstBatchOf("api-" + i % 6000, HexFormat.of().toHexDigits((long) i));
-      offer(batch.sentWith("ingest", TokenLimits.DEFAULT));
+
+    for (int sequence = 100; sequence > 0; sequence--) {
+      offer(batch(new BatchId("source-7", "s", sequence), 0, 10));
     }
+    assertRefused(() -> offer(batch("new", 0, 0, 10)), Reason.SESSIONS_FULL);
   }
 
   @Test
