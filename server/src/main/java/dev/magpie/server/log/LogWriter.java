@@ -26,6 +26,9 @@ public interface LogWriter {
   /** How many nodes new entries reach: three, or two while one is away. */
   int copies();
 
+  /** Whether every append would fail. A writer can fail while it is idle. Thread-safe. */
+  boolean hasFailed();
+
   /** Lets go of the log, without waiting. Appends that are under way may fail. */
   void close();
 }

@@ -32,6 +32,7 @@ public final class SideLog {
     this.tenure = tenure;
     this.name = name;
     tenure.schedule(0, () -> tenure.atEnd(this::close));
+    tenure.schedule(0, () -> tenure.repeat(OPEN_PAUSE_MS, this::replaceFailedWriter));
     tenure.schedule(OPEN_PAUSE_MS, this::open);
   }
 
@@ -76,6 +77,17 @@ public final class SideLog {
               }
             },
             this::startOver);
+  }
+
+  /**
+   * The next append may be hours away, and a log without a writer does not roll over. Its open
+   * segment would then stay under-replicated once a member has restarted.
+   */
+  private void replaceFailedWriter() {
+    if (writer != null && !appending && writer.hasFailed()) {
+      close();
+      open();
+    }
   }
 
   private void startOver(Throwable failure) {

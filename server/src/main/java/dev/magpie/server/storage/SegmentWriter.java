@@ -123,6 +123,11 @@ final class SegmentWriter implements LogWriter {
   }
 
   @Override
+  public boolean hasFailed() {
+    return failure != null;
+  }
+
+  @Override
   public int copies() {
     return copies;
   }

@@ -110,7 +110,8 @@ final class Holdings {
     Tenure ended = holding.tenure;
     if (!holding.restartDue) {
       if (!failedLately(holding)) {
-        holding.firstFailureMs = loop.nowMs();
+        // The trouble began with the last progress, however long the failure took to come.
+        holding.firstFailureMs = loop.nowMs() - ended.stalledMs();
         if (!offeredLately(holding)) {
           LOG.warn("Stopped writing {}: {}", ended.log(), ended.endReason());
         }

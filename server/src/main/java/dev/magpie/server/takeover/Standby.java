@@ -337,6 +337,10 @@ final class Standby {
         ward.keptUpMs = watchedMs;
       }
       if (state.mark() != null && (ward.mark == null || !state.mark().isBehind(ward.mark))) {
+        if (ward.mark == null || ward.mark.writer() != state.mark().writer()) {
+          // However long it has waited for storage, only now can it replay, and give the grace.
+          ward.sinceMs = watchedMs;
+        }
         ward.mark = state.mark();
         if (ward.rank == 0) {
           context.logs().expectReads(state.log(), state.mark());

@@ -142,6 +142,11 @@ class FollowerTest {
     }
 
     @Override
+    public boolean hasFailed() {
+      return false;
+    }
+
+    @Override
     public int copies() {
       return 3;
     }

@@ -37,13 +37,14 @@ final class Host {
   private final Scheduler scheduler;
   private final long skewMs;
 
-  Host(Scheduler scheduler, int index, boolean ownsShards) {
+  Host(Scheduler scheduler, int index, Set<Role> roles) {
     this.scheduler = scheduler;
     this.index = index;
     this.id = "n" + index;
-    Set<Role> roles = ownsShards ? Set.of(Role.INGEST, Role.SHARD) : Set.of(Role.INGEST);
+
     this.member = new Member(id, "machine-" + index % 4, null, roles, id, id, id, false);
-    this.skewMs = scheduler.between(-50, 50);
+    // One that only stores never looks at its clock.
+    this.skewMs = roles.contains(Role.INGEST) ? scheduler.between(-50, 50) : 0;
     paused = new Spell(scheduler);
     slowCpu = new Spell(scheduler);
     slowLogs = new Spell(scheduler);

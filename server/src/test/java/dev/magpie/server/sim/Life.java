@@ -35,7 +35,7 @@ final class Life {
 
   /** Runs the task on some thread of this process, after the delay and any pause. */
   void later(long delayMs, Runnable task) {
-    scheduler.after(delayMs, () -> run(task));
+    scheduler.after(delayMs, () -> now(task));
   }
 
   void compute(Runnable task) {
@@ -48,7 +48,12 @@ final class Life {
     return new SimulatedLoop();
   }
 
-  private void run(Runnable task) {
+  StorageLoop newStorageLoop() {
+    return new StorageLoop();
+  }
+
+  /** Runs the task within this step, unless the process is paused or dead. */
+  void now(Runnable task) {
     if (!isAlive()) {
       return;
     }
@@ -59,6 +64,55 @@ final class Life {
     task.run();
     if (core != null) {
       afterEachStep.accept(core);
+    }
+  }
+
+  /** Its tasks are tiny, so once it has a processor it runs all that are waiting. */
+  final class StorageLoop implements Loop {
+    // The task that is running stays at the head.
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private boolean stopped;
+
+    @Override
+    public long nowMs() {
+      return scheduler.nowMs() - originMs;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+      if (tasks.size() == 1) {
+        later(host.taskDelayMs(), this::runAll);
+      }
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {
+      if (delayMs <= 0) {
+        execute(task);
+      } else {
+        later(
+            delayMs + host.taskDelayMs(),
+            () -> {
+              tasks.add(task);
+              runAll();
+            });
+      }
+    }
+
+    void stop() {
+      stopped = true;
+    }
+
+    boolean isStopped() {
+      return stopped;
+    }
+
+    private void runAll() {
+      while (!tasks.isEmpty() && !stopped && isAlive()) {
+        tasks.element().run();
+        tasks.remove();
+      }
     }
   }
 

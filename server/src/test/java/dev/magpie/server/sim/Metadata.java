@@ -35,6 +35,7 @@ final class Metadata {
   private boolean takesDrains = true;
   private long version;
   private long claims;
+  private int claimsOnTheirWay;
 
   Metadata(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -50,6 +51,10 @@ final class Metadata {
   /** How often any log has changed hands. */
   long claims() {
     return claims;
+  }
+
+  boolean hasClaimsOnTheirWay() {
+    return claimsOnTheirWay > 0;
   }
 
   boolean isReachableFrom(Host host) {
@@ -94,7 +99,30 @@ final class Metadata {
     clients.values().forEach(Client::refreshSoon);
   }
 
-  private long delayMs() {
+  boolean losesReply() {
+    return flaky.isOn() && scheduler.chance(0.3);
+  }
+
+  <T> CompletableFuture<T> call(Life life, boolean replyLost, Supplier<T> action) {
+    if (!isReachableFrom(life.host)) {
+      return CompletableFuture.failedFuture(new Outage("metadata"));
+    }
+    CompletableFuture<T> outcome = new CompletableFuture<>();
+    if (replyLost) {
+      life.later(delayMs(), () -> outcome.completeExceptionally(new Outage("metadata")));
+    }
+    scheduler.after(
+        delayMs(),
+        () -> {
+          T value = action.get();
+          if (!replyLost) {
+            life.later(delayMs(), () -> outcome.complete(value));
+          }
+        });
+    return outcome;
+  }
+
+  long delayMs() {
     return flaky.isOn() ? scheduler.upTo(2000) : scheduler.between(1, 8);
   }
 
@@ -145,9 +173,12 @@ final class Metadata {
     @Override
     public CompletableFuture<Boolean> claim(String log, long epoch) {
       boolean replyLost = losesReply();
+      claimsOnTheirWay += isInReach() ? 1 : 0;
       return call(
+              life,
               replyLost,
               () -> {
+                claimsOnTheirWay--;
                 if (truth.epochOf(log) != epoch) {
                   return false;
                 }
@@ -176,7 +207,7 @@ final class Metadata {
 
     @Override
     public CompletableFuture<Boolean> isCurrent(String log, long epoch) {
-      return call(losesReply(), () -> truth.epochOf(log) == epoch);
+      return call(life, losesReply(), () -> truth.epochOf(log) == epoch);
     }
 
     @Override
@@ -190,42 +221,19 @@ final class Metadata {
             }
             return true;
           };
-      return call(losesReply(), write).thenAccept(written -> see(truth, version));
+      return call(life, losesReply(), write).thenAccept(written -> see(truth, version));
     }
 
     @Override
     public CompletableFuture<Guidance> amend(UnaryOperator<Guidance> change) {
       // In a future, so that a refusal reaches the caller and not the scheduler.
-      return call(losesReply(), () -> completedFuture(change).thenApply(Metadata.this::amend))
+      return call(life, losesReply(), () -> completedFuture(change).thenApply(Metadata.this::amend))
           .thenCompose(outcome -> outcome);
     }
 
     @Override
     public CompletableFuture<Void> expel(String node) {
       throw new UnsupportedOperationException("hosts stay for the whole run");
-    }
-
-    private boolean losesReply() {
-      return flaky.isOn() && scheduler.chance(0.3);
-    }
-
-    private <T> CompletableFuture<T> call(boolean replyLost, Supplier<T> action) {
-      if (!isReachableFrom(life.host)) {
-        return CompletableFuture.failedFuture(new Outage("metadata"));
-      }
-      CompletableFuture<T> outcome = new CompletableFuture<>();
-      if (replyLost) {
-        life.later(delayMs(), () -> outcome.completeExceptionally(new Outage("metadata")));
-      }
-      scheduler.after(
-          delayMs(),
-          () -> {
-            T value = action.get();
-            if (!replyLost) {
-              life.later(delayMs(), () -> outcome.complete(value));
-            }
-          });
-      return outcome;
     }
   }
 }

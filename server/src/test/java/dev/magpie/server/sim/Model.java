@@ -131,8 +131,17 @@ final class Model {
     }
   }
 
-  boolean endsInACheckpoint(String log) {
+  private boolean endsInACheckpoint(String log) {
     return groupLogs.contains(log) && groups.get(groupLogs.indexOf(log)).inCheckpoint;
+  }
+
+  boolean leavesACheckpointOpen(String log, byte[] entry) {
+    if (!groupLogs.contains(log)) {
+      return false;
+    }
+    ByteSource in = new ByteSource(entry);
+    in.unsigned(); // The version.
+    return in.unsigned() == 1;
   }
 
   void durable(String log, byte[] entry) {

@@ -44,7 +44,7 @@ final class Nemesis {
 
   private final Simulation world;
   private final Scheduler dice;
-  private final Spell anyFault;
+  final Spell anyFault;
   private final List<Fault> kinds = new ArrayList<>();
 
   Nemesis(Simulation world) {
@@ -64,6 +64,8 @@ final class Nemesis {
   /** Returns once the last fault has ended. */
   void rage(long ms) {
     world.hosts.forEach(host -> startAfter(host, dice.upTo(dice.chance(0.1) ? ms : 300)));
+    StorageNemesis storage = new StorageNemesis(world, this);
+    storage.begin();
     long meanGapMs = dice.between(200, 2000);
     for (long endMs = dice.nowMs() + ms; dice.nowMs() < endMs; ) {
       dice.runFor(dice.between(0, 2 * meanGapMs));
@@ -71,7 +73,8 @@ final class Nemesis {
       anyFault.lastFor(lengthMs);
       strike(dice.pick(kinds), dice.pick(world.hosts), lengthMs);
     }
-    world.logs.onDurable = (log, writer) -> {};
+    world.logs.checker.onSecondCopy = (log, writer) -> {};
+    storage.end();
     while (anyFault.isOn()) {
       dice.runFor(anyFault.leftMs());
     }
@@ -126,7 +129,7 @@ final class Nemesis {
       }
       case LOGS_DOWN -> world.logs.down.lastFor(ms);
       case LOGS_FLAKY -> world.logs.flaky.lastFor(ms);
-      case LOGS_FULL -> world.logs.full.lastFor(ms);
+      case LOGS_FULL -> world.logs.machines.forEach(machine -> machine.disk.noRoom.lastFor(ms));
       case NO_METADATA -> host.noDirectory.lastFor(ms);
       case METADATA_DOWN -> world.metadata.down.lastFor(ms);
       case METADATA_FLAKY -> world.metadata.flaky.lastFor(ms);
@@ -142,7 +145,7 @@ final class Nemesis {
     }
   }
 
-  private void crash(Host host, long ms) {
+  void crash(Host host, long ms) {
     host.crash();
     startAfter(host, ms);
   }
@@ -155,7 +158,7 @@ final class Nemesis {
   /** The writer never hears that its batches, its seal or its result became durable. */
   private void crashAtAWrite(long ms) {
     boolean atResult = dice.chance(0.3);
-    world.logs.onDurable =
+    world.logs.checker.onSecondCopy =
         (log, writer) -> {
           if (writer.isAlive() && atResult == log.equals(Context.RESULTS_LOG)) {
             dice.reach(
@@ -164,7 +167,7 @@ final class Nemesis {
                     : Rare.CRASH_BETWEEN_DURABLE_AND_ANSWER);
             dice.note(writer.host + " crashes as it writes " + log);
             crash(writer.host, ms);
-            world.logs.onDurable = (later, other) -> {};
+            world.logs.checker.onSecondCopy = (later, other) -> {};
           }
         };
   }

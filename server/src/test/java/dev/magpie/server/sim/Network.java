@@ -1,6 +1,8 @@
 package dev.magpie.server.sim;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.http.Request;
+import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.NoAnswer;
 import dev.magpie.server.runtime.Peers;
@@ -122,7 +124,9 @@ final class Network {
       } else {
         Throwable cause = Loop.cause(failure);
         scheduler.check(
-            cause instanceof Outage || cause instanceof CancellationException,
+            cause instanceof Outage
+                || cause instanceof LogException
+                || cause instanceof CancellationException,
             Promise.NO_SURPRISE,
             () -> request + " failed with " + cause);
         fail("it failed");

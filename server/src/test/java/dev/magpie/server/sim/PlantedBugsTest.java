@@ -2,7 +2,10 @@ package dev.magpie.server.sim;
 
 import static dev.magpie.server.sim.Promise.BOUNDS_HOLD;
 import static dev.magpie.server.sim.Promise.COUNTED_ONCE;
+import static dev.magpie.server.sim.Promise.DURABLE;
+import static dev.magpie.server.sim.Promise.PROGRESS;
 import static dev.magpie.server.sim.Promise.PUBLISHED_ONCE;
+import static dev.magpie.server.sim.Promise.REPAIRED;
 import static dev.magpie.server.sim.Promise.RETAINED;
 import static dev.magpie.server.sim.Promise.SAVED_ONCE;
 import static dev.magpie.server.sim.Promise.SEALED_ON_TIME;
@@ -24,7 +27,7 @@ class PlantedBugsTest {
   private static final long SEEDS = 2000;
   private static final String SERVER = "src/main/java/dev/magpie/server/";
   private static final String SUMMARY = "../summary/src/main/java/dev/magpie/summary/";
-  private static final String LOGS = "src/test/java/dev/magpie/server/sim/Logs.java";
+  private static final String STORAGE = SERVER + "storage/";
 
   record Bug(String name, List<Promise> breaks, Edit... edits) {
     @Override
@@ -35,10 +38,6 @@ class PlantedBugsTest {
 
   static Stream<Bug> bugs() {
     return Stream.of(
-        new Bug(
-            "acknowledging on one copy",
-            List.of(TRUE_RECEIPT, PUBLISHED_ONCE, COUNTED_ONCE),
-            new Edit(LOGS, "untold.add(told);", "told.complete(null);")),
         new Bug(
             "answering before the entry is durable",
             List.of(TRUE_RECEIPT),
@@ -62,10 +61,6 @@ class PlantedBugsTest {
             "skipping a group whose part must be made again",
             List.of(COUNTED_ONCE),
             new Edit(SERVER + "shard/SealedParts.java", "gap.contains(window)", "true")),
-        new Bug(
-            "no fencing",
-            List.of(SAVED_ONCE, SEALED_ON_TIME, COUNTED_ONCE, PUBLISHED_ONCE),
-            new Edit(LOGS, "writer.fence();", "")),
         new Bug(
             "a high-water mark for retries",
             List.of(TRUE_RECEIPT),
@@ -175,8 +170,138 @@ class PlantedBugsTest {
                 "OptionalLong.of(walls[walls.length - 1])")));
   }
 
+  static Stream<Bug> storageBugs() {
+    return Stream.of(
+        new Bug(
+            "acknowledging on one copy",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "LedgerWriter.java",
+                "c.synced > durable) >= quorum",
+                "c.synced > durable) >= 1")),
+        new Bug(
+            "no fencing",
+            List.of(DURABLE),
+            new Edit(STORAGE + "bookie/BookieGuard.java", "witness.fenced = true;", "")),
+        new Bug(
+            "believing a restarted bookie",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "fleet/Recovery.java",
+                "answer.knows() == Knows.NEVER_HAD_IT",
+                "answer.knows() != Knows.NO_ANSWER && answer.knows() != Knows.DAMAGED")),
+        new Bug(
+            "taking appends after a restart has lost the fence",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "bookie/BookieGuard.java", "if (!isTrusted(ledger)) {", "if (false) {"),
+            new Edit(
+                STORAGE + "LedgerWriter.java", "copy.dropped |= copy.health.refuses(ledger);", "")),
+        new Bug(
+            "ending a log on the word of one member",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "fleet/Recovery.java",
+                "stillPossible.decrementAndGet() < quorum",
+                "stillPossible.decrementAndGet() <= quorum")),
+        new Bug(
+            "ending a log while a member is silent",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "fleet/Recovery.java",
+                "if (!silent.isEmpty()) {",
+                "if (silent.size() > 1) {")),
+        new Bug(
+            "ending a log at a damaged entry",
+            List.of(DURABLE),
+            new Edit(STORAGE + "fleet/Recovery.java", "unsure.size() < quorum", "true")),
+        new Bug(
+            "no write-back in recovery",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "fleet/Recovery.java",
+                "found.map(this::copy).orElseGet(() -> completedFuture(null))",
+                "completedFuture(null)")),
+        new Bug(
+            "an entry that vouches for those not yet durable",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "LedgerWriter.java",
+                "added, durable - 1, bytes",
+                "added, added - 1, bytes")),
+        new Bug(
+            "a roll-over that leaves the old ledger too soon",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "SegmentWriter.java",
+                "Math.min(current.durableEnd(), next == null ? Long.MAX_VALUE : next.durableEnd())",
+                "next == null ? current.durableEnd() : next.durableEnd()")),
+        new Bug(
+            "a roll-over that does not wait for the new ledger",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "SegmentWriter.java",
+                "Math.min(current.durableEnd(), next == null ? Long.MAX_VALUE : next.durableEnd())",
+                "current.durableEnd()")),
+        new Bug(
+            "a deposed writer that rolls over",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "SegmentWriter.java",
+                "manifest.openLedger() == old.ledger() && admits.test(manifest)",
+                "manifest.openLedger() < successor.segment().ledger() && admits.test(manifest)")),
+        new Bug(
+            "a takeover that ignores a roll-over",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "LedgerLogStore.java",
+                "now.openLedger() == old.openLedger()",
+                "now.epoch() <= epoch")),
+        new Bug(
+            "reading by a stale manifest",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "manifest/Manifests.java",
+                "&& end <= Math.max(settled, open.first())",
+                "")),
+        new Bug(
+            "two copies on one machine",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "fleet/Health.java",
+                "site.machine().equals(next.machine())",
+                "site.equals(next)")),
+        new Bug(
+            "repair that edits the manifest before it has copied",
+            List.of(DURABLE),
+            new Edit(STORAGE + "bookie/Repair.java", "left.forEach(newMembers::remove);", "")),
+        new Bug(
+            "repair that trusts its disk after a restart",
+            List.of(REPAIRED),
+            new Edit(
+                STORAGE + "bookie/Repair.java",
+                "guard.hasTakenAll(id, segment.entries())",
+                "!guard.isTrusted(id) || guard.hasTakenAll(id, segment.entries())")),
+        new Bug(
+            "repair that overlooks the open segments",
+            List.of(REPAIRED),
+            new Edit(STORAGE + "bookie/Repair.java", "!guard.isTrusted(open.ledger())", "false")),
+        new Bug(
+            "no scrubbing",
+            List.of(PROGRESS),
+            new Edit(STORAGE + "bookie/Repair.java", "intactBelow.put(ledger, 0L);", "")),
+        new Bug(
+            "deleting a ledger that is about to be recorded",
+            List.of(DURABLE),
+            new Edit(STORAGE + "manifest/Manifest.java", "ledger < openLedger() && ", "")),
+        new Bug(
+            "deleting a live ledger",
+            List.of(DURABLE),
+            new Edit(STORAGE + "manifest/Manifest.java", "&& !listed.contains(ledger)", "")));
+  }
+
   @ParameterizedTest
-  @MethodSource("bugs")
+  @MethodSource({"bugs", "storageBugs"})
   void isCaught(Bug bug, @TempDir Path folder) throws Exception {
     Object failure =
         new PatchedClasses(List.of(bug.edits()), folder)

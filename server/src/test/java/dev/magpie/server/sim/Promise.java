@@ -2,6 +2,12 @@ package dev.magpie.server.sim;
 
 /** What a run can find broken. */
 enum Promise {
+  /**
+   * An acknowledged entry is synced on two machines, and keeps its index and bytes until a trim.
+   */
+  DURABLE,
+  /** A storage node that reports no short segments after a restart has all that it had lost. */
+  REPAIRED,
   /** A log holds only events that were sent, each at most once. */
   SAVED_ONCE,
   /** A receipt's events are durable, in the windows that it names. A refusal is true too. */

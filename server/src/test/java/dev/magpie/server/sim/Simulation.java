@@ -3,6 +3,8 @@ package dev.magpie.server.sim;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.placement.Processors;
@@ -13,8 +15,10 @@ import dev.magpie.server.takeover.LogState;
 import dev.magpie.server.time.ClusterClock;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -31,6 +35,9 @@ final class Simulation {
   /** A standby may act on a pulse from just before its owner got well. */
   private static final long CLAIM_MS = 400;
 
+  /** The scrubber must come by, to find damage that no reader has met. */
+  private static final long REPAIR_MS = 30_000;
+
   private static final long HAND_OVER_MS = 4000;
 
   final Scheduler scheduler;
@@ -46,28 +53,51 @@ final class Simulation {
 
   private final Readers readers;
 
-  /** No node runs yet. */
   Simulation(Scheduler scheduler, Plan plan) {
+    this(scheduler, plan, StoragePlan.DEDICATED);
+  }
+
+  /** No node runs yet. Those that only store start by themselves. */
+  Simulation(Scheduler scheduler, Plan plan, StoragePlan storage) {
     this.scheduler = scheduler;
     this.plan = plan;
-    scheduler.note(plan.toString());
-    hosts =
-        IntStream.range(0, plan.nodes())
-            .mapToObj(index -> new Host(scheduler, index, index < plan.shardNodes()))
+    scheduler.note(plan + " " + storage);
+    List<Host> all =
+        IntStream.range(0, plan.nodes() + storage.dedicatedNodes())
+            .mapToObj(index -> new Host(scheduler, index, rolesOf(index, plan, storage)))
             .toList();
+    hosts = all.subList(0, plan.nodes());
     model = new Model(scheduler, plan);
-    network = new Network(scheduler, hosts);
-    logs = new Logs(scheduler, model);
+    network = new Network(scheduler, all);
     metadata = new Metadata(scheduler);
+    logs =
+        new Logs(
+            this, storage, all.stream().filter(host -> host.member.has(Role.STORAGE)).toList());
     regions = new Regions(scheduler);
     calls = new Calls(scheduler, hosts);
     readers = new Readers(scheduler, plan, model, calls);
+    scheduler.after(0, () -> all.subList(plan.nodes(), all.size()).forEach(this::start));
+  }
+
+  private static Set<Role> rolesOf(int index, Plan plan, StoragePlan storage) {
+    if (index >= plan.nodes()) {
+      return Set.of(Role.STORAGE);
+    }
+    Set<Role> roles = EnumSet.of(Role.INGEST);
+    if (index < plan.shardNodes()) {
+      roles.add(Role.SHARD);
+    }
+    if (storage.dedicatedNodes() == 0) {
+      roles.add(Role.STORAGE);
+    }
+    return roles;
   }
 
   /** The whole run of one seed: a random cluster, random faults, and then recovery. */
   static Scheduler run(long seed, Consumer<String> story) {
     Scheduler scheduler = new Scheduler(seed, story);
-    Simulation world = new Simulation(scheduler, Plan.random(scheduler));
+    Plan plan = Plan.random(scheduler);
+    Simulation world = new Simulation(scheduler, plan, StoragePlan.random(seed, plan.nodes()));
     for (long i = scheduler.between(2, 5); i > 0; i--) {
       long errorMs = scheduler.chance(0.3) ? scheduler.upTo(10_000_000) : 0;
       world.addSource(scheduler.between(100, 800), scheduler.chance(0.5) ? errorMs : -errorMs);
@@ -109,6 +139,10 @@ final class Simulation {
     scheduler.note(host + " starts");
     Life life = new Life(scheduler, host, readers::watch);
     host.life = life;
+    if (host.index >= plan.nodes()) {
+      logs.startDedicated(life);
+      return;
+    }
     Loop control = life.newLoop();
     Peers peers = network.peersOf(life);
     List<String> voters = hosts.stream().limit(plan.voters()).map(voter -> voter.id).toList();
@@ -127,13 +161,14 @@ final class Simulation {
       life.later(200, () -> join(life, control, peers, clock));
       return;
     }
+    Directory directory = metadata.join(life);
     Context context =
         new Context(
             life.host.id,
             plan.settings(),
             model.firstWindow,
-            metadata.join(life),
-            logs.storeOf(life),
+            directory,
+            logs.storeOf(life, directory),
             peers,
             clock::timeMs,
             life::compute,
@@ -205,9 +240,11 @@ final class Simulation {
             calls.areAnsweredUpTo(healedMs)
                 && sources.stream().allMatch(source -> source.isAnsweredUpTo(healedMs))
                 && allShow(window));
-    await("the logs are spread evenly", REBALANCING_MS, this::isBalanced);
+    // A flaky metadata store may hold a claim for two seconds, and so past the end of the fault.
+    await("no claim is on its way", RECOVERY_MS, () -> !metadata.hasClaimsOnTheirWay());
+    await("the logs are spread evenly", REBALANCING_MS, this::isAtRest);
     scheduler.runFor(CLAIM_MS);
-    await("a last claim is evened out", REBALANCING_MS, this::isBalanced);
+    await("a last claim is evened out", REBALANCING_MS, this::isAtRest);
 
     scheduler.note("the cluster is well");
     long claims = metadata.claims();
@@ -216,6 +253,7 @@ final class Simulation {
     Model.Published last = model.published().get((int) (next - model.firstWindow));
     demand(last.result().complete(), "results are complete");
     demand(metadata.claims() == claims, "logs stay where they are");
+    logs.demandRepair(REPAIR_MS);
   }
 
   void await(String what, long limitMs, BooleanSupplier condition) {
@@ -236,6 +274,12 @@ final class Simulation {
         .allMatch(core -> core != null && core.feed().latest() >= window);
   }
 
+  /** A node that was slow asks to be relieved until its next trial of speed, up to 3 s later. */
+  private boolean isAtRest() {
+    return isBalanced()
+        && hosts.stream().flatMap(host -> statesOf(host).stream()).noneMatch(LogState::stuck);
+  }
+
   /** Whether every log is served, and no node has two more than another. */
   boolean isBalanced() {
     IntSummaryStatistics served =
@@ -243,20 +287,24 @@ final class Simulation {
     return served.getSum() == plan.layout().groups() + 1 && served.getMax() - served.getMin() <= 1;
   }
 
-  int logsServedBy(Host host) {
+  private static List<LogState> statesOf(Host host) {
     Core core = host.core();
     LogKeeper keeper = core == null ? null : core.keeper();
-    List<LogState> states = keeper == null ? List.of() : keeper.states();
+    return keeper == null ? List.of() : keeper.states();
+  }
+
+  int logsServedBy(Host host) {
     ClusterView truth = metadata.truth();
     return (int)
-        states.stream()
+        statesOf(host).stream()
             .filter(state -> state.trouble() == null && state.epoch() == truth.epochOf(state.log()))
             .count();
   }
 
   Host ownerOf(String log) {
+    Member owner = metadata.truth().ownerOf(log);
     return hosts.stream()
-        .filter(host -> host.member.equals(metadata.truth().ownerOf(log)))
+        .filter(host -> owner != null && host.id.equals(owner.id()))
         .findAny()
         .orElseThrow();
   }

@@ -466,7 +466,7 @@ public final class Repair {
     return onDisk(() -> scrubber.step(whole, disk.storedBytes(), loop.nowMs() - startedMs))
         .thenAcceptAsync(
             damaged ->
-                damaged.ifPresent(
+                damaged.forEach(
                     ledger -> {
                       LOG.warn(
                           "Found damage in this node's copy of ledger {}; fetching it again",

@@ -2,9 +2,10 @@ package dev.magpie.server.storage.bookie;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
 
 /**
  * Reads a node's copies again and again, to find damage that no reader has met.
@@ -48,12 +49,11 @@ final class Scrubber {
   }
 
   /**
-   * Reads what is due by now, and gives the ledger in which it met damage, if it did.
+   * Reads what is due by now, and gives the ledgers in which it met damage.
    *
    * @param whole by ledger, the number of entries in each copy that is believed to be whole
    */
-  OptionalLong step(NavigableMap<Long, Long> whole, long storedBytes, long nowMs)
-      throws IOException {
+  List<Long> step(NavigableMap<Long, Long> whole, long storedBytes, long nowMs) throws IOException {
     if (!inPass) {
       inPass = true;
       passBeganMs = nowMs;
@@ -62,6 +62,7 @@ final class Scrubber {
       ledger = Long.MAX_VALUE;
     }
     long dueBytes = (long) ((double) passBytes * (nowMs - passBeganMs) / PASS.toMillis());
+    List<Long> damaged = new ArrayList<>();
     long before = bytesRead;
     long until = Math.min(dueBytes, before + MAX_STEP_BYTES);
     for (int read = 0;
@@ -84,9 +85,9 @@ final class Scrubber {
         ledger--;
       }
       if (size < 0) {
-        return OptionalLong.of(copy.getKey());
+        damaged.add(copy.getKey());
       }
     }
-    return OptionalLong.empty();
+    return damaged;
   }
 }

@@ -37,12 +37,10 @@ class ScrubberTest {
   }
 
   @Test
-  void namesADamagedCopyAndGoesOnToTheNext() throws IOException {
+  void namesEveryDamagedCopyThatOneStepMeets() throws IOException {
     whole.putAll(Map.of(1L, 5L, 2L, 5L, 3L, 5L));
     Scrubber scrubber = new Scrubber((ledger, entry) -> ledger < 3 && entry == 4 ? -1 : 100, 0);
-    assertThat(scrubber.step(whole, 1500, 0)).hasValue(2);
-    assertThat(scrubber.step(whole, 1500, 1000)).hasValue(1);
-    assertThat(scrubber.step(whole, 1500, 2000)).isEmpty();
+    assertThat(scrubber.step(whole, 1500, 0)).containsExactly(2L, 1L);
   }
 
   private int check(long ledger, long entry) {

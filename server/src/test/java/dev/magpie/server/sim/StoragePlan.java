@@ -1,0 +1,30 @@
+package dev.magpie.server.sim;
+
+import dev.magpie.server.storage.LogSettings;
+import java.util.List;
+
+/**
+ * Where the logs of one run are kept.
+ *
+ * @param dedicatedNodes how many nodes do nothing but store; if none, every node has a bookie
+ */
+record StoragePlan(int dedicatedNodes, long segmentBytes, long segmentAgeMs, long replaceAfterMs) {
+  /** So that a scenario's crashes and cuts touch no bookie, however many nodes they hit. */
+  static final StoragePlan DEDICATED =
+      new StoragePlan(3, LogSettings.SEGMENT_BYTES, 15_000, 300_000);
+
+  static final StoragePlan ON_EVERY_NODE =
+      new StoragePlan(0, LogSettings.SEGMENT_BYTES, 15_000, 300_000);
+
+  /** Segments are mostly short, so that roll-overs meet faults, and trims remove something. */
+  static StoragePlan random(long seed, int nodes) {
+    // Dice of its own, so that the choices here change no seed's cluster, sources or kinds of
+    // fault.
+    Scheduler dice = new Scheduler(~seed, line -> {});
+    return new StoragePlan(
+        nodes >= 3 && dice.chance(0.6) ? 0 : dice.pick(List.of(3, 3, 4)),
+        dice.chance(0.15) ? dice.upTo(2000) : LogSettings.SEGMENT_BYTES,
+        dice.pick(List.of(1000L, 2000L, 2000L, 5000L, Scenario.HOUR_MS)),
+        dice.pick(List.of(500L, 3000L, 300_000L)));
+  }
+}

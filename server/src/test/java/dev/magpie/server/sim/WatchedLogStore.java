@@ -1,0 +1,208 @@
+package dev.magpie.server.sim;
+
+import dev.magpie.server.log.DurableMark;
+import dev.magpie.server.log.LogException;
+import dev.magpie.server.log.LogStore;
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.storage.manifest.Manifest;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between a node and its production {@link LedgerLogStore}, and shows the checker all that
+ * passes. While the logs are flaky, it also fails calls and writers as {@link LogStore} allows: the
+ * real store outlasts most short faults, and its callers would seldom see a failure.
+ */
+final class WatchedLogStore implements LogStore {
+  private final Scheduler scheduler;
+  private final Model model;
+  private final Logs logs;
+  private final LogChecker checker;
+  private final Life life;
+  private final LogStore store;
+
+  WatchedLogStore(Scheduler scheduler, Model model, Logs logs, Life life, LogStore store) {
+    this.scheduler = scheduler;
+    this.model = model;
+    this.logs = logs;
+    this.checker = logs.checker;
+    this.life = life;
+    this.store = store;
+  }
+
+  @Override
+  public CompletableFuture<LogWriter> takeOver(String log, long epoch) {
+    Manifest before = checker.manifestOf(log);
+    long committedBefore = checker.committedIn(log);
+    if (epoch < before.epoch()) {
+      scheduler.reach(Rare.TAKEOVER_BY_A_LOSER);
+    }
+    return store
+        .takeOver(log, epoch)
+        .thenApply(
+            writer -> {
+              scheduler.note(life.host + " writes " + log + " from " + writer.start());
+              scheduler.check(
+                  committedBefore <= writer.start() && writer.start() <= checker.committedIn(log),
+                  Promise.DURABLE,
+                  () -> log + " does not end at " + writer.start());
+              if (before.open() != null) {
+                scheduler.reach(
+                    epoch == before.epoch() ? Rare.TAKEOVER_AT_THE_SAME_EPOCH : Rare.TAKEOVER);
+              }
+              model.tookOver(log);
+              if (logs.flakes()) {
+                writer.close();
+                throw new Outage("logs");
+              }
+              return new Writer(log, writer);
+            });
+  }
+
+  @Override
+  public CompletableFuture<List<byte[]>> read(String log, long from, long to) {
+    scheduler.check(
+        0 <= from && from < to && to <= checker.committedIn(log),
+        Promise.NO_SURPRISE,
+        () -> log + " has no [" + from + ", " + to + ")");
+    return flaky(store.read(log, from, to))
+        .whenComplete(
+            (entries, failure) -> {
+              if (failure == null) {
+                scheduler.check(
+                    !entries.isEmpty() && entries.size() <= to - from,
+                    Promise.NO_SURPRISE,
+                    () -> "a read of " + (to - from) + " entries gives " + entries.size());
+                for (int i = 0; i < entries.size(); i++) {
+                  checker.checkUnchanged(log, from + i, entries.get(i));
+                }
+              } else if (from < checker.manifestOf(log).firstIndex()) {
+                scheduler.reach(Rare.READ_OF_A_TRIMMED_ENTRY);
+              }
+            });
+  }
+
+  @Override
+  public void expectReads(String log, DurableMark mark) {
+    store.expectReads(log, mark);
+  }
+
+  @Override
+  public CompletableFuture<Long> firstIndex(String log) {
+    return flaky(store.firstIndex(log));
+  }
+
+  @Override
+  public CompletableFuture<Void> trim(String log, long before) {
+    checker.trimming(log, before);
+    return flaky(store.trim(log, before));
+  }
+
+  private <T> CompletableFuture<T> flaky(CompletableFuture<T> call) {
+    return logs.flakes() ? call.thenCompose(value -> LogException.failed("flaky")) : call;
+  }
+
+  private final class Writer implements LogWriter {
+    private record Append(long index, byte[] entry, CompletableFuture<Void> durable) {}
+
+    private final String log;
+    private final LogWriter writer;
+    private final Queue<Append> held = new ArrayDeque<>();
+    private long next;
+    private long busyUntilMs;
+    // Left to chance, a checkpoint tears in only one seed of a thousand.
+    private @Nullable CompletableFuture<Void> tornAfter;
+
+    Writer(String log, LogWriter writer) {
+      this.log = log;
+      this.writer = writer;
+      this.next = writer.start();
+    }
+
+    @Override
+    public long start() {
+      return writer.start();
+    }
+
+    @Override
+    public CompletableFuture<Void> append(byte[] entry) {
+      scheduler.check(entry.length <= LogStore.MAX_ENTRY_BYTES, Promise.NO_SURPRISE, () -> "size");
+      Append append = new Append(next++, entry, new CompletableFuture<>());
+      held.add(append);
+      if (life.host.entryMs == 0) {
+        sendNext();
+      } else {
+        busyUntilMs = Math.max(busyUntilMs, scheduler.nowMs()) + life.host.entryMs;
+        life.later(busyUntilMs - scheduler.nowMs(), this::sendNext);
+      }
+      return append.durable();
+    }
+
+    private void sendNext() {
+      Append append = held.remove();
+      if (tornAfter != null) {
+        tornAfter =
+            tornAfter.whenComplete(
+                (done, failure) -> {
+                  writer.close();
+                  append.durable().completeExceptionally(new Outage("the writer has failed"));
+                });
+        return;
+      }
+      writer
+          .append(append.entry())
+          .whenComplete(
+              (done, failure) -> {
+                if (failure == null) {
+                  checker.acknowledged(log, append.index(), append.entry());
+                  append.durable().complete(null);
+                } else {
+                  append.durable().completeExceptionally(failure);
+                }
+              });
+      if (logs.flaky.isOn() && model.leavesACheckpointOpen(log, append.entry())) {
+        tornAfter = append.durable();
+      } else if (logs.flaky.isOn() && scheduler.chance(0.1)) {
+        life.later(scheduler.between(0, 6), writer::close);
+      }
+    }
+
+    @Override
+    public DurableMark mark() {
+      return writer.mark();
+    }
+
+    @Override
+    public boolean follows(DurableMark earlier) {
+      return writer.follows(earlier);
+    }
+
+    @Override
+    public boolean hasRoom() {
+      boolean hasRoom = writer.hasRoom();
+      if (!hasRoom) {
+        scheduler.reach(Rare.NO_ROOM);
+        model.lackedRoom = true;
+      }
+      return hasRoom;
+    }
+
+    @Override
+    public boolean hasFailed() {
+      return writer.hasFailed();
+    }
+
+    @Override
+    public int copies() {
+      return writer.copies();
+    }
+
+    @Override
+    public void close() {
+      writer.close();
+    }
+  }
+}
