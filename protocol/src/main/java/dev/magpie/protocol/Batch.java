@@ -171,16 +171,20 @@ public final class Batch implements BatchHead {
       latest = Math.max(latest, event.timeMs);
       if (withDigest) {
         long merchant = HASH.hashBytesToLong(bytes, event.merchantOffset, event.merchantLength);
-        digest =
-            HASH.hashLongLongToLong(
-                (digest ^ merchant) + event.timeMs,
-                regionHashes[event.regionIndex] + event.latencyUs);
+        digest = mix(digest + merchant + event.timeMs);
+        digest = mix(digest + regionHashes[event.regionIndex] + event.latencyUs);
       }
     }
     if (event.in.hasMore()) {
       throw ByteSource.malformed("bytes follow the last event");
     }
     return new Survey(earliest, latest, (int) digest);
+  }
+
+  /** One to one, so a difference in one field is never lost before the digest is cut to 32 bits. */
+  private static long mix(long bits) {
+    long product = bits * 0x9E3779B97F4A7C15L;
+    return product ^ (product >>> 32);
   }
 
   /** The encoded form itself, not a copy. */

@@ -1,6 +1,7 @@
 package dev.magpie.cli.e2e;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +31,7 @@ class SessionFloodIT {
   private static final int MOST_SESSIONS = 1_500_000;
 
   private static final String PADDING = "\u0100" + "x".repeat(118);
+  private static final long FLOOD_LIMIT_MS = 3 * Eventually.LIMIT_MS;
   private static final int ROUND = 250;
   private static final Event LATE = new Event(0, "m", "r", 1);
 
@@ -69,8 +71,8 @@ class SessionFloodIT {
     }
     ExecutorService threads = Executors.newFixedThreadPool(callers.size());
     try {
-      for (Future<Boolean> caller : threads.invokeAll(callers)) {
-        assertThat(caller.get()).as("every group has refused").isTrue();
+      for (Future<Boolean> caller : threads.invokeAll(callers, FLOOD_LIMIT_MS, MILLISECONDS)) {
+        assertThat(!caller.isCancelled() && caller.get()).as("every group has refused").isTrue();
       }
     } finally {
       threads.shutdownNow();

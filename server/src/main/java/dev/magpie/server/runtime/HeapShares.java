@@ -18,8 +18,8 @@ public record HeapShares(long heapBytes) {
   }
 
   /**
-   * The most that one group's sessions may take, with all that they remember. It is a part of
-   * {@link #groups}, and does not depend on the size of the cluster.
+   * What one group's sessions may take in the default layout, with all that they remember. It is a
+   * part of {@link #groups}.
    */
   public long sessionsOfGroup() {
     return percent(1);

@@ -68,16 +68,15 @@ final class GroupMemory {
 
   /**
    * What one group's sessions may take. Where a source's row spans several groups, each of them has
-   * that many times the sessions, and gets more as far as the cluster is large enough to afford it.
+   * that many times the sessions. But sessions last for an hour, so they get at most two fifths of
+   * a group's share, and can never keep events out.
    */
   static long sessionBudget(HeapShares heap, Layout layout, IntSupplier nodes) {
-    long usual = heap.sessionsOfGroup();
-    int groupsInRow = layout.groups() / layout.spread();
-    if (groupsInRow <= 1) {
-      return usual;
-    }
-    long affordable = heap.groups() / plannedGroups(layout.groups(), nodes.getAsInt()) / 3;
-    return Math.max(usual, Math.min(groupsInRow * usual, affordable));
+    long wanted = heap.sessionsOfGroup() * Math.max(1, layout.groups() / layout.spread());
+    long ofAllGroups = heap.groups() * 2 / 5;
+    return wanted * layout.groups() <= ofAllGroups
+        ? wanted
+        : Math.min(wanted, ofAllGroups / plannedGroups(layout.groups(), nodes.getAsInt()));
   }
 
   private static int plannedGroups(int groups, int nodes) {

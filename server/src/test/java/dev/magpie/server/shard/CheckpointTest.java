@@ -77,6 +77,24 @@ class CheckpointTest {
     assertThat(owner.sessions().usage().all()).as("the flood has expired").isLessThan(100);
   }
 
+  @Test
+  void aTornCheckpointIsIgnoredWhateverFollowsIt() {
+    long checkpoint = owner.checkpoint();
+    while (owner.checkpoint() == checkpoint) {
+      seal(true);
+    }
+    log.remove(log.size() - 1);
+    assertThat(log.get(log.size() - 1).kind()).isEqualTo(GroupEntry.Kind.CHECKPOINT_PART);
+
+    for (boolean hasRoom : List.of(false, true)) {
+      owner = replay();
+      save(List.of(batchOf("room " + hasRoom)));
+      seal(hasRoom);
+      assertThat(owner.checkpoint() > checkpoint).isEqualTo(hasRoom);
+    }
+    assertThat(replay().sessions().usage().all()).isEqualTo(SESSIONS + 2);
+  }
+
   private void save(List<Batch> batches) {
     OpenWindows open = owner.openWindows();
     batches.forEach(batch -> owner.sessions().add(batch, open));

@@ -19,6 +19,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SessionBudgetTest {
   private static final HeapShares LAUNCHERS = new HeapShares(2L << 30);
 
+  @ParameterizedTest
+  @CsvSource({"16, 16, 1", "16, 1, 3", "16, 1, 40", "64, 64, 3", "256, 256, 3", "256, 16, 100"})
+  void sessionsLeaveMostOfAGroupsAllowanceToItsWindows(int groups, int spread, int nodes) {
+    GroupMemory memory = new GroupMemory(LAUNCHERS.groups(), () -> 0, 0);
+    memory.planFor(groups, nodes);
+
+    assertThat(
+            GroupMemory.sessionBudget(
+                LAUNCHERS, new Layout(10_000, 256, spread, groups), () -> nodes))
+        .isLessThan(memory.allowance() / 2);
+  }
+
   /** With one token for the whole fleet, and all the restarts within one retention. */
   @ParameterizedTest
   @CsvSource({
