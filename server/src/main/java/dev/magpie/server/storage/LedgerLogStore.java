@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
@@ -56,6 +57,8 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private final Loop loop;
   private final Runnable endThreads;
   private final SegmentWriter.Shared shared;
+  // The logs whose last recovery has not succeeded.
+  private final Set<String> unrecovered = ConcurrentHashMap.newKeySet();
   private final Map<String, Problem> problems = new ConcurrentHashMap<>();
 
   /**
@@ -296,7 +299,13 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     Segment open = old.open();
     CompletableFuture<Long> end = open == null ? completedFuture(0L) : fleet.recover(open);
     BiPredicate<Manifest, List<String>> admission = fleet.admission();
-    CompletableFuture<LedgerWriter> opened = shared.opener().open(log);
+    // Opening beside the recovery saves time. But a recovery that keeps failing would leave a
+    // ledger behind at each try, and none can be deleted until the log has a newer open segment.
+    CompletableFuture<LedgerWriter> opened =
+        unrecovered.add(log)
+            ? shared.opener().open(log)
+            : end.thenCompose(first -> shared.opener().open(log));
+    end.thenRun(() -> unrecovered.remove(log));
     return end.thenCompose(
         first ->
             opened.thenCompose(

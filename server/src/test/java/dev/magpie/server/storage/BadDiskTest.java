@@ -179,7 +179,7 @@ class BadDiskTest extends StorageFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".log", ".sst", "locations/.*sst", "CURRENT", "lastMark", ".txn", ""})
+  @ValueSource(strings = {".entries", ".index", ".txn", ""})
   void repairsADiskOnWhichTheseFilesAreDamaged(String ending) throws Exception {
     cluster.segmentBytes(1 << 20);
     cluster.start("a", "b", "c");
@@ -207,7 +207,7 @@ class BadDiskTest extends StorageFixture {
     Node node = cluster.node("a");
     await(() -> bytesInEntryLogs(node) > 1_800_000);
     long before = bytesInEntryLogs(node);
-    damage(node, "0.log");
+    damage(node, ".entries");
 
     await(() -> bytesInEntryLogs(node) > before + 100_000);
     written.check(client.store, 0);
@@ -256,13 +256,13 @@ class BadDiskTest extends StorageFixture {
     switch (fault) {
       case "old" -> a.rollBack();
       case "wiped" -> a.wipe();
-      default -> damage(a, ".log");
+      default -> damage(a, "(.entries|.txn)");
     }
     cluster.start("a", "c");
   }
 
   private static long bytesInEntryLogs(Node node) {
-    return node.files("0.log").stream().mapToLong(file -> file.toFile().length()).sum();
+    return node.files(".entries").stream().mapToLong(file -> file.toFile().length()).sum();
   }
 
   /** Overwrites a few bytes in every 10 KB. */

@@ -34,6 +34,7 @@ class DamagedCopiesTest extends StorageFixture {
     next.store.declareLost("a").join();
     next.store.declareLost("b").join();
     assertThatThrownBy(next.store.takeOver(LOG, 2)::join).hasMessageContaining("damaged on c");
+    assertThat(cluster.node("c").files(".entries")).as("left by failed tries").hasSizeLessThan(5);
     next.store.declareLost("c").join();
     assertThat(next.takeOver(LOG, 2).start()).isEqualTo(10);
     written.check(next.store, 0);

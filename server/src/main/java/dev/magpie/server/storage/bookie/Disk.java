@@ -3,12 +3,14 @@ package dev.magpie.server.storage.bookie;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
 public final class Disk implements AutoCloseable {
   private static final long MB = 1 << 20;
   private static final String PREFIX = "cluster-";
+  private static final int FAILED_READS_ARE_DAMAGE = 5;
 
   private final Path folder;
   private final long maxStoredBytes;
@@ -30,6 +33,7 @@ public final class Disk implements AutoCloseable {
   private final long reserveBytes;
   private final FileChannel lock;
   private final AtomicLong freeBytes = new AtomicLong();
+  private final AtomicLong failedReads = new AtomicLong();
   private volatile long storedBytes;
   private volatile boolean hasRoom = true;
 
@@ -63,7 +67,12 @@ public final class Disk implements AutoCloseable {
     return folder.resolve("store");
   }
 
-  /** Where a store that cannot be opened lies, until all that it held has been fetched again. */
+  /** Has a folder for the journal of each run, until the next run has replayed it. */
+  Path journals() {
+    return store().resolve("journal");
+  }
+
+  /** Where a damaged journal lies, until all that this node should hold has been fetched again. */
   Path setAside() {
     return folder.resolve("damaged");
   }
@@ -73,11 +82,7 @@ public final class Disk implements AutoCloseable {
     return Files.exists(setAside());
   }
 
-  Path scratch() {
-    return folder.resolve("scratch");
-  }
-
-  /** Space comes back a file at a time, so files are small beside the disk. */
+  /** The journal's space comes back a file at a time, so its files are small beside the disk. */
   int fileMegabytes() {
     return (int) Math.max(1, Math.min(32, Math.min(totalBytes, maxStoredBytes) / 64 / MB));
   }
@@ -95,19 +100,30 @@ public final class Disk implements AutoCloseable {
     return hasRoom;
   }
 
+  /** Counts a start that could write but not read, and says whether to take it for damage now. */
+  boolean keepsFailingReads() {
+    return failedReads.incrementAndGet() % FAILED_READS_ARE_DAMAGE == 0;
+  }
+
   boolean isNearlyFull() {
     return folder.toFile().getUsableSpace() < reserveBytes / 2;
   }
 
-  /** Whether an entry may be written. It takes its size twice: in the journal, then in a log. */
+  /** Whether an entry may be written. It takes its size twice: in the journal, then in a ledger. */
   boolean admit(int entryBytes) {
     return freeBytes.addAndGet(-2L * entryBytes) > reserveBytes / 4;
   }
 
-  /** Throws if the process is out of file descriptors, which makes every file look missing. */
-  void proveFilesOpen() throws IOException {
-    if (folder.toFile().list() == null) {
-      throw new IOException("cannot open " + folder);
+  /**
+   * Makes the names of the store and of what was set aside durable, with those of their parents.
+   */
+  void syncFolders() throws IOException {
+    if (hasSetAside()) {
+      sync(setAside());
+    }
+    for (Path each :
+        List.of(journals(), store(), folder, folder.resolve(".."), folder.resolve("../.."))) {
+      sync(each);
     }
   }
 
@@ -132,7 +148,7 @@ public final class Disk implements AutoCloseable {
     long free = folder.toFile().getUsableSpace();
     if (free < reserveBytes / 8) {
       Files.deleteIfExists(ballast);
-    } else if (free > reserveBytes * 5 / 4 + bytes && !Files.exists(ballast)) {
+    } else if (free > reserveBytes * 5 / 4 + bytes && ballast.toFile().length() < bytes) {
       // Random, or a file system that compresses would not set the space aside.
       byte[] block = new byte[(int) MB];
       ThreadLocalRandom.current().nextBytes(block);
@@ -141,6 +157,21 @@ public final class Disk implements AutoCloseable {
           out.write(block);
         }
       }
+    }
+  }
+
+  /** Syncs a folder, and so the names in it. */
+  static void sync(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  /** Reads into an empty buffer until it is full or the file ends. */
+  static void readInto(ByteBuffer bytes, FileChannel file, long offset) throws IOException {
+    int read = 0;
+    while (read >= 0 && bytes.hasRemaining()) {
+      read = file.read(bytes, offset + bytes.position());
     }
   }
 

@@ -3,76 +3,50 @@ package dev.magpie.server.storage.bookie;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Json;
-import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.storage.bookie.LedgerFiles.DamagedException;
 import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Fleet.Report;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.fleet.OwnFleet;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.PrimitiveIterator;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
-import org.apache.bookkeeper.bookie.BookieImpl;
-import org.apache.bookkeeper.bookie.LedgerDirsManager;
-import org.apache.bookkeeper.conf.ServerConfiguration;
-import org.apache.bookkeeper.discover.BookieServiceInfo;
+import org.apache.bookkeeper.bookie.ExitCode;
+import org.apache.bookkeeper.bookie.LastAddConfirmedUpdateNotification;
+import org.apache.bookkeeper.bookie.LedgerStorage;
+import org.apache.bookkeeper.bookie.StateManager;
+import org.apache.bookkeeper.common.util.Watcher;
+import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
-import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.jspecify.annotations.Nullable;
 
-/** BookKeeper's bookie, which takes and says only what its {@link BookieGuard} allows. */
-final class GuardedBookie extends BookieImpl implements LocalStore {
-  private static final long QUIET_MS = 20_000;
-  private static final byte[] NO_KEY = {};
+/**
+ * What BookKeeper's server calls: takes and says only what its {@link BookieGuard} allows. It has
+ * the part of BookKeeper's protocol that Magpie's nodes speak, which is to add, fence and read.
+ */
+final class GuardedBookie implements Bookie, LocalStore {
+  // How far back from a ledger's end it looks for an intact entry.
+  private static final int TAIL_ENTRIES = 1000;
 
-  private final FailStopStorage storage;
+  private final LedgerStore store;
   private final Disk disk;
   private final Addressee self;
-
   private final BookieGuard guard = new BookieGuard();
-  private volatile long deletedAt = System.nanoTime();
-  private boolean started;
 
-  GuardedBookie(
-      ServerConfiguration conf,
-      FailStopStorage storage,
-      LedgerDirsManager dirs,
-      Disk disk,
-      Addressee self)
-      throws IOException, InterruptedException, BookieException {
-    super(
-        conf,
-        null,
-        storage,
-        dirs.getDiskChecker(),
-        dirs,
-        dirs,
-        NullStatsLogger.INSTANCE,
-        PooledByteBufAllocator.DEFAULT,
-        BookieServiceInfo.NO_INFO);
-    this.storage = storage;
+  GuardedBookie(LedgerStore store, Disk disk, Addressee self) {
+    this.store = store;
     this.disk = disk;
     this.self = self;
   }
 
   BookieGuard guard() {
     return guard;
-  }
-
-  /** Only once, though the server calls it again. */
-  @Override
-  public synchronized void start() {
-    if (!started) {
-      started = true;
-      super.start();
-    }
   }
 
   @Override
@@ -122,7 +96,7 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
 
   @Override
   public ByteBuf readEntry(long ledger, long entryId) throws IOException, BookieException {
-    checkRunning();
+    store.checkRunning();
     if (ledger == OwnFleet.REPORT_LEDGER) {
       byte[] report = Json.toBytes(new Report(guard.trustedFrom(), disk.hasRoom()));
       return LedgerEntry.of(ledger, entryId, -1, 0, report).writeTo(Unpooled.buffer());
@@ -130,20 +104,28 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
     if (guard.neverHad(ledger, entryId)) {
       throw new Bookie.NoEntryException(ledger, entryId);
     }
-    ByteBuf entry = readIntact(ledger, entryId);
-    if (entry == null) {
-      guard.reportMissing(ledger, entryId);
-      if (entryId != Bookies.LAST_ENTRY
-          && (guard.hasTaken(ledger, entryId)
-              || disk.hasSetAside()
-              || isIndexed(ledger, entryId))) {
-        // This reaches the client as "damaged".
-        throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
+    boolean damaged;
+    try {
+      ByteBuf entry =
+          entryId == Bookies.LAST_ENTRY ? readLast(ledger) : store.read(ledger, entryId);
+      if (entry != null) {
+        return entry;
       }
-      // The protocol's own "unknown" reaches a client as an I/O error, like no answer at all.
-      throw new Bookie.NoLedgerException(ledger);
+      damaged =
+          entryId != Bookies.LAST_ENTRY
+              && (guard.hasTaken(ledger, entryId)
+                  || disk.hasSetAside()
+                  || store.hasLostSlots(ledger));
+    } catch (DamagedException e) {
+      damaged = true;
     }
-    return entry;
+    guard.reportMissing(ledger, entryId);
+    if (damaged) {
+      // This reaches the client as "damaged".
+      throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
+    }
+    // The protocol's own "unknown" reaches a client as an I/O error, like no answer at all.
+    throw new Bookie.NoLedgerException(ledger);
   }
 
   @Override
@@ -158,38 +140,17 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
   }
 
   @Override
-  public Set<Long> ledgers() throws IOException {
-    Set<Long> ledgers = new HashSet<>();
-    storage.getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(ledgers::add);
-    return ledgers;
+  public Set<Long> ledgers() {
+    return store.ledgers();
   }
 
-  /** Ledgers without an intact entry do not count: a damaged journal can make up an id. */
-  long newestLedger() throws IOException {
-    for (long ledger : new TreeSet<>(ledgers()).descendingSet()) {
-      if (check(ledger, Bookies.LAST_ENTRY) >= 0) {
-        return ledger;
-      }
-    }
-    return 0;
+  long newestLedger() {
+    return ledgers().stream().max(Long::compare).orElse(0L);
   }
 
   @Override
-  public void delete(long ledger) throws IOException {
-    storage.deleteLedger(ledger);
-    deletedAt = System.nanoTime();
-  }
-
-  /** Deletes files that hold nothing, rewrites nearly empty ones, and at times half-empty ones. */
-  @Override
-  public void reclaim() {
-    // While trims keep coming, a half-empty file will soon be empty, and is not worth rewriting.
-    // Garbage that piles up all the same shares its files with a log that is kept for longer.
-    long quietMs = Futures.millisSince(deletedAt);
-    if (quietMs < 2 * QUIET_MS) {
-      boolean due = quietMs > QUIET_MS || storage.fileUse().isMostlyGarbage() || !disk.hasRoom();
-      storage.forceGC(due && !disk.isNearlyFull(), true);
-    }
+  public void delete(long ledger) {
+    store.delete(ledger);
   }
 
   @Override
@@ -207,34 +168,108 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
     return disk.hasRoom();
   }
 
-  /** The bookie says that it is stopping before it closes its storage. */
-  private void checkRunning() throws IOException {
-    if (stateManager.isShuttingDown()) {
-      throw new IOException("the store is stopping");
-    }
+  @Override
+  public boolean isRunning() {
+    return store.failure() == null;
+  }
+
+  @Override
+  public boolean isReadOnly() {
+    return false;
+  }
+
+  @Override
+  public boolean isAvailableForHighPriorityWrites() {
+    return true;
+  }
+
+  // The store is opened before the server starts, and closed after it stops.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void join() {}
+
+  @Override
+  public int shutdown() {
+    return ExitCode.OK;
+  }
+
+  @Override
+  public int getExitCode() {
+    return ExitCode.OK;
+  }
+
+  // Only BookKeeper's own ledger client and tools ask for the rest.
+
+  @Override
+  public void forceLedger(long ledger, WriteCallback callback, Object context) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void setExplicitLac(ByteBuf entry, WriteCallback callback, Object context, byte[] key) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public ByteBuf getExplicitLac(long ledger) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long readLastAddConfirmed(long ledger) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean waitForLastAddConfirmedUpdate(
+      long ledger, long known, Watcher<LastAddConfirmedUpdateNotification> watcher) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void cancelWaitForLastAddConfirmedUpdate(
+      long ledger, Watcher<LastAddConfirmedUpdateNotification> watcher) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public PrimitiveIterator.OfLong getListOfEntriesOfLedger(long ledger) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long getTotalDiskSpace() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long getTotalFreeSpace() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public StateManager getStateManager() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public LedgerStorage getLedgerStorage() {
+    throw new UnsupportedOperationException();
   }
 
   private boolean isAddressee(byte[] to) {
     return self.isNamedIn(to) && !guard.hearOf(Addressee.runIn(to));
   }
 
-  private boolean isIndexed(long ledger, long entryId) throws IOException {
-    try {
-      return storage.entryExists(ledger, entryId);
-    } catch (Bookie.NoLedgerException e) {
-      return false;
-    } catch (IOException | BookieException | RuntimeException unreadable) {
-      checkRunning();
-      return true;
-    }
-  }
-
   private void admit(ByteBuf entry, byte[] to) throws IOException, BookieException {
     if (!isAddressee(to)) {
       throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
     }
-    if (storage.failure() != null || !disk.admit(entry.readableBytes())) {
-      throw new IOException("the disk is full or failing");
+    if (!disk.admit(entry.readableBytes())) {
+      throw new IOException("the disk is full");
     }
     if (!LedgerEntry.isIntact(entry)) {
       throw new IOException("the entry was damaged on its way");
@@ -243,29 +278,31 @@ final class GuardedBookie extends BookieImpl implements LocalStore {
 
   private void store(ByteBuf entry, WriteCallback callback, Object context)
       throws IOException, InterruptedException {
-    try {
-      // A recovery add is a synced add that leaves fencing to its caller.
-      super.recoveryAddEntry(entry.retain(), callback, context, NO_KEY);
-    } catch (BookieException e) {
-      throw new IOException(e);
-    }
+    long ledger = LedgerEntry.ledgerOf(entry);
+    long id = LedgerEntry.idOf(entry);
+    store.add(
+        entry,
+        context,
+        synced ->
+            callback.writeComplete(
+                synced ? BookieProtocol.EOK : BookieProtocol.EIO, ledger, id, null, context));
   }
 
   /** Null says that the disk does not have it, which a passing failure must not be taken for. */
   private @Nullable ByteBuf readIntact(long ledger, long entryId) throws IOException {
-    // A read can lose a race with a flush or a compaction that moves the entry.
-    for (int attempt = 0; attempt < 3; attempt++) {
-      try {
-        ByteBuf entry = super.readEntry(ledger, entryId);
-        if (LedgerEntry.isIntact(entry)
-            && LedgerEntry.ledgerOf(entry) == ledger
-            && (entryId == Bookies.LAST_ENTRY || LedgerEntry.idOf(entry) == entryId)) {
-          return entry;
-        }
-        entry.release();
-      } catch (IOException | BookieException | RuntimeException e) {
-        checkRunning();
-        disk.proveFilesOpen();
+    try {
+      return store.read(ledger, entryId);
+    } catch (DamagedException e) {
+      return null;
+    }
+  }
+
+  private @Nullable ByteBuf readLast(long ledger) throws IOException {
+    long last = store.lastId(ledger);
+    for (long id = last; id >= 0 && id > last - TAIL_ENTRIES; id--) {
+      ByteBuf entry = readIntact(ledger, id);
+      if (entry != null) {
+        return entry;
       }
     }
     return null;

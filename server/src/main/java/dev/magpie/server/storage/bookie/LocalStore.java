@@ -12,10 +12,9 @@ public interface LocalStore {
 
   void delete(long ledger) throws IOException;
 
-  /** Gives the space of deleted ledgers back. Called after each round of deletions. */
-  void reclaim();
-
-  /** Deletes any store that was set aside, once all that it held has been fetched again. */
+  /**
+   * Deletes any damaged journal that was set aside, once all that it held has been fetched again.
+   */
   void discardSetAside() throws IOException;
 
   long storedBytes();

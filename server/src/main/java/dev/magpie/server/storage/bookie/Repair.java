@@ -269,7 +269,6 @@ public final class Repair {
       guard.forget(ledger);
       disk.delete(ledger);
     }
-    disk.reclaim();
   }
 
   /** Newest first, since those are the likeliest to be missing and the first to be read. */

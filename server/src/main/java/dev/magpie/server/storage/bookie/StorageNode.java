@@ -6,15 +6,11 @@ import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.LedgerLogStore;
-import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.OwnFleet;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,7 +23,6 @@ public final class StorageNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
   private static final long WATCH_MS = 100;
   private static final long MAX_BACK_OFF_MS = 3000;
-  private static final int TRIES_BEFORE_SETTING_ASIDE = 3;
 
   private final LedgerLogStore store;
   private final OwnFleet fleet;
@@ -37,8 +32,6 @@ public final class StorageNode implements AutoCloseable {
   private final CountDownLatch closing = new CountDownLatch(1);
   private volatile @Nullable Repair repair;
   private volatile String problem = "is starting";
-  private int failedOpens;
-  private boolean corrupt;
 
   private StorageNode(LedgerLogStore store, OwnFleet fleet, StorageSettings settings)
       throws IOException {
@@ -133,7 +126,7 @@ public final class StorageNode implements AutoCloseable {
     if (disk.isNearlyFull()) {
       tendBallast();
     }
-    try (BookieRun run = open()) {
+    try (BookieRun run = new BookieRun(settings, disk, fleet.addresseeOf(fleet.self()))) {
       // An earlier run, dead or alive, is sent no ledger above this boundary.
       run.bookie()
           .guard()
@@ -163,10 +156,7 @@ public final class StorageNode implements AutoCloseable {
 
   private void watch(BookieRun run) throws IOException, InterruptedException {
     for (int round = 1; !closing.await(WATCH_MS, MILLISECONDS); round++) {
-      if (run.hasStopped()) {
-        corrupt = run.hasCorruptIndex();
-        throw new IOException(run.whyStopped());
-      }
+      run.checkRunning();
       // Walking a large store is costly; a small one may fill in the meantime.
       if (round % (1 + disk.storedBytes() / (1 << 30)) == 0) {
         disk.measure();
@@ -185,37 +175,6 @@ public final class StorageNode implements AutoCloseable {
     } catch (IOException e) {
       LOG.debug("Could not set space aside", e);
     }
-  }
-
-  private BookieRun open() throws IOException, InterruptedException {
-    if (corrupt) {
-      setAside("its index is corrupt");
-    }
-    Addressee self = fleet.addresseeOf(fleet.self());
-    try {
-      BookieRun run = new BookieRun(disk.store(), settings, disk, self);
-      failedOpens = 0;
-      return run;
-    } catch (IOException | RuntimeException e) {
-      // A cause that all machines may share, such as a full disk, must not empty them all. So the
-      // store takes the blame only if there is space, and an empty one opens beside it.
-      failedOpens = disk.isNearlyFull() ? 0 : failedOpens + 1;
-      if (failedOpens >= TRIES_BEFORE_SETTING_ASIDE) {
-        failedOpens = 0;
-        Disk.delete(disk.scratch());
-        new BookieRun(disk.scratch(), settings, disk, self).close();
-        Disk.delete(disk.scratch());
-        setAside(Futures.messageOf(e));
-      }
-      throw e;
-    }
-  }
-
-  private void setAside(String why) throws IOException {
-    Path place = Files.createDirectories(disk.setAside()).resolve(UUID.randomUUID().toString());
-    Files.move(disk.store(), place);
-    corrupt = false;
-    LOG.error("Moved a damaged store ({}) to {}; starting empty", why, place);
   }
 
   private void report(String now) {

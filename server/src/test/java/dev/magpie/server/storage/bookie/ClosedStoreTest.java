@@ -31,7 +31,7 @@ class ClosedStoreTest {
   private static final Addressee SELF = new Addressee(StorageCluster.ID, "a");
   private static final int READERS = 4;
 
-  /** In a process of its own, because the failure is a crash in native code. */
+  /** In a process of its own, because the failure would be a crash in native memory. */
   @Test
   void aStoreThatClosesUnderItsUsersGivesThemPlainErrors(@TempDir Path folder) throws Exception {
     Path output = folder.resolve("output");
@@ -69,12 +69,14 @@ class ClosedStoreTest {
   private static void closeWhileInUse(Path folder) throws Exception {
     StorageSettings settings = new StorageSettings(folder, "127.0.0.1", 1, 1 << 30, Duration.ZERO);
     try (Disk disk = new Disk(folder, "test", settings.maxStoredBytes());
-        BookieRun run = new BookieRun(disk.store(), settings, disk, SELF)) {
+        BookieRun run = new BookieRun(settings, disk, SELF)) {
       GuardedBookie bookie = run.bookie();
       bookie.guard().trustFrom(LEDGER);
       assertThat(append(bookie, 0).get()).isZero();
       // From here on, a read goes through the index.
-      bookie.getLedgerStorage().flush();
+      while (new LedgerFiles(disk.store().resolve("ledgers"), LEDGER).slots() == 0) {
+        Thread.sleep(10);
+      }
 
       CountDownLatch reading = new CountDownLatch(READERS);
       List<FutureTask<IOException>> readers = new ArrayList<>();
@@ -85,7 +87,7 @@ class ClosedStoreTest {
         new Thread(readers.get(i)).start();
       }
       reading.await();
-      bookie.shutdown();
+      stop(run);
 
       // The answers "never had it" and "may have lost it" are subclasses of IOException.
       for (FutureTask<IOException> reader : readers) {
@@ -97,12 +99,16 @@ class ClosedStoreTest {
               () -> bookie.check(LEDGER - 1, 0),
               () -> bookie.readEntry(LEDGER, 1),
               () -> bookie.readEntry(LEDGER - 1, 0),
-              () -> bookie.readLastAddConfirmed(LEDGER),
+              () -> bookie.readEntry(LEDGER, Bookies.LAST_ENTRY),
               () -> append(bookie, 1))) {
         assertThatThrownBy(use::call).isExactlyInstanceOf(IOException.class);
       }
       assertThat(bookie.guard().takeMissing()).isEmpty();
     }
+  }
+
+  private static void stop(BookieRun run) {
+    run.close();
   }
 
   private static IOException readUntilRefused(

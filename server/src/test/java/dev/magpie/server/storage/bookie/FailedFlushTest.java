@@ -1,6 +1,7 @@
 package dev.magpie.server.storage.bookie;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.storage.StorageCluster;
 import dev.magpie.server.storage.fleet.Addressee;
@@ -28,18 +29,19 @@ class FailedFlushTest {
     StorageSettings settings = new StorageSettings(folder, "127.0.0.1", 1, 1 << 30, Duration.ZERO);
     LedgerEntry entry = LedgerEntry.of(LEDGER, 0, -1, 100, new byte[100]);
     try (Disk disk = new Disk(folder, "test", settings.maxStoredBytes())) {
-      try (BookieRun run = new BookieRun(disk.store(), settings, disk, SELF)) {
+      try (BookieRun run = new BookieRun(settings, disk, SELF)) {
         run.bookie().guard().trustFrom(LEDGER);
-        Path obstacle = Files.createDirectory(disk.store().resolve("ledgers/current/lastId"));
+        Path obstacle = Files.createDirectory(disk.store().resolve("ledgers/" + LEDGER + ".index"));
         CompletableFuture<Integer> synced = new CompletableFuture<>();
         WriteCallback callback = (code, ledger, id, bookie, context) -> synced.complete(code);
         run.bookie().addEntry(entry.writeTo(Unpooled.buffer()), false, callback, this, SELF.key(0));
         assertThat(synced.get()).isZero();
         // Long enough for the flush that fails, and for a checkpoint after it.
-        Thread.sleep(2000);
+        Thread.sleep(5000);
+        assertThatThrownBy(run::checkRunning).hasMessageContaining(".index");
         Files.delete(obstacle);
       }
-      try (BookieRun run = new BookieRun(disk.store(), settings, disk, SELF)) {
+      try (BookieRun run = new BookieRun(settings, disk, SELF)) {
         assertThat(run.bookie().check(LEDGER, 0)).isEqualTo(entry.size());
       }
     }

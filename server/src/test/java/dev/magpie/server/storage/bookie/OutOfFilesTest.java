@@ -2,11 +2,11 @@ package dev.magpie.server.storage.bookie;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.server.Folders;
 import dev.magpie.server.storage.StorageCluster;
 import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import io.netty.buffer.Unpooled;
-import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
@@ -62,7 +61,7 @@ final class OutOfFilesTest {
     Path folder = Path.of(args[0]);
     StorageSettings settings = new StorageSettings(folder, "127.0.0.1", 1, 1 << 30, Duration.ZERO);
     try (Disk disk = new Disk(folder, StorageCluster.ID, settings.maxStoredBytes())) {
-      try (BookieRun run = new BookieRun(disk.store(), settings, disk, SELF)) {
+      try (BookieRun run = new BookieRun(settings, disk, SELF)) {
         run.bookie().guard().begin(LEDGER);
         LedgerEntry entry = LedgerEntry.of(LEDGER, 0, -1, 100, new byte[100]);
         CompletableFuture<Integer> synced = new CompletableFuture<>();
@@ -70,12 +69,10 @@ final class OutOfFilesTest {
         run.bookie().addEntry(entry.writeTo(Unpooled.buffer()), false, callback, run, SELF.key(0));
         synced.join();
       }
-      File journals = disk.store().resolve("journal/current").toFile();
-      List<File> earlier = filesIn(journals);
       // After a restart, the entry is in a file that is not open.
-      try (BookieRun run = new BookieRun(disk.store(), settings, disk, SELF)) {
+      try (BookieRun run = new BookieRun(settings, disk, SELF)) {
         // The journal opens its file on its own thread, and rightly stops the bookie if it cannot.
-        while (filesIn(journals).stream().allMatch(f -> earlier.contains(f) || f.length() == 0)) {
+        while (Folders.walk(disk.store()).stream().noneMatch(OutOfFilesTest::isBegunJournal)) {
           Thread.sleep(10);
         }
         System.out.println("never written: " + read(run, 1));
@@ -101,8 +98,8 @@ final class OutOfFilesTest {
     }
   }
 
-  private static List<File> filesIn(File folder) {
-    return List.of(Objects.requireNonNull(folder.listFiles()));
+  private static boolean isBegunJournal(Path file) {
+    return file.toString().endsWith(".txn") && file.toFile().length() > 512;
   }
 
   private static List<FileInputStream> openAllFiles() {

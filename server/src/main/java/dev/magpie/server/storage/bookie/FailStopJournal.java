@@ -1,0 +1,114 @@
+package dev.magpie.server.storage.bookie;
+
+import io.netty.buffer.PooledByteBufAllocator;
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.apache.bookkeeper.bookie.BufferedChannel;
+import org.apache.bookkeeper.bookie.Journal;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.bookkeeper.util.DiskChecker;
+
+/**
+ * BookKeeper's journal, which reports every failure. As it comes, it only logs a failure of the
+ * last sync of a full file, and then calls the entries in that file synced.
+ */
+final class FailStopJournal extends Journal {
+  private static final int FILE_HEADER_BYTES = 512;
+
+  private final class JournalFile extends BufferedChannel {
+    JournalFile(FileChannel channel, int capacity) throws IOException {
+      super(PooledByteBufAllocator.DEFAULT, channel, capacity);
+    }
+
+    @Override
+    public long forceWrite(boolean withMetadata) throws IOException {
+      try {
+        return super.forceWrite(withMetadata);
+      } catch (IOException e) {
+        onFailure.accept(new IOException("its journal cannot be synced: " + e.getMessage(), e));
+        throw e;
+      }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+      files.remove(this);
+      super.close();
+    }
+  }
+
+  private final Consumer<IOException> onFailure;
+  private final List<BufferedChannel> files = new CopyOnWriteArrayList<>();
+
+  /**
+   * @param queued appends never block while there are no more than this many under way
+   * @param onFailure hears of a failed sync before any append that it concerns is answered
+   */
+  FailStopJournal(Path folder, int fileMegabytes, int queued, Consumer<IOException> onFailure)
+      throws IOException {
+    this(folder, configuration(fileMegabytes, queued), onFailure);
+  }
+
+  private FailStopJournal(Path folder, ServerConfiguration conf, Consumer<IOException> onFailure)
+      throws IOException {
+    super(
+        0,
+        folder.toFile(),
+        conf,
+        new LedgerDirsManager(conf, new File[0], new DiskChecker(0.99f, 0.99f)),
+        NullStatsLogger.INSTANCE,
+        PooledByteBufAllocator.DEFAULT,
+        () -> onFailure.accept(new IOException("its journal cannot be written")));
+    this.onFailure = onFailure;
+  }
+
+  /** Called for each new file, once its header is written. */
+  @Override
+  public BufferedChannelBuilder getBufferedChannelBuilder() {
+    return (channel, capacity) -> {
+      BufferedChannel file = new JournalFile(channel, capacity);
+      files.add(file);
+      if (file.position() != FILE_HEADER_BYTES) {
+        throw new IOException("the journal's header was cut short");
+      }
+      Disk.sync(getJournalDirectory().toPath());
+      return file;
+    };
+  }
+
+  /** Also closes the files that a journal leaves open when it fails. */
+  @Override
+  public synchronized void shutdown() {
+    super.shutdown();
+    for (BufferedChannel file : files) {
+      try {
+        file.close();
+      } catch (IOException e) {
+        onFailure.accept(e);
+      }
+    }
+  }
+
+  /** A replay reads all the files that are left, so there is no mark that could go wrong. */
+  @Override
+  protected void persistLastLogMark(LastLogMark mark) {}
+
+  private static ServerConfiguration configuration(int fileMegabytes, int queued) {
+    ServerConfiguration conf = new ServerConfiguration();
+    conf.setJournalSyncData(true).setJournalMaxGroupWaitMSec(2);
+    // Dropping its pages from the cache needs access to the insides of the JDK.
+    conf.setJournalRemovePagesFromCache(false);
+    conf.setMaxJournalSizeMB(fileMegabytes).setMaxBackupJournals(0);
+    conf.setProperty("journalPreAllocSizeMB", Math.min(4, fileMegabytes));
+    // The caller bounds the memory, since a thread that waited here for a dead journal would hang.
+    conf.setJournalMaxMemorySizeMb(0).setJournalQueueSize(queued);
+    return conf;
+  }
+}

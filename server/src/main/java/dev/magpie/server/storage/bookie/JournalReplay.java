@@ -1,0 +1,180 @@
+package dev.magpie.server.storage.bookie;
+
+import static dev.magpie.server.storage.bookie.JournalRecord.HEADER_BYTES;
+import static java.nio.file.StandardOpenOption.READ;
+
+import dev.magpie.server.storage.fleet.LedgerEntry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Moves every intact entry of an earlier run's journal into the ledgers' files, and finds out
+ * whether one that may have been acknowledged is missing. It changes nothing in the journal, so it
+ * can fail at any point and be run again.
+ *
+ * <p>A power cut or a failed write tears a journal's end, maybe on every machine at once, and that
+ * is not damage. It leaves sectors unwritten, which read as zeros. So a missing record is damage if
+ * a later one says that it was synced, or if it is there in full and fails its checksum.
+ */
+final class JournalReplay implements Closeable {
+  private static final int SECTOR_BYTES = 512;
+  private static final int SEARCH_BYTES = 4096;
+  // A record whose tag has rotted must still be noticed. Chance comes this close once in 10^13.
+  private static final int TAG_BITS_OFF = 4;
+
+  enum Outcome {
+    WHOLE,
+    DAMAGED,
+    /** A read failed, which may pass. */
+    UNREADABLE
+  }
+
+  private final long tag;
+  private final Path ledgers;
+  private final Set<Long> rolledBack = new HashSet<>();
+  private final Map<Long, LedgerFiles.Appender> appenders = new HashMap<>();
+  private final Set<Long> found = new HashSet<>();
+  private long next;
+  // The records from the first number up to the second must all be found.
+  private long checkpointed;
+  private long synced;
+  private boolean unreadable;
+
+  private JournalReplay(long tag, Path ledgers) {
+    this.tag = tag;
+    this.ledgers = ledgers;
+  }
+
+  /** Returns once the entries are synced. */
+  static Outcome replay(Path journal, long tag, Path ledgers) throws IOException {
+    try (JournalReplay replay = new JournalReplay(tag, ledgers);
+        Stream<Path> files = Files.list(journal)) {
+      for (Path file : files.sorted().toList()) {
+        replay.scan(file);
+      }
+      for (LedgerFiles.Appender appender : replay.appenders.values()) {
+        appender.commit();
+      }
+      Disk.sync(ledgers);
+      if (replay.unreadable) {
+        return Outcome.UNREADABLE;
+      }
+      return LongStream.range(replay.checkpointed, replay.synced).allMatch(replay.found::contains)
+          ? Outcome.WHOLE
+          : Outcome.DAMAGED;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (LedgerFiles.Appender appender : appenders.values()) {
+      appender.close();
+    }
+  }
+
+  private void scan(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path, READ)) {
+      // The ledgers' files must hold nothing that a power cut could still take from the journal.
+      file.force(false);
+      for (long at = 0, size = file.size(); at < size; ) {
+        ByteBuffer block = read(file, at, SEARCH_BYTES + Long.BYTES);
+        int skip = 0;
+        while (skip < SEARCH_BYTES && Long.bitCount(block.getLong(skip) ^ tag) > TAG_BITS_OFF) {
+          skip++;
+        }
+        at += skip + (skip < SEARCH_BYTES ? take(file, at + skip) : 0);
+      }
+    }
+  }
+
+  /** Deals with the record that begins here, and says how much to skip. */
+  private int take(FileChannel file, long at) throws IOException {
+    JournalRecord record = JournalRecord.parse(read(file, at, HEADER_BYTES));
+    if (record == null) {
+      if (!isTorn(file, at, HEADER_BYTES)) {
+        synced = Math.max(synced, next + 1);
+      }
+      next++;
+      return Long.BYTES;
+    }
+    next = record.number() + 1;
+    synced = Math.max(synced, record.synced());
+    checkpointed = Math.max(checkpointed, record.checkpointed());
+    ByteBuf entry = Unpooled.wrappedBuffer(read(file, at + HEADER_BYTES, record.entryBytes()));
+    if (record.entryBytes() == 0) {
+      found.add(record.number());
+    } else if (LedgerEntry.isIntact(entry)
+        || !isTorn(file, at + HEADER_BYTES, record.entryBytes())) {
+      found.add(record.number());
+      keep(record, entry);
+    }
+    return HEADER_BYTES + record.entryBytes();
+  }
+
+  /** Whether a sector's worth of zeros reaches into these bytes. */
+  private boolean isTorn(FileChannel file, long at, int length) {
+    long from = Math.max(0, at - SECTOR_BYTES + 1);
+    ByteBuffer around = read(file, from, (int) (at - from) + length + SECTOR_BYTES - 1);
+    int zeros = 0;
+    while (around.hasRemaining() && zeros < SECTOR_BYTES) {
+      zeros = around.get() == 0 ? zeros + 1 : 0;
+    }
+    return zeros == SECTOR_BYTES;
+  }
+
+  /** An entry that has rotted is marked in its ledger's index, and casts no doubt on the others. */
+  private void keep(JournalRecord record, ByteBuf entry) throws IOException {
+    LedgerFiles files = new LedgerFiles(ledgers, record.ledger());
+    if (rolledBack.add(record.ledger())) {
+      files.rollBack();
+    }
+    if (holds(files, record.entryId())) {
+      return;
+    }
+    LedgerFiles.Appender appender = appenders.get(record.ledger());
+    if (appender == null) {
+      appender = files.appender();
+      appenders.put(record.ledger(), appender);
+    }
+    if (LedgerEntry.isIntact(entry)) {
+      appender.append(entry);
+    } else {
+      appender.markLost(record.entryId());
+    }
+  }
+
+  private static boolean holds(LedgerFiles files, long entryId) throws IOException {
+    try {
+      ByteBuf stored = files.read(entryId);
+      if (stored != null) {
+        stored.release();
+      }
+      return stored != null;
+    } catch (LedgerFiles.DamagedException e) {
+      return false;
+    }
+  }
+
+  /** With zeros for what lies beyond the end, or cannot be read. */
+  private ByteBuffer read(FileChannel file, long at, int length) {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    try {
+      Disk.readInto(bytes, file, at);
+    } catch (IOException e) {
+      unreadable = true;
+    }
+    return bytes.clear();
+  }
+}

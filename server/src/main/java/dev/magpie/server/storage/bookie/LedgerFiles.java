@@ -1,0 +1,276 @@
+package dev.magpie.server.storage.bookie;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.magpie.server.storage.fleet.BookieConnections;
+import dev.magpie.server.storage.fleet.LedgerEntry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ledger on disk. {@code ID.entries} holds its entries in the order of their arrival, and
+ * {@code ID.index} has a slot for each entry id that says where that entry is.
+ *
+ * <p>Invariant: a slot is written only after its entry is synced, and the slot of an entry that
+ * never came is marked as such. Once the journal has been replayed, a slot that leads to no intact
+ * entry is therefore proof of damage, never a trace of a crash. So are bytes that no slot accounts
+ * for at the end of the entries.
+ *
+ * <p>A read opens the files anew, so reads are thread-safe and deleting frees the space at once.
+ */
+record LedgerFiles(Path folder, long ledger) {
+  private static final int SLOTS_AT_ONCE = 4096;
+
+  /** Where an entry is. */
+  record Slot(long offset, long size) {
+    static final int BYTES = 2 * Long.BYTES;
+    static final Slot NEVER_CAME = new Slot(-1, -1);
+    static final Slot LOST = new Slot(-2, -2);
+
+    static Slot readFrom(ByteBuffer bytes) {
+      return new Slot(bytes.getLong(), bytes.getLong());
+    }
+
+    boolean liesWithin(long fileBytes) {
+      return size > 0
+          && size <= BookieConnections.MAX_FRAME_BYTES
+          && offset >= 0
+          && offset <= fileBytes - size;
+    }
+  }
+
+  /** The disk has, or had, something that it cannot give intact. */
+  static final class DamagedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DamagedException(long ledger, @Nullable Exception cause) {
+      super("ledger " + ledger + " is damaged", cause);
+    }
+  }
+
+  /** Adds entries. One thread at a time may use it, and it is of no use after a failure. */
+  final class Appender implements Closeable {
+    private final FileChannel entries;
+    private final TreeMap<Long, Slot> slots = new TreeMap<>();
+    private long end;
+
+    private Appender() throws IOException {
+      entries = FileChannel.open(entriesFile(), CREATE, WRITE);
+      end = entries.size();
+      entries.position(end);
+    }
+
+    /** Writes the entries, and gives the offset of the first. */
+    long append(ByteBuf... batch) throws IOException {
+      long first = end;
+      ByteBuffer[] buffers = new ByteBuffer[batch.length];
+      for (int i = 0; i < batch.length; i++) {
+        buffers[i] = batch[i].nioBuffer();
+        slots.put(LedgerEntry.idOf(batch[i]), new Slot(end, buffers[i].remaining()));
+        end += buffers[i].remaining();
+      }
+      while (buffers[batch.length - 1].hasRemaining()) {
+        entries.write(buffers);
+      }
+      return first;
+    }
+
+    /** Records that the entry came and is damaged, unless this has been given it intact. */
+    void markLost(long entryId) {
+      slots.putIfAbsent(entryId, Slot.LOST);
+    }
+
+    /** Syncs the entries, then indexes them and syncs that. The caller syncs the folder. */
+    void commit() throws IOException {
+      entries.force(false);
+      try (FileChannel index = FileChannel.open(indexFile(), CREATE, READ, WRITE)) {
+        long known = index.size() / Slot.BYTES;
+        long until = slots.lastKey() + 1;
+        for (long first = Math.min(known, slots.firstKey());
+            first < until;
+            first += SLOTS_AT_ONCE) {
+          ByteBuffer run = readSlots(index, first, until);
+          for (long id = first; run.hasRemaining(); id++) {
+            Slot old = Slot.readFrom(run);
+            Slot slot = slots.getOrDefault(id, id < known ? old : Slot.NEVER_CAME);
+            run.position(run.position() - Slot.BYTES).putLong(slot.offset()).putLong(slot.size());
+          }
+          writeSlots(index, run.flip(), first);
+        }
+        index.force(false);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      entries.close();
+    }
+  }
+
+  static Set<Long> ledgersIn(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.matches("\\d{1,18}\\.(entries|index)"))
+          .map(name -> Long.parseLong(name.substring(0, name.indexOf('.'))))
+          .collect(Collectors.toSet());
+    }
+  }
+
+  Appender appender() throws IOException {
+    return new Appender();
+  }
+
+  /** One more than the highest id in the index. */
+  long slots() throws IOException {
+    return sizeOf(indexFile()) / Slot.BYTES;
+  }
+
+  /**
+   * The intact entry, or null if there is no sign that it ever came.
+   *
+   * @throws IOException if a file cannot be opened just now, which says nothing about the entry
+   */
+  @Nullable ByteBuf read(long entryId) throws IOException {
+    Slot slot = slotOf(entryId);
+    return slot.equals(Slot.NEVER_CAME) ? null : read(entryId, slot);
+  }
+
+  ByteBuf read(long entryId, Slot slot) throws IOException {
+    try (FileChannel entries = FileChannel.open(entriesFile(), READ)) {
+      if (!slot.liesWithin(Long.MAX_VALUE)) {
+        throw new DamagedException(ledger, null);
+      }
+      int size = (int) slot.size();
+      ByteBuf entry = PooledByteBufAllocator.DEFAULT.directBuffer(size);
+      try {
+        ByteBuffer bytes = entry.nioBuffer(0, size);
+        fill(entries, bytes, slot.offset());
+        entry.writerIndex(bytes.position());
+        if (LedgerEntry.isIntact(entry)
+            && LedgerEntry.ledgerOf(entry) == ledger
+            && LedgerEntry.idOf(entry) == entryId) {
+          return entry.retain();
+        }
+        throw new DamagedException(ledger, null);
+      } finally {
+        entry.release();
+      }
+    } catch (NoSuchFileException e) {
+      throw new DamagedException(ledger, e);
+    }
+  }
+
+  /** Whether the entries go on beyond those in the index. Meaningless while some await a commit. */
+  boolean hasLostSlots() throws IOException {
+    long bytes = sizeOf(entriesFile());
+    try (FileChannel index = FileChannel.open(indexFile(), READ)) {
+      return endOfEntries(index, bytes) < bytes;
+    } catch (NoSuchFileException e) {
+      return bytes > 0;
+    }
+  }
+
+  /**
+   * Drops what a commit that never ended has left behind, before the journal supplies it again.
+   *
+   * <p>After a failed sync, Linux keeps the pages readable but calls them clean, so that no later
+   * sync writes them. The index is therefore written once more, although it reads well.
+   */
+  void rollBack() throws IOException {
+    try (FileChannel entries = FileChannel.open(entriesFile(), CREATE, WRITE);
+        FileChannel index = FileChannel.open(indexFile(), CREATE, READ, WRITE)) {
+      entries.truncate(endOfEntries(index, entries.size()));
+      entries.force(false);
+      long used = 0;
+      for (long first = 0, until = slots(); first < until; first += SLOTS_AT_ONCE) {
+        ByteBuffer run = readSlots(index, first, until);
+        for (long id = first; run.hasRemaining(); id++) {
+          used = Slot.readFrom(run).size() == 0 ? used : id + 1;
+        }
+        writeSlots(index, run.flip(), first);
+      }
+      index.truncate(used * Slot.BYTES);
+      index.force(false);
+    }
+  }
+
+  void delete() throws IOException {
+    Files.deleteIfExists(entriesFile());
+    Files.deleteIfExists(indexFile());
+  }
+
+  private Slot slotOf(long entryId) throws IOException {
+    try (FileChannel index = FileChannel.open(indexFile(), READ)) {
+      ByteBuffer slot = ByteBuffer.allocate(Slot.BYTES);
+      fill(index, slot, entryId * Slot.BYTES);
+      return slot.hasRemaining() ? Slot.NEVER_CAME : Slot.readFrom(slot.flip());
+    } catch (NoSuchFileException e) {
+      return Slot.NEVER_CAME;
+    }
+  }
+
+  private long endOfEntries(FileChannel index, long fileBytes) throws IOException {
+    long end = 0;
+    for (long first = 0, until = slots(); first < until; first += SLOTS_AT_ONCE) {
+      for (ByteBuffer run = readSlots(index, first, until); run.hasRemaining(); ) {
+        Slot slot = Slot.readFrom(run);
+        end = slot.liesWithin(fileBytes) ? Math.max(end, slot.offset() + slot.size()) : end;
+      }
+    }
+    return end;
+  }
+
+  /** The first slots of this range, with zeros for those beyond the file's end. */
+  private ByteBuffer readSlots(FileChannel index, long first, long until) throws DamagedException {
+    ByteBuffer run = ByteBuffer.allocate((int) Math.min(SLOTS_AT_ONCE, until - first) * Slot.BYTES);
+    fill(index, run, first * Slot.BYTES);
+    return run.clear();
+  }
+
+  /** Reads until the buffer is full or the file ends. The kernel has retried a read that fails. */
+  private void fill(FileChannel file, ByteBuffer bytes, long offset) throws DamagedException {
+    try {
+      Disk.readInto(bytes, file, offset);
+    } catch (IOException e) {
+      throw new DamagedException(ledger, e);
+    }
+  }
+
+  private static void writeSlots(FileChannel index, ByteBuffer slots, long first)
+      throws IOException {
+    while (slots.hasRemaining()) {
+      index.write(slots, first * Slot.BYTES + slots.position());
+    }
+  }
+
+  private static long sizeOf(Path file) throws IOException {
+    try {
+      return Files.size(file);
+    } catch (NoSuchFileException e) {
+      return 0;
+    }
+  }
+
+  private Path entriesFile() {
+    return folder.resolve(ledger + ".entries");
+  }
+
+  private Path indexFile() {
+    return folder.resolve(ledger + ".index");
+  }
+}

@@ -1,0 +1,450 @@
+package dev.magpie.server.storage.bookie;
+
+import static dev.magpie.server.storage.bookie.JournalRecord.HEADER_BYTES;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.storage.bookie.LedgerFiles.Appender;
+import dev.magpie.server.storage.bookie.LedgerFiles.DamagedException;
+import dev.magpie.server.storage.bookie.LedgerFiles.Slot;
+import dev.magpie.server.storage.fleet.LedgerEntry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.apache.bookkeeper.bookie.CheckpointSource.Checkpoint;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A bookie's entries: in BookKeeper's journal at first, and soon in their {@link LedgerFiles}.
+ *
+ * <p>An entry is acknowledged once the journal has synced it. One thread then writes it to its
+ * ledger's file. Another makes <em>checkpoints</em>: it syncs and indexes what was written, and
+ * only then lets the journal's old files go. So a slow sync of the ledgers holds up no append.
+ *
+ * <p>The first failure of any write or sync ends the store for good: it acknowledges nothing more,
+ * and completes no checkpoint. Nothing is retried, since a sync that succeeds after one has failed
+ * proves nothing. The next store writes it all again from the journal. Thread-safe.
+ */
+final class LedgerStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerStore.class);
+  private static final long WRITE_EVERY_MS = 100;
+  private static final long CHECKPOINT_EVERY_MS = 2000;
+  // Beyond these, appends fail until the disk has caught up, and their writers send them again.
+  private static final long MAX_UNWRITTEN_BYTES = 64 << 20;
+  private static final int MAX_UNINDEXED = 1 << 17;
+
+  /** An entry that is not in its ledger's index yet. It is in memory until it has a slot. */
+  private static final class Pending {
+    final long ledger;
+    final long id;
+    final long number;
+    final ByteBuf record;
+    @Nullable Slot slot;
+
+    Pending(ByteBuf entry, long number, ByteBuf record) {
+      this.ledger = LedgerEntry.ledgerOf(entry);
+      this.id = LedgerEntry.idOf(entry);
+      this.number = number;
+      this.record = record;
+    }
+
+    ByteBuf entry() {
+      return record.slice(HEADER_BYTES, record.writerIndex() - HEADER_BYTES);
+    }
+  }
+
+  private interface Step {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final Path folder;
+  private final long checkpointBytes;
+  private final long tag = newTag();
+  private final FailStopJournal journal;
+  private final Set<Long> ledgers = ConcurrentHashMap.newKeySet();
+  private final Set<Long> toDelete = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
+  private final CountDownLatch stopped = new CountDownLatch(1);
+  private final List<Thread> threads =
+      List.of(
+          Threads.daemon("storage-write", () -> repeat(this::write)),
+          Threads.daemon("storage-checkpoint", () -> repeat(this::checkpointIfDue)));
+
+  // Guarded by this, which is never held over I/O. Invariant: checkpointed <= synced <= records.
+  private final Map<Long, TreeMap<Long, Pending>> pending = new HashMap<>();
+  private final ArrayDeque<Pending> unwritten = new ArrayDeque<>();
+  private long unwrittenBytes;
+  private long bytesSinceCheckpoint;
+  private long records;
+  private volatile long synced;
+  private long checkpointed;
+
+  // Guarded by the first: what was written since the last checkpoint began.
+  private final Map<Long, Appender> appenders = new HashMap<>();
+  private final List<Pending> written = new ArrayList<>();
+
+  private long checkpointAt = System.nanoTime();
+
+  /** Replays the journals of earlier runs, and begins its own. */
+  LedgerStore(Disk disk) throws IOException {
+    folder = Files.createDirectories(disk.store().resolve("ledgers"));
+    checkpointBytes = (2L * disk.fileMegabytes()) << 20;
+    Files.createDirectories(disk.journals());
+    replayJournals(disk);
+    ledgers.addAll(LedgerFiles.ledgersIn(folder));
+    // The tag is in the folder's name, where damage to a file's bytes cannot change it.
+    Path own = disk.journals().resolve(HexFormat.of().toHexDigits(tag));
+    Files.createDirectory(own);
+    disk.syncFolders();
+    journal = new FailStopJournal(own, disk.fileMegabytes(), MAX_UNINDEXED + 16, this::fail);
+    journal.start();
+    threads.forEach(Thread::start);
+  }
+
+  /** Why it has stopped, or null while it runs. */
+  @Nullable Exception failure() {
+    return failure.get();
+  }
+
+  /**
+   * Copies the entry and serves it from now on. Never blocks.
+   *
+   * @param context BookKeeper's handler of the connection, whose answers the journal then sends
+   * @param whenDone hears whether the entry is synced, unless the store stops first
+   */
+  synchronized void add(ByteBuf entry, Object context, Consumer<Boolean> whenDone)
+      throws IOException, InterruptedException {
+    checkRunning();
+    if (unwrittenBytes > MAX_UNWRITTEN_BYTES || records - checkpointed > MAX_UNINDEXED) {
+      throw new IOException("the disk is too far behind");
+    }
+    Pending added = new Pending(entry, records, recordOf(entry));
+    pending.computeIfAbsent(added.ledger, unused -> new TreeMap<>()).put(added.id, added);
+    unwritten.add(added);
+    unwrittenBytes += added.record.writerIndex();
+    bytesSinceCheckpoint += added.record.writerIndex();
+    log(added.record, context, whenDone);
+  }
+
+  /**
+   * The intact entry, or null if there is no sign that it ever came.
+   *
+   * @throws DamagedException if there is such a sign. Any other failure says nothing of the entry.
+   */
+  @Nullable ByteBuf read(long ledger, long entryId) throws IOException {
+    Slot slot = null;
+    synchronized (this) {
+      checkRunning();
+      TreeMap<Long, Pending> entries = pending.get(ledger);
+      Pending entry = entries == null ? null : entries.get(entryId);
+      if (entry != null) {
+        slot = entry.slot;
+        if (slot == null) {
+          return entry.entry().copy();
+        }
+      }
+    }
+    return slot == null ? filesOf(ledger).read(entryId) : filesOf(ledger).read(entryId, slot);
+  }
+
+  /** Whether the ledger's index has lost its end, and with it the sign that some entries came. */
+  boolean hasLostSlots(long ledger) throws IOException {
+    // Entries that are on their way to the index look the same.
+    return isSettled(ledger) && filesOf(ledger).hasLostSlots() && isSettled(ledger);
+  }
+
+  /** The highest id that may have an entry here, or -1. */
+  long lastId(long ledger) throws IOException {
+    long last;
+    synchronized (this) {
+      TreeMap<Long, Pending> entries = pending.get(ledger);
+      last = entries == null ? -1 : entries.lastKey();
+    }
+    return Math.max(last, filesOf(ledger).slots() - 1);
+  }
+
+  Set<Long> ledgers() {
+    return Set.copyOf(ledgers);
+  }
+
+  /** Its files go within a moment. An entry that is still on its way brings the ledger back. */
+  void delete(long ledger) {
+    toDelete.add(ledger);
+  }
+
+  /** Leaves the journal for the next start, just as a crash does. */
+  @Override
+  public void close() {
+    fail(new IOException("it was closed"));
+    try {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return;
+    }
+    journal.shutdown();
+    appenders.values().forEach(this::closeQuietly);
+    synchronized (this) {
+      // With the references that a journal holds when it stops.
+      unwritten.forEach(entry -> entry.record.release(entry.record.refCnt()));
+      unwritten.clear();
+    }
+  }
+
+  private void replayJournals(Disk disk) throws IOException {
+    Path replayed = disk.store().resolve("replayed");
+    Disk.delete(replayed);
+    try (DirectoryStream<Path> journals =
+        Files.newDirectoryStream(disk.journals(), "[0-9a-f]".repeat(16))) {
+      for (Path old : journals) {
+        String name = old.getFileName().toString();
+        long itsTag = HexFormat.fromHexDigitsToLong(name);
+        JournalReplay.Outcome outcome = JournalReplay.replay(old, itsTag, folder);
+        if (outcome == JournalReplay.Outcome.UNREADABLE && !disk.keepsFailingReads()) {
+          throw new IOException("its journal cannot be read");
+        }
+        // It is moved first, since a journal that was half deleted would look damaged.
+        if (outcome == JournalReplay.Outcome.WHOLE) {
+          Files.move(old, replayed);
+        } else {
+          LOG.error("The journal is damaged; its lost entries will be fetched from other nodes");
+          Files.createDirectories(disk.setAside());
+          disk.syncFolders();
+          Disk.delete(disk.setAside().resolve(name));
+          Files.move(old, disk.setAside().resolve(name));
+        }
+        disk.syncFolders();
+        Disk.delete(replayed);
+      }
+    }
+  }
+
+  private ByteBuf recordOf(ByteBuf entry) {
+    int size = entry.readableBytes();
+    ByteBuf record = PooledByteBufAllocator.DEFAULT.directBuffer(HEADER_BYTES + size);
+    return new JournalRecord(
+            records,
+            synced,
+            checkpointed,
+            LedgerEntry.ledgerOf(entry),
+            LedgerEntry.idOf(entry),
+            size)
+        .writeTo(record, tag)
+        .writeBytes(entry, entry.readerIndex(), size);
+  }
+
+  /** The journal answers in the order of the records. */
+  private void log(ByteBuf record, Object context, Consumer<Boolean> whenDone)
+      throws InterruptedException {
+    long number = records++;
+    journal.logAddEntry(
+        0,
+        number,
+        record,
+        false,
+        (code, ledger, id, bookie, unused) -> {
+          boolean ok = code == 0 && failure.get() == null;
+          if (ok) {
+            synced = number + 1;
+          }
+          whenDone.accept(ok);
+        },
+        context);
+  }
+
+  /** Writes what the journal has synced, so that a ledger's file holds nothing else. */
+  private void write() throws IOException {
+    synchronized (appenders) {
+      // The other thread may have failed in here, and left a file's end unknown.
+      checkRunning();
+      Map<Long, List<Pending>> byLedger = new HashMap<>();
+      int count = 0;
+      synchronized (this) {
+        long below = synced;
+        for (Pending entry : unwritten) {
+          if (entry.number < below) {
+            byLedger.computeIfAbsent(entry.ledger, unused -> new ArrayList<>()).add(entry);
+            count++;
+          }
+        }
+      }
+      Map<Long, Long> offsets = new HashMap<>();
+      try {
+        for (Map.Entry<Long, List<Pending>> batch : byLedger.entrySet()) {
+          ByteBuf[] entries = batch.getValue().stream().map(Pending::entry).toArray(ByteBuf[]::new);
+          offsets.put(batch.getKey(), appenderOf(batch.getKey()).append(entries));
+        }
+      } catch (IOException | RuntimeException e) {
+        fail(e);
+        throw e;
+      }
+      markWritten(count, offsets);
+    }
+  }
+
+  private synchronized void markWritten(int count, Map<Long, Long> offsets) {
+    for (int i = 0; i < count; i++) {
+      Pending entry = unwritten.remove();
+      int size = entry.record.writerIndex() - HEADER_BYTES;
+      entry.slot = new Slot(offsets.merge(entry.ledger, (long) size, Long::sum) - size, size);
+      unwrittenBytes -= entry.record.writerIndex();
+      entry.record.release();
+      written.add(entry);
+    }
+  }
+
+  private Appender appenderOf(long ledger) throws IOException {
+    Appender appender = appenders.get(ledger);
+    if (appender == null) {
+      ledgers.add(ledger);
+      appender = filesOf(ledger).appender();
+      appenders.put(ledger, appender);
+    }
+    return appender;
+  }
+
+  private void checkpointIfDue() throws IOException, InterruptedException {
+    deleteLedgers();
+    synchronized (this) {
+      if (bytesSinceCheckpoint == 0
+          || (bytesSinceCheckpoint < checkpointBytes
+              && records - checkpointed < MAX_UNINDEXED / 4
+              && Futures.millisSince(checkpointAt) < CHECKPOINT_EVERY_MS)) {
+        return;
+      }
+      bytesSinceCheckpoint = 0;
+    }
+    checkpointAt = System.nanoTime();
+    Checkpoint mark = journal.newCheckpoint();
+    // The journal moves its mark before it answers, so the answers must catch up with the mark.
+    long covered = report() + 1;
+    commit();
+    synchronized (this) {
+      checkpointed = covered;
+    }
+    // A replay must know that the records in the files that are about to go are not missed.
+    report();
+    journal.checkpointComplete(mark, true);
+  }
+
+  /** Writes a record without an entry, waits until it is synced, and gives its number. */
+  private long report() throws IOException, InterruptedException {
+    CountDownLatch done = new CountDownLatch(1);
+    long number;
+    synchronized (this) {
+      number = records;
+      ByteBuf record = Unpooled.buffer(HEADER_BYTES);
+      new JournalRecord(number, synced, checkpointed, 0, 0, 0).writeTo(record, tag);
+      log(record, this, ok -> done.countDown());
+    }
+    while (!done.await(WRITE_EVERY_MS, MILLISECONDS)) {
+      checkRunning();
+    }
+    checkRunning();
+    return number;
+  }
+
+  private void commit() throws IOException {
+    List<Appender> open;
+    List<Pending> entries;
+    synchronized (appenders) {
+      write();
+      open = List.copyOf(appenders.values());
+      entries = List.copyOf(written);
+      appenders.clear();
+      written.clear();
+    }
+    try {
+      for (Appender appender : open) {
+        appender.commit();
+        appender.close();
+      }
+      Disk.sync(folder);
+    } finally {
+      open.forEach(this::closeQuietly);
+    }
+    synchronized (this) {
+      for (Pending entry : entries) {
+        pending.computeIfPresent(
+            entry.ledger,
+            (ledger, left) -> left.remove(entry.id, entry) && left.isEmpty() ? null : left);
+      }
+    }
+  }
+
+  private void deleteLedgers() throws IOException {
+    for (long ledger : List.copyOf(toDelete)) {
+      synchronized (appenders) {
+        if (!appenders.containsKey(ledger)) {
+          filesOf(ledger).delete();
+          ledgers.remove(ledger);
+          toDelete.remove(ledger);
+        }
+      }
+    }
+  }
+
+  private synchronized boolean isSettled(long ledger) {
+    return !pending.containsKey(ledger);
+  }
+
+  private void repeat(Step step) {
+    try {
+      while (!stopped.await(WRITE_EVERY_MS, MILLISECONDS)) {
+        step.run();
+      }
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private void fail(Exception cause) {
+    failure.compareAndSet(null, cause);
+    stopped.countDown();
+  }
+
+  void checkRunning() throws IOException {
+    if (failure.get() != null) {
+      throw new IOException("the store has stopped", failure.get());
+    }
+  }
+
+  private LedgerFiles filesOf(long ledger) {
+    return new LedgerFiles(folder, ledger);
+  }
+
+  private void closeQuietly(Appender appender) {
+    try {
+      appender.close();
+    } catch (IOException e) {
+      fail(e);
+    }
+  }
+
+  /** With ones in every byte, so that zeros are never near it. */
+  private static long newTag() {
+    return new SecureRandom().nextLong() | 0x0101010101010101L;
+  }
+}

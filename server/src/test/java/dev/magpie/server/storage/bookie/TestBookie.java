@@ -1,0 +1,72 @@
+package dev.magpie.server.storage.bookie;
+
+import dev.magpie.server.storage.StorageCluster;
+import dev.magpie.server.storage.fleet.Addressee;
+import dev.magpie.server.storage.fleet.Bookies.Knows;
+import dev.magpie.server.storage.fleet.LedgerEntry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.bookie.Bookie;
+import org.apache.bookkeeper.bookie.BookieException;
+import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
+
+/** One run of a real bookie, without the network. Its journal has files of 1 MB. */
+final class TestBookie implements AutoCloseable {
+  private static final Addressee SELF = new Addressee(StorageCluster.ID, "a");
+
+  final Disk disk;
+  final BookieRun run;
+
+  TestBookie(Path folder) throws IOException {
+    StorageSettings settings = new StorageSettings(folder, "127.0.0.1", 1, 64 << 20, Duration.ZERO);
+    disk = new Disk(folder, StorageCluster.ID, settings.maxStoredBytes());
+    try {
+      run = new BookieRun(settings, disk, SELF);
+    } catch (IOException e) {
+      disk.close();
+      throw e;
+    }
+  }
+
+  static ByteBuf entryOf(long ledger, long id, int size) {
+    byte[] payload = new byte[size];
+    new SplittableRandom(ledger + id).nextBytes(payload);
+    return LedgerEntry.of(ledger, id, -1, 0, payload).writeTo(Unpooled.buffer());
+  }
+
+  /** Tells whether the entry was acknowledged. It may never complete if the store stops. */
+  CompletableFuture<Boolean> add(long ledger, long id, int size) throws Exception {
+    CompletableFuture<Boolean> synced = new CompletableFuture<>();
+    WriteCallback callback = (code, l, e, address, context) -> synced.complete(code == 0);
+    run.bookie().recoveryAddEntry(entryOf(ledger, id, size), callback, this, SELF.key(0));
+    return synced;
+  }
+
+  /** What it would tell a recovery. An entry that it serves must have the right bytes. */
+  Knows ask(long ledger, long id, int size) throws IOException {
+    try {
+      ByteBuf entry = run.bookie().readEntry(ledger, id);
+      if (!entry.equals(entryOf(ledger, id, size))) {
+        throw new AssertionError("entry " + id + " of ledger " + ledger + " has changed");
+      }
+      entry.release();
+      return Knows.HAS_IT;
+    } catch (Bookie.NoLedgerException e) {
+      return Knows.MAY_HAVE_LOST_IT;
+    } catch (BookieException e) {
+      return Knows.DAMAGED;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (disk) {
+      run.close();
+    }
+  }
+}
