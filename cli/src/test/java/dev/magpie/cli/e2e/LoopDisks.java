@@ -25,17 +25,25 @@ final class LoopDisks implements AutoCloseable {
           + " ioctl($dir, 0x8004587D, $how) or die $!";
 
   private final LocalCluster cluster;
+  private final String part;
   private final List<Process> unmounters = new ArrayList<>();
 
   /** Call before the nodes' first start. */
   LoopDisks(LocalCluster cluster, int megabytes) throws IOException, InterruptedException {
+    this(cluster, megabytes, "");
+  }
+
+  /** The disks hold only this part of each node's data. */
+  LoopDisks(LocalCluster cluster, int megabytes, String part)
+      throws IOException, InterruptedException {
+    this.part = part;
     this.cluster = cluster;
     for (LocalNode node : cluster.nodes()) {
-      Files.createDirectories(node.dataDir());
+      Files.createDirectories(folderOf(node));
       // It waits for the end of a pipe, which the kernel closes however this JVM ends.
       unmounters.add(
           new ProcessBuilder(
-                  "setsid", "sh", "-c", "cat; umount -l \"$0\"", node.dataDir().toString())
+                  "setsid", "sh", "-c", "cat; umount -l \"$0\"", folderOf(node).toString())
               .start());
       try {
         // No blocks are kept back for root, so that full means full for every user.
@@ -83,12 +91,12 @@ final class LoopDisks implements AutoCloseable {
     Stream<Long> pids = nodes.stream().flatMap(n -> n.process().stream()).map(ProcessHandle::pid);
     run("[ $# = 0 ] || kill -STOP \"$@\"", pids.toArray());
     for (LocalNode node : nodes) {
-      run("perl -e \"$1\" \"$2\"", SHUT_DOWN, node.dataDir());
+      run("perl -e \"$1\" \"$2\"", SHUT_DOWN, folderOf(node));
     }
     for (LocalNode node : nodes) {
       node.kill();
       // The threads of a killed process close its files a moment after it has gone.
-      run("for i in $(seq 100); do umount \"$1\" && exit; sleep 0.1; done; false", node.dataDir());
+      run("for i in $(seq 100); do umount \"$1\" && exit; sleep 0.1; done; false", folderOf(node));
       mount(node);
     }
   }
@@ -107,16 +115,20 @@ final class LoopDisks implements AutoCloseable {
     }
   }
 
-  private static void mount(LocalNode node) throws IOException, InterruptedException {
-    run("mount -o loop \"$1\" \"$2\"", imageOf(node), node.dataDir());
+  private void mount(LocalNode node) throws IOException, InterruptedException {
+    run("mount -o loop \"$1\" \"$2\"", imageOf(node), folderOf(node));
+  }
+
+  private Path folderOf(LocalNode node) {
+    return node.dataDir().resolve(part);
   }
 
   private static Path imageOf(LocalNode node) {
     return node.configFile().resolveSibling("disk.img");
   }
 
-  private static Path fillerOf(LocalNode node) {
-    return node.dataDir().resolve("filler");
+  private Path fillerOf(LocalNode node) {
+    return folderOf(node).resolve("filler");
   }
 
   private static void run(String script, Object... arguments)

@@ -1,0 +1,70 @@
+package dev.magpie.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.lab.local.LocalNode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The launcher ends a node that runs out of heap, so a damaged length must allocate nothing. */
+@EndToEnd
+class DamagedJournalIT {
+  private static final int HEADER_BYTES = 512;
+  private static final int PADDING = -256;
+
+  @Test
+  void aNodeStartsThoughTheLengthsInItsJournalHaveAFlippedBit() throws Exception {
+    try (Rig rig = new Rig(3, 16)) {
+      rig.cluster.useLauncherDefaults();
+      rig.cluster.start();
+      try (Senders senders = new Senders(rig)) {
+        senders.awaitProgress();
+        LocalNode victim = rig.node(3);
+        victim.kill();
+        int flipped = 0;
+        for (Path file : journalOf(victim)) {
+          flipped += flipLengths(file);
+        }
+        assertThat(flipped).isPositive();
+
+        victim.start();
+        senders.awaitProgress();
+        assertThat(victim.isRunning()).as(victim.logTail(5)).isTrue();
+        rig.awaitWhole();
+        // Its copies must now do in the place of another node's.
+        rig.node(1).kill();
+        senders.awaitProgress();
+        senders.finishAndAudit();
+      }
+    }
+  }
+
+  private static List<Path> journalOf(LocalNode node) throws IOException {
+    try (Stream<Path> files = Files.walk(node.dataDir().resolve("storage"))) {
+      return files.filter(file -> file.toString().endsWith(".txn")).toList();
+    }
+  }
+
+  /** Adds 2^30 to the length of every record, so that any replay meets one. */
+  private static int flipLengths(Path file) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+    int flipped = 0;
+    for (int at = HEADER_BYTES; at + Long.BYTES <= bytes.limit() && bytes.getInt(at) != 0; ) {
+      int length = bytes.getInt(at);
+      if (length == PADDING) {
+        at += 2 * Integer.BYTES + bytes.getInt(at + Integer.BYTES);
+      } else {
+        bytes.putInt(at, length ^ (1 << 30));
+        at += Integer.BYTES + length;
+        flipped++;
+      }
+    }
+    Files.write(file, bytes.array());
+    return flipped;
+  }
+}
