@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +37,7 @@ public final class Disk implements AutoCloseable {
   private final AtomicLong freeBytes = new AtomicLong();
   private final AtomicLong failedReads = new AtomicLong();
   private volatile long storedBytes;
+  private volatile long files;
   private volatile boolean hasRoom = true;
 
   /** The cluster's id is in the folder's name, where damage to a file's bytes cannot change it. */
@@ -91,6 +94,10 @@ public final class Disk implements AutoCloseable {
     return storedBytes;
   }
 
+  long files() {
+    return files;
+  }
+
   long roomBytes() {
     long room = Math.min(freeBytes.get() - reserveBytes, maxStoredBytes - storedBytes);
     return hasRoom ? Math.max(0, room) : 0;
@@ -138,7 +145,9 @@ public final class Disk implements AutoCloseable {
   }
 
   void measure() {
-    storedBytes = sizeOf(store().toFile());
+    LongSummaryStatistics sizes = sizesIn(store().toFile()).summaryStatistics();
+    storedBytes = sizes.getSum();
+    files = sizes.getCount();
     measureFree();
   }
 
@@ -200,8 +209,10 @@ public final class Disk implements AutoCloseable {
     return channel;
   }
 
-  private static long sizeOf(File file) {
+  private static LongStream sizesIn(File file) {
     File[] children = file.listFiles();
-    return children == null ? file.length() : Stream.of(children).mapToLong(Disk::sizeOf).sum();
+    return children == null
+        ? LongStream.of(file.length())
+        : Stream.of(children).flatMapToLong(Disk::sizesIn);
   }
 }

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class StorageNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
   private static final long WATCH_MS = 100;
+  private static final long FILES_A_WATCH = 50;
   private static final long MAX_BACK_OFF_MS = 3000;
 
   private final LedgerLogStore store;
@@ -158,7 +159,7 @@ public final class StorageNode implements AutoCloseable {
     for (int round = 1; !closing.await(WATCH_MS, MILLISECONDS); round++) {
       run.checkRunning();
       // Walking a large store is costly; a small one may fill in the meantime.
-      if (round % (1 + disk.storedBytes() / (1 << 30)) == 0) {
+      if (round % (1 + disk.files() / FILES_A_WATCH) == 0) {
         disk.measure();
       } else {
         disk.measureFree();
