@@ -172,9 +172,6 @@ final class SimulatedDisk implements LocalStore {
   }
 
   @Override
-  public void reclaim() {}
-
-  @Override
   public void discardSetAside() {
     setAside = false;
   }
