@@ -89,8 +89,9 @@ final class LogFile {
 
   /** Whether the unsound record that begins these bytes is the last, and lacks a sector. */
   private boolean isTorn(ByteBuffer record) throws IOException {
+    long data = Math.min(record.limit(), dataEnd - soundEnd);
     Adler32 checksum = new Adler32();
-    for (int at = RECORD_HEADER_BYTES; at < record.limit() - 1; at++) {
+    for (int at = RECORD_HEADER_BYTES; at < data - 1; at++) {
       checksum.update(record.get(at));
       if (checksum.getValue() == record.getLong(0) && record.get(at + 1) != 0) {
         throw new IOException(path.getFileName() + " has a whole write with a damaged frame");

@@ -19,6 +19,7 @@ import org.apache.zookeeper.txn.CreateTxn;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -110,6 +111,7 @@ class DatabaseTest {
   }
 
   @Test
+  @Tag("slow")
   void noFlippedBitInALogEndsItEarlyInSilence() throws IOException {
     byte[] sound = Files.readAllBytes(logFrom(11));
     // The end of one record, and the checksum, length and header of the next.
@@ -123,6 +125,7 @@ class DatabaseTest {
   }
 
   @Test
+  @Tag("slow")
   void aSnapshotWithAFlippedBitLeavesNoTrace() throws IOException {
     database.getSessionWithTimeOuts().put(7L, 6000);
     Path snapshot = snapshot();
