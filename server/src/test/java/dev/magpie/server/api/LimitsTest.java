@@ -5,8 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.protocol.DrainStatus;
 import dev.magpie.protocol.Receipt;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -15,6 +18,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class LimitsTest extends ServedApi {
@@ -34,6 +38,38 @@ class LimitsTest extends ServedApi {
     assertThat(readToEnd(connect())).isEmpty();
     restartWith(new Limits(10, 1, 1 << 20, 4000, 500, LONG_MS));
     assertThat(readToEnd(connectAndSay(rawGet("/-/healthy")))).endsWith("healthy\n");
+  }
+
+  @Test
+  void readersCannotFloodTheMetadataStore() throws Exception {
+    CompletableFuture<DrainStatus> slow = new CompletableFuture<>();
+    AtomicInteger drainReads = new AtomicInteger();
+    InvocationHandler asksTheStore =
+        (proxy, method, arguments) -> {
+          drainReads.incrementAndGet();
+          return slow;
+        };
+    Class<?>[] types = {Nodes.class};
+    backend.nodes =
+        () -> (Nodes) Proxy.newProxyInstance(types[0].getClassLoader(), types, asksTheStore);
+    List<Socket> readers = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      connectAndSay(rawGet("/v1/nodes/n" + i + "/drain")).close();
+      readers.add(connect());
+    }
+    assertThat(settled(drainReads::get)).isBetween(1, 4);
+    slow.complete(new DrainStatus("n1", false, false, 0, 0, false));
+    assertThat(get("/v1/nodes/n1/drain").statusCode()).isEqualTo(200);
+
+    long beganNanos = System.nanoTime();
+    for (Socket reader : readers) {
+      reader.getOutputStream().write(rawGet("/v1/regions").getBytes(UTF_8));
+    }
+    for (Socket reader : readers) {
+      readUntil(reader, "}");
+    }
+    long tookMs = (System.nanoTime() - beganNanos) / 1_000_000;
+    assertThat((long) backend.regionReads.get()).isBetween(1L, 2 + tookMs / 50);
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** A backend whose every answer a test can script. */
@@ -34,6 +35,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
   final BlockingQueue<Batch> received = new LinkedBlockingQueue<>();
   final BlockingQueue<String> givenUp = new LinkedBlockingQueue<>();
   final AtomicInteger hintsAsked = new AtomicInteger();
+  final AtomicInteger regionReads = new AtomicInteger();
   final AtomicInteger resultReads = new AtomicInteger();
   final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
 
@@ -43,6 +45,10 @@ final class MemoryBackend implements Backend, RegionRegistry {
       group -> completedFuture(() -> completedFuture(List.of()));
   volatile CompletableFuture<Published> truth = completedFuture(new Published(0, -1));
   volatile CompletableFuture<Layout> layout = completedFuture(LAYOUT);
+  volatile Supplier<Nodes> nodes =
+      () -> {
+        throw Refusal.unavailable("there is only one node");
+      };
   volatile boolean ready = true;
   private volatile long firstWindow = Long.MAX_VALUE;
   private volatile Published known = new Published(0, -1);
@@ -158,7 +164,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
 
   @Override
   public Nodes nodes() {
-    throw Refusal.unavailable("there is only one node");
+    return nodes.get();
   }
 
   @Override
@@ -190,6 +196,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
 
   @Override
   public CompletableFuture<Listing> list() {
+    regionReads.incrementAndGet();
     return completedFuture(listing);
   }
 

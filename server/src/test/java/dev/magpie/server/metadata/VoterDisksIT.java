@@ -77,6 +77,16 @@ class VoterDisksIT {
     assertAllIsKept();
   }
 
+  /** Now and then a start gets through, and fails at some other step than the last did. */
+  @Test
+  void disksThatFailNowAndThenAreNeverTakenForDamaged() throws Exception {
+    for (Fault fault : List.of(Fault.TORN_WRITE, Fault.SYNC_EIO)) {
+      voters.forEach(voter -> voter.disk.failOneIn(12, fault, FaultyDisk.EVERYWHERE));
+      await("many have failed", () -> voters.stream().mapToLong(v -> v.disk.failures()).sum() > 9);
+    }
+    assertAllIsKept();
+  }
+
   /** These files are written at a start and in elections. */
   @ParameterizedTest
   @CsvSource({"TORN_WRITE, *snapshot*", "SYNC_LOSES_WRITES, *Epoch*", "WRITE_EIO, *voter-runs*"})

@@ -30,6 +30,11 @@ public final class Routes {
   /** A status asks every node, and each open dashboard wants one every few seconds. */
   private static final long SURVEY_PAUSE_MS = 200;
 
+  // These ask the metadata store, whose time a reader must not be able to use up.
+  private static final long REGIONS_PAUSE_MS = 50;
+  private static final int DRAIN_READS_AT_ONCE = 4;
+
+  private final Budget drainReads = new Budget(DRAIN_READS_AT_ONCE);
   private final Backend backend;
   private final Executor workers;
   private final Router router;
@@ -81,14 +86,19 @@ public final class Routes {
 
   private void forOperators(Scrapes scrapes) {
     SharedAnswer status = new SharedAnswer(() -> json(backend.status()), SURVEY_PAUSE_MS, workers);
+    SharedAnswer regions =
+        new SharedAnswer(
+            () -> backend.regions().list().thenApplyAsync(Response::json, workers),
+            REGIONS_PAUSE_MS,
+            workers);
     String drain = "/v1/nodes/*/drain";
     router.read("/v1/status", (request, none) -> status.get());
     router.read("/metrics", (request, none) -> scrapes.answer(request));
-    router.read("/v1/regions", (request, none) -> json(backend.regions().list()));
+    router.read("/v1/regions", (request, none) -> regions.get());
     router.admin("PUT", "/v1/regions", (request, none) -> replaceRegions(request));
     router.admin("DELETE", "/v1/regions/*", (request, region) -> retire(region));
     router.admin("POST", "/v1/nodes/*/give-up", (request, node) -> giveUpOn(node));
-    router.read(drain, (request, node) -> json(backend.nodes().drainStatus(node)));
+    router.read(drain, (request, node) -> drainStatus(node));
     router.admin("PUT", drain, (request, node) -> json(backend.nodes().drain(node)));
     router.admin("DELETE", drain, (request, node) -> json(backend.nodes().cancelDrain(node)));
     router.admin("DELETE", "/v1/nodes/*", (request, node) -> remove(node));
@@ -128,6 +138,14 @@ public final class Routes {
 
   private CompletableFuture<Response> retire(String region) {
     return json(backend.regions().retire(Names.check("region", region)));
+  }
+
+  private CompletableFuture<Response> drainStatus(String node) {
+    if (!drainReads.tryTake(1)) {
+      throw Refusal.overloaded("this node is answering too many questions about drains");
+    }
+    return json(completedFuture(node).thenCompose(same -> backend.nodes().drainStatus(node)))
+        .whenComplete((answer, failure) -> drainReads.giveBack(1));
   }
 
   private CompletableFuture<Response> giveUpOn(String node) {
