@@ -43,6 +43,7 @@ Read these first:
 | [choice-of-log](choice-of-log.md) | BookKeeper or Kafka? | BookKeeper's bookies, with our own writer. |
 | [old-disk-storage](old-disk-storage.md) | What if a storage node returns with an old disk? | Believe its "no" only for ledgers made since it started. |
 | [old-disk-voters](old-disk-voters.md) | What if a voter does? | An election needs one more promise while a voter is unproven. |
+| [voter-disks](voter-disks.md) | What does a voter do when a write fails? | It takes no more writes, starts again, and first puts its log on disk anew. |
 | [changing-voters](changing-voters.md) | How is a voter replaced? | Seats are fixed, and their holders change. |
 | [metadata-failover](metadata-failover.md) | How soon is ZooKeeper back? | In about a second, after five waits were cut. |
 

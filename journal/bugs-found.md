@@ -398,7 +398,7 @@ voter's one sending thread, while the voter went on as a follower and looked wel
 - **Not built:** switching off the check that makes the second look. It also drops connections to machines that are cut off.
 - **Fix:** `Elections` catches the failure. The election sends its vote again.
 - **Test:** `ElectionsTest` makes the race, and shows that the stock code fails in it.
-- **Still so:** a thread of ZooKeeper's that ends for another reason is only logged.
+- **Since 0.3:** if that thread ends for another reason, the node stops.
 
 ## A token for monitoring could read raw events
 
@@ -450,3 +450,61 @@ a time. For the same reason it builds only two pages of metrics at a time, and i
 
 `HostileCallersIT` tests it, and fails on 0.2.0. Replays and rollups had such limits; these reads looked too small to need one, since our
 tests' results have 16 regions and not 1,000.
+
+## Failed writes could cost all voters their metadata
+
+After a failed fsync a voter started again and believed all that it could read, though some of it was only in the kernel's cache. After a
+later power cut the voters did not come back. A snapshot was written in place over a good one of the same name, a purge trusted snapshots
+that it had not read, and an empty voter counted as a copy when a damaged one decided to drop its files. A voter's files now take no write
+after the first that fails, and each start puts the log on disk; [voter-disks](voter-disks.md) has the rest. `VoterDisksIT`, `FullVotersIT`,
+`DatabaseTest` and `OldDiskTest` test it. The checks missed it because they ran voters inside the test's process, where no fsync can fail
+and no unsynced write is lost, and because they harmed one disk at a time.
+
+## A flipped bit ended a voter's log in silence, or kept the voter down
+
+ZooKeeper takes a record with a damaged length for the end of the log. A damaged snapshot could fail the start although an earlier one and
+the log held everything. And our check of the log's end read the whole file, so a long one exhausted the heap at every start. Logs are now
+read in blocks, a whole record in a damaged frame counts as damage, and snapshots are checked before ZooKeeper parses them. `DatabaseTest`
+flips each bit of a frame, and `VoterDisksIT` uses the launcher's flags. The earlier tests flipped one bit, inside a record's body.
+
+## A write that a voter had dropped could live on in its snapshot
+
+A new leader's snapshot may hold a write that is never committed. If that voter was later told to cut its log back, it loaded the snapshot
+and kept the write. It now refuses, and copies the data from the leader. `DatabaseTest` tests it. This was found by reading; the tests of
+cutting back had no snapshot but the empty first one.
+
+## Registering regions one at a time filled the voters' heaps
+
+Each new region rewrites the whole list, and ZooKeeper keeps its last 500 writes in memory, which came to 800 MB. `Database` now keeps
+at most 0.5% of the heap in such writes, and a follower that is further behind gets a snapshot. `VoterDisksIT` tests it with a heap of 128 MB.
+The tests of many regions had short names, and registered them in a few batches.
+
+## A reader could use up the metadata store's time
+
+Each `GET` of a drain made two transactions and some twenty reads, and each `GET /v1/regions` serialised the list on the thread that all
+calls to the store share. A node now works on four drains' answers at most, and readers of the regions share one answer. `LimitsTest` tests
+it. The tests of hostile readers had looked at memory and connections, and not at the work behind an answer.
+
+## The engines' errors were not logged, and a dead thread went unnoticed
+
+BookKeeper's and ZooKeeper's loggers were switched off, because they call it an error when another node stops. That also hid the failed
+writes of a full disk. A thread that died was at best logged, and a periodic task that threw was never run again, without a word. Now all
+errors show but for those in `ExpectedErrorFilter`, and `ThreadWatch` ends the process. `LoggingTest`, `LogsIT`, `ThreadsTest` and
+`DeadThreadIT` test it. The checks missed it because they demanded a quiet log, one of them demanded this very silence, and none ended a thread.
+
+## `give-up` with a wrong name made the voters trust their disks
+
+A node that had not joined could not look the name up, so it overruled the voters first and checked afterwards. The name of a voter
+that was up and waiting passed too, and so did that of any node without a vote. The voters are now overruled only for a voter that does not
+answer or cannot open its database. The other administrative commands check their names before they change anything. `WaitingIT` tests
+it. The earlier test of a wrong name ran on a healthy cluster, where the check came first.
+
+## Administrative acts left no trace
+
+Nothing recorded who had drained, removed or given up a node. `Router` now logs and counts every route that needs the scope `admin`,
+and `Tokens` each reload. `SecuredApiTest` tests it. No document had promised it, so no check looked for it.
+
+## No test noticed a missing fsync
+
+The tests killed processes, and the kernel keeps what a killed process wrote. `PowerCutIT` loses those writes, on real file systems, and
+fails if the bookie's journal, ZooKeeper's log or a node's own files are not synced.
