@@ -35,6 +35,15 @@ groups:
           summary: "{{ $labels.instance }} has no room for new events."
           runbook: docs/operations.md#magpiestoragefull
 
+      # Soon, because after five minutes the cluster leaps, and that cannot be undone.
+      - alert: MagpieTimeDisputed
+        expr: max by (cluster) (abs(magpie_clock_voters_ahead_seconds)) > 2
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Most voters' clocks are {{ $value | humanizeDuration }} from the time of cluster {{ $labels.cluster }}."
+          runbook: docs/operations.md#magpietimedisputed
+
       - alert: MagpiePartialResults
         expr: max by (cluster) (increase(magpie_published_windows_total{status="partial"}[5m])) > 0
         labels: {severity: warning}

@@ -296,6 +296,20 @@ tests:
           - exp_labels: {cluster: main, instance: n1, severity: warning}
             exp_annotations: {summary: "n1 spends over a tenth of its time on garbage.", runbook: "docs/operations.md#magpieshortofheap"}
 
+  # One wrong sample is not worth a page. Clocks that stay behind are.
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_clock_voters_ahead_seconds{cluster="main",instance="n1"}', values: 0 21600 0 1.5 1.5 1.5 -3600x3}
+      - {series: 'magpie_clock_voters_ahead_seconds{cluster="main",instance="n2"}', values: 0 21600 0 1.5 1.5 1.5 -3600x3}
+    alert_rule_test:
+      - {alertname: MagpieTimeDisputed, eval_time: 1m}
+      - {alertname: MagpieTimeDisputed, eval_time: 5m}
+      - alertname: MagpieTimeDisputed
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: critical}
+            exp_annotations: {summary: "Most voters' clocks are 1h 0m 0s from the time of cluster main.", runbook: "docs/operations.md#magpietimedisputed"}
+
   - interval: 1m
     input_series:
       - {series: 'magpie_clock_offset_seconds{cluster="main",instance="n1"}', values: 0.5x15 -2x14}

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.cli.admin.DrainCommand;
 import dev.magpie.cli.admin.GiveUpCommand;
+import dev.magpie.cli.admin.LeapCommand;
 import dev.magpie.cli.admin.RegionsCommand;
 import dev.magpie.cli.admin.RemoveCommand;
 import dev.magpie.cli.admin.ReplaceVoterCommand;
@@ -58,6 +59,7 @@ import picocli.CommandLine.TypeConversionException;
       RemoveCommand.class,
       ReplaceVoterCommand.class,
       GiveUpCommand.class,
+      LeapCommand.class,
       BridgeCommand.class,
       LoadCommand.class,
       BenchCommand.class,

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param ready whether every group has a serving owner and results are being published
  * @param waitingFor in plain words, whatever holds the cluster or this node up
  * @param settings absent until the node has joined
+ * @param clock absent until the node has joined
  * @param lagMs how long ago the oldest unpublished window ended, or 0 if it has not
  */
 public record ClusterStatus(
@@ -20,8 +21,27 @@ public record ClusterStatus(
     @Nullable String publisher,
     @Nullable Long latestWindow,
     long lagMs,
+    @Nullable Clock clock,
     List<Node> nodes,
     List<Group> groups) {
+
+  /**
+   * The cluster's time, and how the voters' clocks stand to it.
+   *
+   * @param halfSpeed whether it runs at half speed, so that the clocks can catch up with it
+   * @param votersAheadMs how far a majority of the clocks is ahead of it; absent if none agrees
+   * @param voters those that answered just now
+   * @param disagreement in plain words, if that majority is more than a second away
+   */
+  public record Clock(
+      long timeMs,
+      boolean halfSpeed,
+      @Nullable Long votersAheadMs,
+      List<VoterClock> voters,
+      @Nullable String disagreement) {}
+
+  /** How far one voter's clock is ahead of the cluster's time. */
+  public record VoterClock(String node, long aheadMs) {}
 
   /**
    * A member of the cluster.

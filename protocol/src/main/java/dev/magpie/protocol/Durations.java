@@ -28,6 +28,16 @@ public final class Durations {
     return text.equals("never") || text.equals("forever") ? FOREVER_MS : parseMs(text);
   }
 
+  /** In the largest unit that fits, to a tenth: {@code 1.5h}. */
+  public static String roughly(long ms) {
+    int unit = 0;
+    while (unit < UNITS.size() - 1 && ms < 0.995 * UNIT_MS[unit]) {
+      unit++;
+    }
+    long tenths = Math.round(10.0 * ms / UNIT_MS[unit]);
+    return tenths / 10 + (tenths % 10 == 0 ? "" : "." + tenths % 10) + UNITS.get(unit);
+  }
+
   public static String format(long ms) {
     if (ms >= FOREVER_MS) {
       return "forever";

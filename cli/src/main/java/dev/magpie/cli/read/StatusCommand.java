@@ -13,11 +13,13 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,6 +70,9 @@ public final class StatusCommand implements Callable<Integer> {
     if (status.settings() != null) {
       out.println(describe(status.settings()));
     }
+    if (status.clock() != null) {
+      out.println(describe(status.clock()));
+    }
     out.println();
     out.print(nodes(status));
     List<Integer> unserved = shards(status, group -> !group.serving());
@@ -84,6 +89,20 @@ public final class StatusCommand implements Callable<Integer> {
       List<Integer> shards = shards(status, group -> group.serving() && group.copies() == copies);
       out.println("copies of new events: " + copies + " in shards " + ResultView.runs(shards));
     }
+  }
+
+  private static String describe(ClusterStatus.Clock clock) {
+    return "time %s%s; the voters' clocks: %s"
+        .formatted(
+            Instant.ofEpochSecond(clock.timeMs() / 1000),
+            clock.halfSpeed() ? ", at half speed" : "",
+            clock.voters().stream()
+                .map(
+                    voter ->
+                        voter.node()
+                            + (voter.aheadMs() < 0 ? " -" : " +")
+                            + Durations.roughly(Math.abs(voter.aheadMs())))
+                .collect(Collectors.joining(", ")));
   }
 
   private static String describe(ClusterSettings settings) {

@@ -71,6 +71,20 @@ class DashboardIT {
   }
 
   @Test
+  void clocksThatDisagreeWithTheClustersTimeAreShownUntilTheyAreMended() throws Exception {
+    try (Rig rig = new Rig(3, 16);
+        Browser page = new Browser(rig.node(1).url())) {
+      ClockIT.startWithMovableClocks(rig);
+      page.open("");
+      page.await("#connection", "Live");
+      ClockIT.setClocks(rig, HOUR_MS);
+      page.await("#alerts", "disagrees with its clocks", "1h ahead");
+      ClockIT.setClocks(rig, 0);
+      eventually(() -> assertThat(page.text("#alerts")).doesNotContain("clocks"));
+    }
+  }
+
+  @Test
   void aPartialWindowIsUnmistakable() throws Exception {
     try (Rig rig = new Rig(6, 16);
         Browser page = new Browser(rig.node(1).url())) {

@@ -10,6 +10,7 @@ import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.rollup.Rollups;
+import dev.magpie.server.time.ClusterClock;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ public interface Backend {
 
   /** The time of day that the cluster agrees on. */
   long timeMs();
+
+  /** In plain words, if most voters' clocks disagree with that time. From memory. */
+  @Nullable String timeDisagreement();
 
   /** Saves a batch, through whichever nodes own its shards. Answers within a few seconds. */
   CompletableFuture<Receipt> save(Batch batch);
@@ -80,6 +84,9 @@ public interface Backend {
    * An operator's overrule: the cluster stops waiting for this node and whatever it alone holds.
    */
   CompletableFuture<Void> giveUpOn(String node);
+
+  /** An operator's order: the cluster's time follows the voters' clocks at once. */
+  CompletableFuture<ClusterClock.Leapt> leap(long maxWindows);
 
   /** Whether this node has joined and can reach what its roles need. */
   boolean ready();

@@ -81,7 +81,16 @@ public final class Node implements AutoCloseable {
       InnerPorts.confirm();
       lockDataDir();
       seating = new Seating(config);
-      clock = new ClusterClock(control, peers, wall, this::timeReferences, this::stretch);
+      clock =
+          new ClusterClock(
+              control,
+              peers,
+              wall,
+              config.member(),
+              config.settings().layout().windowMs(),
+              TimeFile.read(config.dataDir()),
+              this::timeReferences,
+              this::stretch);
       seatKeeper = own(new SeatKeeper(config, peers, seating));
       backend = new NodeBackend(config, peers, seatKeeper);
       ApiSecurity security = files == null ? null : own(ApiSecurity.open(files));
@@ -122,6 +131,7 @@ public final class Node implements AutoCloseable {
     Storage storage = own(Storage.open(config, member));
     backend.waitFor("the voters to agree on the time");
     clock.whenAgreed().get();
+    own(new TimeFile(config.dataDir(), clock::timeMs));
 
     int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
     ExecutorService compute =
@@ -150,7 +160,7 @@ public final class Node implements AutoCloseable {
             config.resultsRetentionMs(),
             new OwnProcessors(compute));
     WarmUp.giveWayTo(core::events);
-    backend.begin(new NodeBackend.Joined(member, storage, core));
+    backend.begin(new NodeBackend.Joined(member, storage, clock, core));
     LOG.info("{} has joined, and listens at {}", config.id(), config.url());
     throw member.evicted().get();
   }

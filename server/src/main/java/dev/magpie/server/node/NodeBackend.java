@@ -19,7 +19,9 @@ import dev.magpie.server.net.NettyPeers;
 import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.rollup.Rollups;
+import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.takeover.LogKeeper;
+import dev.magpie.server.time.ClusterClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** What a node does for its clients. Until it has joined, that is only to say what it waits for. */
 final class NodeBackend implements Backend {
   /** The parts that exist once the node has joined. */
-  record Joined(Metadata metadata, Storage storage, Core core) {}
+  record Joined(Metadata metadata, Storage storage, ClusterClock clock, Core core) {}
 
   private final NodeConfig config;
   private final NettyPeers peers;
@@ -87,6 +89,11 @@ final class NodeBackend implements Backend {
   @Override
   public long timeMs() {
     return parts().core().context().timeMs();
+  }
+
+  @Override
+  public @Nullable String timeDisagreement() {
+    return parts().clock().disagreement();
   }
 
   @Override
@@ -158,6 +165,14 @@ final class NodeBackend implements Backend {
     return new GiveUp(peers, seatKeeper.seating(), joined).on(node);
   }
 
+  @Override
+  public CompletableFuture<ClusterClock.Leapt> leap(long maxWindows) {
+    return parts()
+        .clock()
+        .leap(maxWindows)
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Retry.asRefusal(failure)));
+  }
+
   /** A node that is being drained is not, so that load balancers send it nothing more. */
   @Override
   public boolean ready() {
@@ -171,13 +186,18 @@ final class NodeBackend implements Backend {
   @Override
   public CompletableFuture<ClusterStatus> status() {
     if (joined.isDone()) {
-      return StatusSurvey.take(parts().core(), seatKeeper.seating(), config.copies(), isWell());
+      return StatusSurvey.take(
+          parts().core(),
+          parts().clock().status(),
+          seatKeeper.seating(),
+          config.copies(),
+          isWell());
     }
     List<String> waitingFor = new ArrayList<>(voterWaitsFor());
     waitingFor.add(config.id() + " " + obstacle);
     return CompletableFuture.completedFuture(
         new ClusterStatus(
-            config.id(), false, waitingFor, null, null, null, 0, List.of(), List.of()));
+            config.id(), false, waitingFor, null, null, null, 0, null, List.of(), List.of()));
   }
 
   private StatusSurvey.Report report(Joined parts) {

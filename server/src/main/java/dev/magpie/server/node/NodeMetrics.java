@@ -1,5 +1,6 @@
 package dev.magpie.server.node;
 
+import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Pem;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
@@ -14,6 +15,7 @@ import dev.magpie.server.shard.session.SessionUsage;
 import dev.magpie.server.storage.bookie.StorageNode;
 import dev.magpie.server.takeover.LogKeeper;
 import dev.magpie.server.takeover.LogState;
+import dev.magpie.server.time.ClusterClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -78,6 +80,7 @@ final class NodeMetrics {
     }
     if (parts != null) {
       writeView(page, parts.core().context());
+      writeClock(page, parts.clock());
       writeFreshness(page, parts.core().context(), parts.core().feed());
       writeStorage(page, parts.storage());
       parts.core().groups().sessionUsage().forEach((log, usage) -> writeSessions(page, log, usage));
@@ -94,10 +97,24 @@ final class NodeMetrics {
     page.gauge("members_present", "Those with a live session.", view.present().size());
     page.flag(
         "node_draining", "Whether it is being drained.", view.guidance().isDraining(config.id()));
+  }
+
+  private static void writeClock(Page page, ClusterClock clock) {
+    ClusterStatus.Clock status = clock.status();
+    if (status.votersAheadMs() != null) {
+      page.gauge(
+          "clock_voters_ahead_seconds",
+          "How far a majority of the voters' clocks is ahead of the cluster's time.",
+          status.votersAheadMs() / 1e3);
+    }
+    page.flag(
+        "clock_half_speed",
+        "Whether the cluster's time runs at half speed, to let the clocks catch up.",
+        status.halfSpeed());
     page.gauge(
         "clock_offset_seconds",
         "How far this machine's clock is ahead of the cluster's time.",
-        (System.currentTimeMillis() - context.timeMs()) / 1e3);
+        clock.ownClockAheadMs() / 1e3);
   }
 
   private void writeFreshness(Page page, Context context, ResultFeed feed) {

@@ -1,6 +1,7 @@
 package dev.magpie.server.node;
 
 import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Canvass;
@@ -57,14 +58,14 @@ final class StatusSurvey {
   }
 
   static CompletableFuture<ClusterStatus> take(
-      Core core, Seating seating, int copies, boolean selfReady) {
+      Core core, ClusterStatus.Clock clock, Seating seating, int copies, boolean selfReady) {
     Context context = core.context();
     return canvass(context)
         .ask(List.copyOf(context.directory().view().members().keySet()))
         .thenApply(
             reports ->
                 new StatusSurvey(context, seating, reports)
-                    .status(core.feed().latest(), copies, selfReady));
+                    .status(core.feed().latest(), clock, copies, selfReady));
   }
 
   static void serve(Context context, Supplier<Report> own) {
@@ -82,7 +83,8 @@ final class StatusSurvey {
     return new Canvass<>(context.peers(), context.directory(), TIMEOUT_MS, ReportQuery::new);
   }
 
-  private ClusterStatus status(long latest, int copies, boolean selfReady) {
+  private ClusterStatus status(
+      long latest, ClusterStatus.Clock clock, int copies, boolean selfReady) {
     Layout layout = context.layout();
     int possibleCopies = (int) Math.min(copies, storageMachinesUp());
     List<ClusterStatus.Group> groups = new ArrayList<>();
@@ -103,6 +105,15 @@ final class StatusSurvey {
     examine(Context.RESULTS_LOG, possibleCopies);
 
     List<String> waitingFor = new ArrayList<>();
+    if (clock.disagreement() != null) {
+      waitingFor.add(clock.disagreement());
+    }
+    long earlyMs = layout.endOf(latest) - context.timeMs();
+    if (earlyMs > layout.windowMs()) {
+      waitingFor.add(
+          "The latest result ends %s after the cluster's time. No other can come until then."
+              .formatted(Durations.roughly(earlyMs)));
+    }
     troubledLogs.forEach(
         (trouble, logs) -> waitingFor.add(String.join(", ", logs) + ": " + trouble));
     new TreeMap<>(reports)
@@ -120,6 +131,7 @@ final class StatusSurvey {
         publisher == null ? null : publisher.id(),
         latest < context.firstWindow() ? null : latest,
         Math.max(0, context.timeMs() - layout.endOf(latest + 1)),
+        clock,
         view.members().values().stream().map(this::describe).toList(),
         groups);
   }

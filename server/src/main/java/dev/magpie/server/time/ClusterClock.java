@@ -1,179 +1,384 @@
 package dev.magpie.server.time;
 
+import static dev.magpie.server.time.Poll.TOLERANCE_MS;
+
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import java.time.InstantSource;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The time of day that a few reference nodes agree on. It is kept as an offset from this node's
- * elapsed time, so it runs on while they are out of reach and ignores jumps of the local clock.
+ * The cluster's time of day. It follows this node's elapsed time, so it runs on while the voters
+ * are out of reach and ignores jumps of any clock. Several times a second the node polls the
+ * voters, and if a quorum answers it does three things:
  *
- * <p>A sealed window never opens again, so a leap forward would spoil every window up to it. Hence
- * a majority of clocks may only nudge the time; to make it leap takes all of them.
+ * <ol>
+ *   <li>It follows the time that the voters keep, so that all nodes agree.
+ *   <li>It slews by a millisecond towards their clocks, if those are near.
+ *   <li>If it is a voter, and all clocks have agreed for minutes that the time is wrong, it leaps.
+ * </ol>
+ *
+ * <p>A sealed window never opens again, so going back would stop all results until the lost time
+ * had passed. Instead of leaping back, the time runs at half speed until the clocks catch up.
+ *
+ * <p>The public methods are thread-safe; the rest belongs to the loop.
  */
 public final class ClusterClock {
-  /** Asks a node what time it is. */
-  public record TimeQuery() implements Peers.Request<Times> {}
+  /** Asks a node what time it is. An asker that keeps the cluster's time gives its address. */
+  record TimeQuery(@Nullable String keeper) implements Peers.Request<Times> {}
 
-  /** A node's own clock, and the cluster's time if it knows it. */
-  public record Times(long wallMs, @Nullable Long agreedMs) {}
+  /**
+   * A node's answer.
+   *
+   * @param clockMs what its own clock shows
+   * @param timeline absent until it knows the cluster's time
+   * @param rememberedMs the cluster's time when it last ran, if it knows
+   */
+  record Times(
+      String node,
+      long clockMs,
+      long elapsedMs,
+      @Nullable Timeline timeline,
+      @Nullable Long rememberedMs) {}
 
-  /** A node's {@link Times}, as offsets from this node's elapsed time. */
-  private record Sample(long wall, @Nullable Long belief) {}
+  /** Passes an operator's order on to a voter. */
+  record LeapOrder(long maxWindows) implements Peers.Request<Leapt> {}
 
-  private static final long TOLERANCE_MS = 1000;
-  private static final long MAX_ROUND_TRIP_MS = 500;
+  /** How far the voters' clocks were ahead of the cluster's time when the order was carried out. */
+  public record Leapt(long aheadMs) {}
+
+  /** For how long all clocks must agree before the time leaps. */
+  public static final long AGREEMENT_MS = 5 * 60_000;
+
+  /**
+   * Every window that is skipped gets an empty result, which takes time and space. Only an operator
+   * can make the cluster skip more than this, which is 29 days of the default windows.
+   */
+  public static final long MAX_LEAP_WINDOWS = 250_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
+
   private static final long POLL_MS = 250;
+  private static final long MAX_ROUND_TRIP_MS = 500;
 
-  /** How long a node that starts waits to hear from one that knows the time, before it guesses. */
+  /** A clock that is further off than this is wrong rather than drifting, and draws no slew. */
+  private static final long SLEW_REACH_MS = 10_000;
+
+  /** How long a voter that starts waits for the other voters, who may have kept the time. */
   private static final long PATIENCE_MS = 3000;
+
+  /** How long it waits in any case, for another node that has kept the time to ask it. */
+  private static final long LEAST_PATIENCE_MS = 2 * POLL_MS;
 
   private final Loop loop;
   private final Peers peers;
-  private final Supplier<List<String>> references;
-  private final Map<String, Sample> samples = new HashMap<>();
+  private final InstantSource wall;
+  private final Member self;
+  private final long windowMs;
+  private final @Nullable Long rememberedMs;
+  private final Supplier<List<String>> voters;
   private final CompletableFuture<Void> agreed = new CompletableFuture<>();
+  private volatile @Nullable Timeline timeline;
+  private volatile @Nullable String keeper;
+  private volatile Poll lastPoll = Poll.NONE;
+  // For how long all clocks have agreed on one that the time does not follow, and on which.
+  private volatile long agreedForMs;
+  private long agreedClock;
   private long startMs;
-  private volatile long offsetMs;
   private int ticksToPoll;
 
   /**
    * Starts at once.
    *
-   * @param references the peer addresses of an odd number of nodes, the same on every node
+   * @param rememberedMs the cluster's time when this node last ran, if it knows
+   * @param voters the peer addresses of an odd number of nodes, the same on every node
    * @param stretch by how much to lengthen the pause between polls
    */
   public ClusterClock(
       Loop loop,
       Peers peers,
       InstantSource wall,
-      Supplier<List<String>> references,
+      Member self,
+      long windowMs,
+      @Nullable Long rememberedMs,
+      Supplier<List<String>> voters,
       IntSupplier stretch) {
     this.loop = loop;
     this.peers = peers;
-    this.references = references;
+    this.wall = wall;
+    this.self = self;
+    this.windowMs = windowMs;
+    this.rememberedMs = rememberedMs;
+    this.voters = voters;
     this.startMs = loop.nowMs();
+    peers.serve(TimeQuery.class, query -> CompletableFuture.completedFuture(answer(query)));
     peers.serve(
-        TimeQuery.class,
-        query ->
-            CompletableFuture.completedFuture(
-                new Times(wall.millis(), agreed.isDone() ? timeMs() : null)));
+        LeapOrder.class,
+        order -> poll(voters.get()).thenApplyAsync(poll -> obey(order, poll), loop));
     loop.repeat(
         POLL_MS,
         () -> {
-          if (references.get().isEmpty()) {
+          if (voters.get().isEmpty()) {
             // Patience counts from the first poll.
             startMs = loop.nowMs();
           } else if (--ticksToPoll <= 0) {
-            ticksToPoll = stretch.getAsInt() / (agreed.isDone() ? 1 : 4);
-            references.get().forEach(this::poll);
+            ticksToPoll = Math.max(1, stretch.getAsInt() / (agreed.isDone() ? 1 : 4));
+            pollAndAdjust(ticksToPoll * POLL_MS);
           }
         });
   }
 
-  /** Completes once {@link #timeMs} means something. */
+  /** Completes once {@link #timeMs} may be called. */
   public CompletableFuture<Void> whenAgreed() {
     return agreed.copy();
   }
 
   public long timeMs() {
-    return loop.nowMs() + offsetMs;
+    return timeline().timeAt(loop.nowMs());
   }
 
-  private void poll(String reference) {
-    long sentMs = loop.nowMs();
+  /** How far this machine's own clock is ahead of the cluster's time. */
+  public long ownClockAheadMs() {
+    return wall.millis() - timeMs();
+  }
+
+  /** Has a voter follow the majority of the clocks now, without waiting for minutes. */
+  public CompletableFuture<Leapt> leap(long maxWindows) {
+    Poll poll = lastPoll;
+    return poll.hasQuorum()
+        ? peers.ask(
+            poll.replies().get(0).address(), new LeapOrder(maxWindows), 4 * MAX_ROUND_TRIP_MS)
+        : CompletableFuture.failedFuture(noQuorum());
+  }
+
+  /** How the clocks stood to the cluster's time at the last poll. */
+  public ClusterStatus.Clock status() {
+    Poll poll = lastPoll;
+    OptionalLong majority = poll.majorityClock();
+    return new ClusterStatus.Clock(
+        timeMs(),
+        timeline().halfSpeed(),
+        majority.isPresent() ? aheadMs(majority.getAsLong()) : null,
+        poll.replies().stream()
+            .map(
+                reply -> new ClusterStatus.VoterClock(reply.times().node(), aheadMs(reply.clock())))
+            .toList(),
+        disagreement());
+  }
+
+  /** In plain words, if a majority of the clocks does not agree with the cluster's time. */
+  public @Nullable String disagreement() {
+    Poll poll = lastPoll;
+    long aheadMs = poll.majorityClock().stream().map(this::aheadMs).findAny().orElse(0);
+    return Math.abs(aheadMs) <= TOLERANCE_MS ? null : explain(aheadMs, poll);
+  }
+
+  private Times answer(TimeQuery query) {
+    if (timeline == null && query.keeper() != null) {
+      keeper = query.keeper();
+    }
+    return new Times(self.id(), wall.millis(), loop.nowMs(), timeline, rememberedMs);
+  }
+
+  private void pollAndAdjust(long pauseMs) {
+    Timeline before = timeline;
     loop.after(
-        peers.ask(reference, new TimeQuery(), MAX_ROUND_TRIP_MS),
-        times -> {
-          // The reply was read before now, so this errs by up to half a round trip either way.
-          long midwayMs = (sentMs + loop.nowMs()) / 2;
-          if (loop.nowMs() - sentMs <= MAX_ROUND_TRIP_MS) {
-            Long belief = times.agreedMs() == null ? null : times.agreedMs() - midwayMs;
-            samples.put(reference, new Sample(times.wallMs() - midwayMs, belief));
-            adjust();
+        poll(voters.get()),
+        poll -> {
+          lastPoll = poll;
+          if (timeline == null) {
+            start(poll);
+          } else if (poll.hasQuorum() && before != null && before.isSameAs(timeline())) {
+            // Polls overlap, and one from before a new timeline would undo it.
+            follow(poll);
+            slew(poll);
+            considerLeap(poll, pauseMs);
           }
         },
-        unreachable -> {});
-  }
-
-  private void adjust() {
-    List<String> current = references.get();
-    samples.keySet().retainAll(current);
-    long[] walls = samples.values().stream().mapToLong(Sample::wall).sorted().toArray();
-    long[] beliefs =
-        samples.values().stream()
-            .flatMap(sample -> Stream.ofNullable(sample.belief()))
-            .mapToLong(Long::longValue)
-            .sorted()
-            .toArray();
-    OptionalLong time = consensus(walls, current.size());
-    if (time.isEmpty()) {
-      time =
-          agreed.isDone()
-              ? correction(walls, beliefs, current.size() / 2 + 1)
-              : firstTime(walls, beliefs, current.size());
-    }
-    if (time.isPresent()) {
-      offsetMs = time.getAsLong();
-      agreed.complete(null);
+        impossible -> {});
+    String other = keeper;
+    if (before == null && other != null) {
+      loop.after(
+          poll(List.of(other)),
+          poll -> {
+            if (timeline == null) {
+              follow(poll);
+            }
+          },
+          impossible -> {});
     }
   }
 
-  private OptionalLong correction(long[] walls, long[] beliefs, int majority) {
-    OptionalLong believed = consensus(beliefs, majority);
-    if (believed.isEmpty()) {
-      return believed;
-    }
-    long[] nearWalls = near(walls, believed.getAsLong());
-    if (nearWalls.length >= majority) {
-      return OptionalLong.of(median(nearWalls));
-    }
-    // Following beliefs that follow ours would let errors of measurement pile up.
-    return Math.abs(believed.getAsLong() - offsetMs) > TOLERANCE_MS
-        ? believed
-        : OptionalLong.empty();
+  /** Never fails. */
+  private CompletableFuture<Poll> poll(List<String> addresses) {
+    return Futures.valuesOf(addresses.stream().map(this::ask).toList())
+        .thenApply(all -> new Poll(all.stream().flatMap(Optional::stream).toList(), all.size()));
   }
 
-  /** One node that has kept the time is worth more than any majority of clocks. */
-  private OptionalLong firstTime(long[] walls, long[] beliefs, int references) {
-    if (beliefs.length > 0) {
-      return OptionalLong.of(median(beliefs));
+  private CompletableFuture<Optional<Poll.Reply>> ask(String address) {
+    long sentMs = loop.nowMs();
+    TimeQuery query = new TimeQuery(timeline == null ? null : self.peerAddress());
+    return peers
+        .ask(address, query, MAX_ROUND_TRIP_MS)
+        .thenApply(times -> Optional.of(new Poll.Reply(address, times, sentMs, loop.nowMs())))
+        .exceptionally(silent -> Optional.empty())
+        .thenApply(reply -> reply.filter(one -> one.receivedMs() - sentMs <= MAX_ROUND_TRIP_MS));
+  }
+
+  /**
+   * One node that has kept the time is worth more than all clocks. If there is none, nothing can
+   * tell a long outage from clocks that are fast, so the voters must take their clocks on trust:
+   * but not behind the time that they remember, nor further ahead of it than a leap may go.
+   */
+  private void start(Poll poll) {
+    follow(poll);
+    long waitedMs = loop.nowMs() - startMs;
+    OptionalLong clock =
+        poll.isComplete()
+            ? poll.medianClock()
+            : waitedMs >= PATIENCE_MS ? poll.majorityClock() : OptionalLong.empty();
+    OptionalLong lastMs = poll.rememberedMs();
+    if (timeline == null
+        && clock.isPresent()
+        && poll.includes(self.id())
+        && (lastMs.isEmpty() || waitedMs >= LEAST_PATIENCE_MS)) {
+      long clockMs = loop.nowMs() + clock.getAsLong();
+      long outageMs = clockMs - lastMs.orElse(clockMs);
+      begin(outageMs < 0 || isTooFar(outageMs) ? lastMs.getAsLong() : clockMs, false);
     }
-    if (walls.length == references && references > 0) {
-      return OptionalLong.of(median(walls));
+  }
+
+  private void follow(Poll poll) {
+    poll.keptTime(loop.nowMs()).ifPresent(kept -> set(kept.correct(timeline)));
+  }
+
+  /** A millisecond for each poll is at most 0.4%, and never sets two nodes further apart. */
+  private void slew(Poll poll) {
+    long own = timeMs() - loop.nowMs();
+    long reachMs =
+        poll.medianClockNear(own, TOLERANCE_MS).isPresent() ? TOLERANCE_MS : SLEW_REACH_MS;
+    poll.medianClockNear(own, reachMs)
+        .ifPresent(clock -> set(timeline().plus(Long.signum(clock - own))));
+  }
+
+  private void considerLeap(Poll poll, long pauseMs) {
+    boolean voter = poll.includes(self.id());
+    if (timeline().halfSpeed()) {
+      if (voter && poll.majorityClock().stream().noneMatch(clock -> aheadMs(clock) < 0)) {
+        begin(timeMs(), false);
+      }
+      return;
     }
-    return loop.nowMs() - startMs < PATIENCE_MS
-        ? OptionalLong.empty()
-        : consensus(walls, references / 2 + 1);
+    OptionalLong clock = poll.unanimousClock();
+    if (clock.isEmpty() || Math.abs(aheadMs(clock.getAsLong())) <= TOLERANCE_MS) {
+      agreedForMs = 0;
+    } else if (agreedForMs == 0 || Math.abs(clock.getAsLong() - agreedClock) > TOLERANCE_MS) {
+      agreedClock = clock.getAsLong();
+      agreedForMs = 1;
+      LOG.warn("{}", explain(aheadMs(agreedClock), poll));
+    } else {
+      // Counted in polls, so that no time passes for it while this node is paused or cut off.
+      long forMs = agreedForMs + pauseMs;
+      agreedForMs = forMs;
+      if (voter && forMs > AGREEMENT_MS && !isTooFar(aheadMs(clock.getAsLong()))) {
+        leapBy(aheadMs(clock.getAsLong()));
+      }
+    }
   }
 
-  /** The median of the first run of at least {@code needed} offsets that are near one of them. */
-  private static OptionalLong consensus(long[] sorted, int needed) {
-    return Arrays.stream(sorted)
-        .mapToObj(offset -> near(sorted, offset))
-        .filter(run -> run.length >= needed)
-        .mapToLong(ClusterClock::median)
-        .findFirst();
+  private Leapt obey(LeapOrder order, Poll poll) {
+    if (!poll.hasQuorum() || timeline == null) {
+      throw noQuorum();
+    }
+    follow(poll);
+    long aheadMs =
+        aheadMs(
+            poll.majorityClock()
+                .orElseThrow(() -> Refusal.conflict("no majority of the voters' clocks agrees")));
+    if (aheadMs / windowMs > order.maxWindows()) {
+      throw Refusal.conflict(
+          "a leap of %s would publish %d empty windows; if that is meant, raise max_windows"
+              .formatted(Durations.roughly(aheadMs), aheadMs / windowMs));
+    }
+    if (aheadMs > 0 || (aheadMs < -TOLERANCE_MS && !timeline().halfSpeed())) {
+      leapBy(aheadMs);
+    }
+    return new Leapt(aheadMs);
   }
 
-  private static long[] near(long[] offsets, long centre) {
-    return Arrays.stream(offsets)
-        .filter(offset -> Math.abs(offset - centre) <= TOLERANCE_MS)
-        .toArray();
+  private void leapBy(long ms) {
+    begin(timeMs() + Math.max(0, ms), ms < 0);
   }
 
-  /** The lower of two, since sealing late does less harm than sealing early. */
-  private static long median(long[] sorted) {
-    return sorted[(sorted.length - 1) / 2];
+  private void begin(long timeMs, boolean halfSpeed) {
+    set(Timeline.beginning(timeMs, halfSpeed, loop.nowMs()));
+  }
+
+  private void set(Timeline next) {
+    Timeline last = timeline;
+    timeline = next;
+    if (last != null) {
+      long movedMs = timeMs() - last.timeAt(loop.nowMs());
+      if (Math.abs(movedMs) > TOLERANCE_MS || last.halfSpeed() != next.halfSpeed()) {
+        agreedForMs = 0;
+        LOG.warn(
+            "The cluster's time moves by {} ms, and runs at {} speed",
+            movedMs,
+            next.halfSpeed() ? "half" : "full");
+      }
+    }
+    agreed.complete(null);
+  }
+
+  private String explain(long aheadMs, Poll poll) {
+    String outlook;
+    if (timeline().halfSpeed()) {
+      outlook = "It runs at half speed, and meets them in " + Durations.roughly(-2 * aheadMs);
+    } else if (poll.unanimousClock().isEmpty()) {
+      outlook = "They do not all agree. Mend the wrong ones, or follow these with 'magpie leap'";
+    } else if (isTooFar(aheadMs)) {
+      outlook = "That is too far to leap unasked. Mend them, or follow them with 'magpie leap'";
+    } else {
+      outlook =
+          "Unless they are mended, it %s in %s"
+              .formatted(
+                  aheadMs > 0 ? "leaps to them" : "slows to half speed",
+                  Durations.roughly(Math.max(0, AGREEMENT_MS - agreedForMs)));
+    }
+    return "The voters' clocks are %s %s the cluster's time. %s."
+        .formatted(
+            Durations.roughly(Math.abs(aheadMs)), aheadMs > 0 ? "ahead of" : "behind", outlook);
+  }
+
+  private boolean isTooFar(long leapMs) {
+    return leapMs / windowMs > MAX_LEAP_WINDOWS;
+  }
+
+  /** How far a clock, given as an offset from elapsed time, is ahead of the cluster's time. */
+  private long aheadMs(long clock) {
+    long nowMs = loop.nowMs();
+    return nowMs + clock - timeline().timeAt(nowMs);
+  }
+
+  private Timeline timeline() {
+    return Objects.requireNonNull(timeline, "the cluster's time is not known yet");
+  }
+
+  private static Refusal noQuorum() {
+    return Refusal.unavailable("too few voters answer to change the cluster's time");
   }
 }

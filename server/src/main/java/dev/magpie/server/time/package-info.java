@@ -1,2 +1,2 @@
-/** A time of day that one wrong clock cannot move: {@link ClusterClock}. */
+/** A time of day that wrong clocks cannot quickly move: begin with {@link ClusterClock}. */
 package dev.magpie.server.time;

@@ -13,6 +13,7 @@ import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.rollup.Rollups;
+import dev.magpie.server.time.ClusterClock;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -24,6 +25,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** A backend whose every answer a test can script. */
 final class MemoryBackend implements Backend, RegionRegistry {
@@ -73,6 +75,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public long firstWindow() {
     return firstWindow;
+  }
+
+  @Override
+  public @Nullable String timeDisagreement() {
+    return null;
   }
 
   @Override
@@ -168,6 +175,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
+  public CompletableFuture<ClusterClock.Leapt> leap(long maxWindows) {
+    return CompletableFuture.completedFuture(new ClusterClock.Leapt(0));
+  }
+
+  @Override
   public CompletableFuture<Void> giveUpOn(String node) {
     givenUp.add(node);
     return completedFuture(null);
@@ -181,7 +193,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public CompletableFuture<ClusterStatus> status() {
     return completedFuture(
-        new ClusterStatus("n1", ready, List.of(), null, null, null, 0, List.of(), List.of()));
+        new ClusterStatus("n1", ready, List.of(), null, null, null, 0, null, List.of(), List.of()));
   }
 
   @Override

@@ -99,6 +99,7 @@ class SecuredApiTest extends ServedApi {
     "POST /v1/traces, ingest",
     "PUT /v1/regions, admin",
     "POST /v1/nodes/n2/give-up, admin",
+    "POST /v1/clock/leap, admin",
     "POST /-/healthy, admin",
     "PATCH /not/yet/written, admin"
   })

@@ -6,8 +6,10 @@ import static dev.magpie.server.sim.Scenario.PROMPT_MS;
 import static dev.magpie.server.sim.Scenario.assertCompleteFor;
 import static dev.magpie.server.sim.Scenario.resultsWithin;
 import static dev.magpie.server.sim.Scenario.settled;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
@@ -74,6 +76,69 @@ class ClockScenariosTest {
     assertThat(resultsWithin(world, 10_000))
         .hasSizeGreaterThan(8)
         .allMatch(published -> published.result().redatedEvents() > 0);
+  }
+
+  @RepeatedTest(8)
+  void allClocksWrongForSecondsChangeNothingAndAreReported() {
+    world.clocks.setError(jumpMs);
+    assertCompleteFor(world, 3000, PROMPT_MS);
+    assertThat(world.hosts)
+        .allSatisfy(
+            host -> assertThat(requireNonNull(Clocks.clockOf(host)).disagreement()).contains("5h"));
+    world.clocks.setError(0);
+    assertCompleteFor(world, 10_000, PROMPT_MS);
+    assertThat(world.hosts)
+        .allMatch(host -> requireNonNull(Clocks.clockOf(host)).disagreement() == null);
+  }
+
+  @RepeatedTest(8)
+  void aRollingRestartWhileAllClocksAreWrongKeepsTheTime() {
+    world.clocks.setError(jumpMs);
+    for (Host host : world.hosts) {
+      host.crash();
+      world.start(host);
+      assertCompleteFor(world, 5000, FRESH_MS);
+    }
+  }
+
+  @RepeatedTest(8)
+  void votersThatAllStartWithWrongClocksLearnTheTimeFromAnotherNode() {
+    world.clocks.setError(jumpMs);
+    world.hosts.subList(0, 3).forEach(Host::crash);
+    world.hosts.forEach(world::start);
+    assertCompleteFor(world, 20_000, 2 * FRESH_MS);
+  }
+
+  @RepeatedTest(8)
+  void suspendedMachinesCatchUpWithOneThatRanOn() {
+    world.hosts.stream().limit(1 + seed % 2).forEach(host -> world.clocks.suspend(host, 20_000));
+    world.scheduler.runFor(21_000);
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 100);
+  }
+
+  @RepeatedTest(4)
+  void aDeadVotersClockHasNoSay() {
+    Host dead = world.hosts.get((int) seed % 3);
+    dead.crash();
+    world.scheduler.runFor(2000);
+    assertThat(requireNonNull(Clocks.clockOf(world.hosts.get(3))).status().voters())
+        .hasSize(2)
+        .noneMatch(voter -> voter.node().equals(dead.id));
+  }
+
+  @RepeatedTest(4)
+  void nodesStayTogetherWhileTheTimeSlewsToClocksThatMovedALittle() {
+    long stepMs = Long.signum(jumpMs) * 600L;
+    world.model.allowLead(stepMs);
+    world.clocks.setError(stepMs);
+    long beforeMs = world.clocks.leadsMs().max().orElseThrow();
+    for (int second = 1; second <= 200; second++) {
+      world.scheduler.runFor(1000);
+      LongSummaryStatistics leads = world.clocks.leadsMs().summaryStatistics();
+      assertThat(leads.getMax() - leads.getMin()).isLessThanOrEqualTo(8);
+      assertThat(Math.abs(leads.getMax() - beforeMs)).isLessThanOrEqualTo(10 + 5 * second);
+    }
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms - stepMs) <= 60);
   }
 
   private Host jump(int index, long ms) {

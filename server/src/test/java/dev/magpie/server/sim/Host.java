@@ -32,6 +32,9 @@ final class Host {
   // Its writers get no more than one entry through in this time.
   long entryMs;
   long clockErrorMs;
+  long commonErrorMs;
+  // The cluster's time, as its disk has it.
+  @Nullable Long rememberedMs;
   @Nullable Life life;
 
   private final Scheduler scheduler;
@@ -54,7 +57,10 @@ final class Host {
   }
 
   long wallMs() {
-    return scheduler.timeOfDayMs() + skewMs + (wrongClock.isOn() ? clockErrorMs : 0);
+    return scheduler.timeOfDayMs()
+        + skewMs
+        + commonErrorMs
+        + (wrongClock.isOn() ? clockErrorMs : 0);
   }
 
   /** How long a task waits for a processor. */

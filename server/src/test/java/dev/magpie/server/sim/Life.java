@@ -3,6 +3,7 @@ package dev.magpie.server.sim;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.time.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,10 +18,13 @@ final class Life {
   final Host host;
   final Map<Class<?>, Function<Peers.Request<?>, CompletableFuture<?>>> handlers = new HashMap<>();
   @Nullable Core core;
+  // Once it knows the time.
+  @Nullable ClusterClock clock;
 
   private final Scheduler scheduler;
   private final Consumer<Core> afterEachStep;
-  private final long originMs;
+  private long originMs;
+  private long suspendedAtMs;
 
   Life(Scheduler scheduler, Host host, Consumer<Core> afterEachStep) {
     this.scheduler = scheduler;
@@ -42,6 +46,17 @@ final class Life {
     if (!host.computeHangs) {
       later(host.taskDelayMs() + scheduler.between(0, 2), task);
     }
+  }
+
+  /** A pause in which its elapsed time stands still too. */
+  void suspend(long ms) {
+    suspendedAtMs = elapsedMs();
+    originMs = scheduler.nowMs() + ms - suspendedAtMs;
+    host.paused.lastFor(ms);
+  }
+
+  private long elapsedMs() {
+    return Math.max(suspendedAtMs, scheduler.nowMs() - originMs);
   }
 
   Loop newLoop() {
@@ -122,7 +137,7 @@ final class Life {
 
     @Override
     public long nowMs() {
-      return scheduler.nowMs() - originMs;
+      return elapsedMs();
     }
 
     @Override

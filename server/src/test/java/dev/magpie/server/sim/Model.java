@@ -62,6 +62,7 @@ final class Model {
   // events.
   final Set<BatchId> withdrawn = new HashSet<>();
   boolean lackedRoom;
+  private long allowedLeadMs;
 
   private final Scheduler scheduler;
   private final Plan plan;
@@ -111,8 +112,13 @@ final class Model {
     return window < groups.get(group).sealedBelow;
   }
 
+  /** The cluster had to trust clocks that were fast by so much. That excuses no early expiry. */
+  void allowLead(long ms) {
+    allowedLeadMs = Math.max(allowedLeadMs, ms);
+  }
+
   boolean isOlderThan(long window, long ageMs) {
-    return scheduler.timeOfDayMs() + CLOCK_SLACK_MS - layout.endOf(window) >= ageMs;
+    return scheduler.timeOfDayMs() + allowedLeadMs + CLOCK_SLACK_MS - layout.endOf(window) >= ageMs;
   }
 
   /** Whether the log has been served for so long since the window was sealed and published. */

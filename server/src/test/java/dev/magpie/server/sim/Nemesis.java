@@ -33,7 +33,9 @@ final class Nemesis {
     METADATA_DOWN,
     METADATA_FLAKY,
     WRONG_CLOCK,
+    ALL_CLOCKS_WRONG,
     LEAP_OF_ALL_CLOCKS,
+    SUSPENSION,
     RETIRED_REGION,
     SKIPPED_SEQUENCES,
     KEY_FLOOD,
@@ -79,6 +81,7 @@ final class Nemesis {
       dice.runFor(anyFault.leftMs());
     }
     world.metadata.endGuidance();
+    world.clocks.settle();
   }
 
   private void strike(Fault fault, Host host, long ms) {
@@ -134,7 +137,10 @@ final class Nemesis {
       case METADATA_DOWN -> world.metadata.down.lastFor(ms);
       case METADATA_FLAKY -> world.metadata.flaky.lastFor(ms);
       case WRONG_CLOCK -> misset(host, ms);
-      case LEAP_OF_ALL_CLOCKS -> dice.leap(dice.upTo(50) * world.plan.layout().windowMs());
+      case ALL_CLOCKS_WRONG -> world.clocks.missetAll(ms);
+      case SUSPENSION -> world.clocks.suspend(host, ms);
+      case LEAP_OF_ALL_CLOCKS ->
+          world.clocks.leapAll(dice.upTo(50) * world.plan.layout().windowMs());
       case RETIRED_REGION -> world.regions.retired.lastFor(ms);
       case SKIPPED_SEQUENCES -> dice.pick(world.sources).skip(dice.between(900, 1100));
       case KEY_FLOOD ->
@@ -152,7 +158,12 @@ final class Nemesis {
 
   private void startAfter(Host host, long ms) {
     anyFault.lastFor(ms + 1);
-    dice.after(ms, () -> world.start(host));
+    dice.after(
+        ms,
+        () -> {
+          world.start(host);
+          world.clocks.excuseIfTrusted();
+        });
   }
 
   /** The writer never hears that its batches, its seal or its result became durable. */

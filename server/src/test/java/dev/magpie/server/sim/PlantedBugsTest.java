@@ -166,8 +166,19 @@ class PlantedBugsTest {
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
             new Edit(
                 SERVER + "time/ClusterClock.java",
-                "consensus(walls, current.size())",
-                "OptionalLong.of(walls[walls.length - 1])")));
+                "slew(poll);",
+                "leapBy(Math.max(0, aheadMs(poll.replies().get(0).clock())));")),
+        new Bug(
+            "leaping as soon as all clocks agree",
+            List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
+            new Edit(SERVER + "time/ClusterClock.java", "forMs > AGREEMENT_MS", "true")),
+        new Bug(
+            "a voter that starts from its own clock",
+            List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
+            new Edit(
+                SERVER + "time/ClusterClock.java",
+                "private void start(Poll poll) {",
+                "private void start(Poll poll) { begin(wall.millis(), false);")));
   }
 
   static Stream<Bug> storageBugs() {

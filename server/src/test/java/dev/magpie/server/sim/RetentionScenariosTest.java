@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Tag;
 /** The model objects to whatever expires early. These add long waits, and that data does go. */
 @Tag("slow")
 class RetentionScenariosTest {
-  private static final long RETENTION_MS = 30_000;
-  private static final int SERVED = 200;
+  static final long RETENTION_MS = 30_000;
+  static final int SERVED = 200;
 
   private final long seed;
 
@@ -98,7 +98,7 @@ class RetentionScenariosTest {
     assertThat(statusesOf(world, window)).containsOnly(Refusal.EXPIRED);
   }
 
-  private static Plan plan(long partialAfterMs) {
+  static Plan plan(long partialAfterMs) {
     Layout layout = new Layout(1000, 12, 2, 6);
     return new Plan(
         3,
@@ -107,7 +107,7 @@ class RetentionScenariosTest {
         RETENTION_MS);
   }
 
-  private static void restartAll(Simulation world, long outageMs) {
+  static void restartAll(Simulation world, long outageMs) {
     world.hosts.forEach(Host::crash);
     world.scheduler.leap(outageMs);
     world.hosts.forEach(world::start);

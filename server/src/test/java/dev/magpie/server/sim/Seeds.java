@@ -78,7 +78,7 @@ public final class Seeds {
 
   /** Nodes warn of every takeover and partial result. */
   static void silenceNodes() {
-    for (String part : new String[] {"placement", "takeover", "publish", "storage"}) {
+    for (String part : new String[] {"placement", "takeover", "publish", "storage", "time"}) {
       ((Logger) LoggerFactory.getLogger("dev.magpie.server." + part)).setLevel(Level.OFF);
     }
   }

@@ -49,6 +49,7 @@ final class Simulation {
   final Metadata metadata;
   final Regions regions;
   final Calls calls;
+  final Clocks clocks;
   final List<Source> sources = new ArrayList<>();
 
   private final Readers readers;
@@ -75,6 +76,7 @@ final class Simulation {
             this, storage, all.stream().filter(host -> host.member.has(Role.STORAGE)).toList());
     regions = new Regions(scheduler);
     calls = new Calls(scheduler, hosts);
+    clocks = new Clocks(this);
     readers = new Readers(scheduler, plan, model, calls);
     scheduler.after(0, () -> all.subList(plan.nodes(), all.size()).forEach(this::start));
   }
@@ -151,9 +153,21 @@ final class Simulation {
             control,
             peers,
             () -> Instant.ofEpochMilli(host.wallMs()),
+            host.member,
+            plan.layout().windowMs(),
+            host.rememberedMs,
             () -> voters,
             () -> life.core == null ? 1 : Crowd.stretch(life.core.context().directory().view()));
-    clock.whenAgreed().thenRun(() -> life.later(0, () -> join(life, control, peers, clock)));
+    clocks.noteStart();
+    clock
+        .whenAgreed()
+        .thenRun(
+            () -> {
+              life.clock = clock;
+              clocks.noteStart();
+              control.repeat(5000, () -> host.rememberedMs = clock.timeMs());
+              life.later(0, () -> join(life, control, peers, clock));
+            });
   }
 
   private void join(Life life, Loop control, Peers peers, ClusterClock clock) {

@@ -31,7 +31,7 @@ public final class ClockedNode {
   }
 
   /** It stays so through restarts. */
-  static void setClock(LocalNode node, long offsetMs) throws IOException {
+  public static void setClock(LocalNode node, long offsetMs) throws IOException {
     Path draft = node.configFile().resolveSibling(OFFSET_FILE + ".new");
     Files.writeString(draft, Long.toString(offsetMs));
     Files.move(draft, draft.resolveSibling(OFFSET_FILE), StandardCopyOption.ATOMIC_MOVE);

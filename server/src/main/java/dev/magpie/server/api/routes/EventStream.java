@@ -79,6 +79,11 @@ final class EventStream implements StreamedBody {
       events.add(EVENT_END);
       next++;
     }
+    // A comment, which lets the dashboard warn without asking for the status.
+    String disagreement = backend.timeDisagreement();
+    if (disagreement != null) {
+      events.add((": time: " + disagreement + "\n\n").getBytes(UTF_8));
+    }
     return events;
   }
 

@@ -16,6 +16,7 @@ import dev.magpie.server.api.http.Router;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.security.AuditLog;
+import dev.magpie.server.time.ClusterClock;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -102,6 +103,7 @@ public final class Routes {
     router.admin("PUT", drain, (request, node) -> json(backend.nodes().drain(node)));
     router.admin("DELETE", drain, (request, node) -> json(backend.nodes().cancelDrain(node)));
     router.admin("DELETE", "/v1/nodes/*", (request, node) -> remove(node));
+    router.admin("POST", "/v1/clock/leap", (request, none) -> leap(request));
     router.admin("PUT", "/v1/voters/*", this::replaceVoter);
   }
 
@@ -150,6 +152,16 @@ public final class Routes {
 
   private CompletableFuture<Response> giveUpOn(String node) {
     return json(backend.giveUpOn(node).thenApply(done -> Map.of("given_up", node)));
+  }
+
+  private CompletableFuture<Response> leap(Request request) {
+    String limit = request.parameter("max_windows");
+    long maxWindows =
+        limit == null ? ClusterClock.MAX_LEAP_WINDOWS : Request.number("max_windows", limit);
+    if (maxWindows < 0) {
+      throw Refusal.invalid("max_windows", "must not be negative");
+    }
+    return json(backend.leap(maxWindows));
   }
 
   private CompletableFuture<Response> replaceVoter(Request request, String leaver) {

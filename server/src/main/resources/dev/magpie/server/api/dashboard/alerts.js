@@ -116,6 +116,12 @@ function overdue({ layout, status: { value: status } = {} }) {
   );
 }
 
+const wrongTime = (disagreement) =>
+  alert("delayed", "The cluster's time disagrees with its clocks", [
+    disagreement,
+    "If the clocks are right, the times on this page are wrong, and requests count in other windows than their own.",
+  ]);
+
 /** A partial window is on screen for only seconds, and the operator may have looked away. */
 function earlierTrouble({ charts, answer, isLive, range }) {
   const bad = charts.points.filter((point) => point.status === "partial");
@@ -168,6 +174,7 @@ export function drawAlerts(scene) {
   const waiting = scene.status?.value;
   show(
     byId("alerts"),
+    live.timeDisagreement && scene.view !== "nodes" && wrongTime(live.timeDisagreement),
     overdueMs() > 0 && scene.view !== "nodes" && overdue(scene),
     marks.map((mark) => ({ partial, delayed, redated })[mark](scene)),
     scene.error &&

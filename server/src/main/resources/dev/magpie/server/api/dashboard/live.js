@@ -25,6 +25,8 @@ export const live = {
   /** Why the last try failed, or null. */
   lost: null,
   heardMs: null,
+  /** What the stream said after its last result, if the clocks disagree with the cluster's time. */
+  timeDisagreement: null,
   /** Results do not say when they were published, so this holds only delays that the page saw. */
   delaysMs: new Map(),
 };
@@ -109,9 +111,14 @@ async function listen() {
       live.heardMs = nowMs();
       const lines = (unfinished + value).split("\n");
       unfinished = lines.pop();
-      lines
-        .filter((line) => line.startsWith("data:"))
-        .forEach((line) => accept(JSON.parse(line.slice(5))));
+      for (const line of lines) {
+        if (line.startsWith("data:")) {
+          live.timeDisagreement = null;
+          accept(JSON.parse(line.slice(5)));
+        } else if (line.startsWith(": time: ")) {
+          live.timeDisagreement = line.slice(8);
+        }
+      }
       if (live.latest !== null && !isDelay(waitedMs())) opened();
       announce();
     }
