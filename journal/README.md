@@ -81,6 +81,8 @@ Read these first:
 |---|---|---|
 | [security](security.md) † | How are six ports secured? | One TLS hook for all of Netty's, and tokens in a file. † Sessions got [a quota for each source](session-quota.md), not for each token. |
 | [deployment](deployment.md) | How are many machines set up? | From one list, into a folder for each host. |
+| [time](time.md) | What may move the cluster's time? | A slow slew, or a leap after five minutes of unanimous clocks. It never goes back. This overturns "The clock" in [takeover](takeover.md). |
+| [retention](retention.md) | What does the retention count? | Time served since a window was sealed and published, as stamped in the log. |
 | [upgrading](upgrading.md) | What can an upgrade promise? | One format number, checked in three places. No upgrade in place from 0.1. |
 | [monitoring](monitoring.md) | Which node shows the answer to Prometheus? | All do, and the scrape chooses. |
 | [dashboard](dashboard.md) | What is the dashboard made of? | uPlot and plain modules; it marks whatever is partial or stale. |

@@ -508,3 +508,25 @@ and `Tokens` each reload. `SecuredApiTest` tests it. No document had promised it
 
 The tests killed processes, and the kernel keeps what a killed process wrote. `PowerCutIT` loses those writes, on real file systems, and
 fails if the bookie's journal, ZooKeeper's log or a node's own files are not synced.
+## Three seconds of wrong time on all clocks stopped results for hours
+
+The cluster's time jumped whenever all voters' clocks agreed, so the groups sealed hours of the future, and nothing could be published
+once it had jumped back. It now [leaps only after five minutes, and never back](time.md). `ClockIT`, `ClockScenariosTest` and `LeapScenariosTest` test it.
+The checks missed it because the documents excluded it from the fault model: the simulation and the torture took care never to make all clocks wrong, and the
+simulation's one leap of all clocks moved the true time with them.
+
+## A dead voter's clock counted for ever
+
+A voter's last sample stayed in the table until it was replaced, so a dead voter went on voting, and the live ones could never be unanimous about a new time.
+Each poll now stands alone. `ClockScenariosTest` and `LeapScenariosTest` test it. No check had combined a dead voter with a lasting change of the clocks.
+
+## Events that a partial result lacked were trimmed unread
+
+Events expired by their window's date, so after an outage longer than the retention a group trimmed them as soon as it was back. A leap of the clock
+likewise expired events, results and summaries. Age is now [time served since the window was sealed and published](retention.md). `RetentionIT` and
+`RetentionScenariosTest` test it. The simulation's model had judged expiry by the same rule as the server, so it saw these trims and approved of them.
+
+## Seals that followed the publisher made sessions old
+
+Found by reading. A group seals whatever is published without it. On a node whose time was behind the publisher's, each such seal counted as a window's worth of age for
+sessions and OpenTelemetry fingerprints, many times a second. Only a seal that is exactly due counts now. `GroupStateTest` tests it. Its earlier test had only bursts of overdue seals.

@@ -7,7 +7,7 @@ package dev.magpie.protocol;
  * @param secondRound whether the shards are asked again when the top merchants are not certain
  * @param graceMs how long after its end a window still takes events
  * @param partialAfterMs how long after its end a window waits for unreachable shards
- * @param retentionMs how long after its window's end an event can be replayed
+ * @param retentionMs for how long an event can be replayed, in time served after its result
  */
 public record ClusterSettings(
     Layout layout,
