@@ -212,15 +212,17 @@ public final class ClusterClock {
         impossible -> {});
     String other = keeper;
     if (before == null && other != null) {
-      loop.after(
-          poll(List.of(other)),
-          poll -> {
-            if (timeline == null) {
-              follow(poll);
-            }
-          },
-          impossible -> {});
+      loop.after(poll(List.of(other)), this::startFromKeeper, impossible -> {});
     }
+  }
+
+  /** A keeper whose time is before the one that this node remembers must have been suspended. */
+  private void startFromKeeper(Poll poll) {
+    long nowMs = loop.nowMs();
+    poll.keptTime(nowMs)
+        .filter(kept -> timeline == null)
+        .filter(kept -> rememberedMs == null || kept.latest().timeAt(nowMs) >= rememberedMs)
+        .ifPresent(kept -> set(kept.earliest()));
   }
 
   /** Never fails. */

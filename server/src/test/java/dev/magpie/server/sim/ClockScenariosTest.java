@@ -117,6 +117,16 @@ class ClockScenariosTest {
   }
 
   @RepeatedTest(4)
+  void votersThatStartDoNotLearnTheTimeFromANodeThatWasLongSuspended() {
+    world.clocks.suspend(world.hosts.get(3), 20_000);
+    world.scheduler.runFor(19_900);
+    world.hosts.subList(0, 3).forEach(Host::crash);
+    world.hosts.forEach(world::start);
+    world.scheduler.runFor(3000);
+    assertThat(world.clocks.leadsMs()).hasSize(4).allMatch(ms -> Math.abs(ms) < 100);
+  }
+
+  @RepeatedTest(4)
   void aDeadVotersClockHasNoSay() {
     Host dead = world.hosts.get((int) seed % 3);
     dead.crash();

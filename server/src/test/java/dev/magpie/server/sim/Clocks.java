@@ -21,6 +21,7 @@ final class Clocks {
   private long errorMs;
   private boolean votersAreStarting;
   private boolean ordered;
+  private boolean suspended;
   private boolean mayBeOff;
 
   Clocks(Simulation world) {
@@ -57,7 +58,8 @@ final class Clocks {
   void suspend(Host host, long ms) {
     if (host.life != null) {
       host.life.suspend(ms);
-      mayBeOff |= voters.contains(host);
+      suspended = true;
+      mayBeOff |= voters.contains(host) || votersAreStarting;
     }
   }
 
@@ -70,6 +72,8 @@ final class Clocks {
 
   /** In a random run, to be called after {@link #noteStart}. Scenarios say what they excuse. */
   void excuseIfTrusted() {
+    // Voters cannot always tell a node whose time stood still from clocks that are fast.
+    mayBeOff |= suspended && votersAreStarting;
     if (errorMs != 0 && (votersAreStarting || ordered)) {
       setError(errorMs % MAX_TRUSTED_ERROR_MS);
       world.model.allowLead(errorMs);

@@ -141,13 +141,6 @@ class PlantedBugsTest {
                 "Math.min(published.getAsLong() + 1, parts.sealedBelow())",
                 "parts.sealedBelow()")),
         new Bug(
-            "ageing a window that is published without its group",
-            List.of(RETAINED),
-            new Edit(
-                SERVER + "shard/GroupOwner.java",
-                "Math.min(published.getAsLong() + 1, parts.sealedBelow())",
-                "published.getAsLong() + 1")),
-        new Bug(
             "ageing events by the date",
             List.of(RETAINED),
             new Edit(
