@@ -120,8 +120,8 @@ class PlantedBugsTest {
             List.of(PUBLISHED_ONCE),
             new Edit(
                 SERVER + "publish/Publisher.java",
-                "() -> feed.learn(window, json));",
-                "() -> {}); feed.learn(window, json);")),
+                "() -> feed.learn(window, json, head.expired()));",
+                "() -> {}); feed.learn(window, json, head.expired());")),
         new Bug(
             "naming a summary before it is durable",
             List.of(Promise.SUMMARY_STORED),
@@ -151,9 +151,10 @@ class PlantedBugsTest {
             "ageing results by the date",
             List.of(RETAINED),
             new Edit(
-                SERVER + "publish/ResultExpiry.java",
-                "new Stamp(served.ms(),",
-                "new Stamp(context.timeMs(),")),
+                SERVER + "publish/Publisher.java",
+                "= expiry.head();",
+                "= new ResultEntry.Head(new dev.magpie.server.retention.Stamp(context.timeMs(),"
+                    + " feed.latest() + 1), expiry.head().expired());")),
         new Bug(
             "believing one voter's clock",
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
