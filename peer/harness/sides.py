@@ -14,7 +14,7 @@ KAFKA_JVM = "-Xms1g -Xmx1g -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:InitiatingHe
 FLINK_JVM = ["-XX:+UseG1GC"] + [
     f"--add-opens=java.base/{package}=ALL-UNNAMED" for package in ("java.lang", "java.util", "java.nio", "sun.nio.ch")
 ]
-# As ./magpie starts a node.
+# The launcher's collector, with the heap that a broker gets.
 MAGPIE_JVM = "-Xms256m -Xmx1g -XX:+UseG1GC -XX:MaxGCPauseMillis=50".split()
 LOAD_JVM = "-Xms4g -Xmx8g -XX:+UseParallelGC -Xss256k".split()
 

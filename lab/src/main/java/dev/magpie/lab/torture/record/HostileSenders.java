@@ -91,12 +91,11 @@ public final class HostileSenders {
   public boolean spreadLatencies(SplittableRandom random) throws InterruptedException {
     long timeMs = notebook.nowMs() + random.nextInt(2) * layout.windowMs();
     List<Event> events = new ArrayList<>();
-    for (String merchant :
-        merchants.subList(0, Math.min(merchants.size(), Batch.MAX_EVENTS / REGIONS))) {
-      for (int region = 0; region < REGIONS; region++) {
-        long latencyUs = (1L << random.nextInt(32, 41)) - 1;
-        events.add(new Event(timeMs, merchant, PREFIX + region, latencyUs));
-      }
+    // Each shard and region gets several, since a summary may keep its first values as they are.
+    for (int i = 0; i < Batch.MAX_EVENTS; i++) {
+      String merchant = merchants.get(i / REGIONS % merchants.size());
+      long latencyUs = (1L << random.nextInt(32, 41)) - 1 - random.nextInt(1 << 20);
+      events.add(new Event(timeMs, merchant, PREFIX + i % REGIONS, latencyUs));
     }
     boolean answered = send(List.of(batchOf(pick(sources, random), events)), random);
     // This attacks memory. At full speed it would only measure how fast the recorder is.
