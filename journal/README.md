@@ -94,6 +94,7 @@ Read these first:
 | [bugs-found](bugs-found.md) | What was broken? | Each bug, with its cause, its fix and its test. |
 | [checking-and-local-clusters](checking-and-local-clusters.md) | How is a full window checked exactly? | Keep every latency in four bytes, and find ranks digit by digit. |
 | [torture](torture.md) | How is a run of billions of events recorded? | As sums of hashes for each session, group and window. |
+| [common-faults](common-faults.md) | How are faults that strike all nodes alike made and checked? | A preloaded library with an undo log, hostile senders in the record, and a second replay after each fault. |
 | [chance-failures](chance-failures.md) | Why did tests fail by chance? | Sleeps that stood for conditions, shared ports, and the collector. |
 | [layout](layout.md) | How do the server's folders show an event's way? | Contracts apart from what fulfils them, one job to a folder, and a test for both. |
 | [repeats](repeats.md) | Which repeated code was merged, and which was kept? | Merged within a module; kept where a checker must stand apart. |

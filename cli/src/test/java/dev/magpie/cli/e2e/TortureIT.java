@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 @EndToEnd
 final class TortureIT {
   private static final Path OUT = Path.of("target/torture");
+  private static final List<String> LIGHT_LOAD = List.of("--seed=1", "--rate=5k", "--sources=20");
 
   @Test
   void keepsEveryPromiseThroughCrashesClocksAndBadDisks() throws Exception {
@@ -38,7 +39,10 @@ final class TortureIT {
   void keepsEveryPromiseWhenAllDisksFill() throws Exception {
     Optional<String> obstacle = Sandbox.obstacle();
     assumeTrue(obstacle.isEmpty() || "true".equals(System.getenv("CI")), obstacle::orElseThrow);
-    tortureWhileTrimming("full-disks", "full-disks,full-disks-and-crash");
+    // Enough events for the stores to be rewriting their files when the disks fill.
+    List<String> load = List.of("--seed=2", "--rate=150k", "--sources=40");
+    tortureWhileTrimming(
+        "full-disks", "full-disks,full-disks,full-disks,full-disks-and-crash", load, "1g");
   }
 
   @Test
@@ -55,7 +59,8 @@ final class TortureIT {
 
   @Test
   void keepsEveryPromiseAgainstSendersThatAttackItsMemory() throws Exception {
-    tortureWhileTrimming("memory", "long-latencies,session-flood");
+    // A heap that a sender could fill in the time that a test has.
+    tortureWhileTrimming("memory", "long-latencies,session-flood", LIGHT_LOAD, "256m");
   }
 
   @Test
@@ -64,29 +69,28 @@ final class TortureIT {
   }
 
   private static void tortureWhileTrimming(String name, String faults) throws Exception {
-    ProcessBuilder command = commandFor(name, faults);
+    tortureWhileTrimming(name, faults, LIGHT_LOAD, "512m");
+  }
+
+  private static void tortureWhileTrimming(
+      String name, String faults, List<String> load, String heap) throws Exception {
+    ProcessBuilder command = commandFor(name, faults, load);
     command.command().add("--retention=20s");
-    // A heap that a sender can fill in the time that a test has.
-    command.environment().put("MAGPIE_NODE_JAVA_OPTS", "-Xmx512m");
+    command.environment().put("MAGPIE_NODE_JAVA_OPTS", "-Xmx" + heap);
     JsonNode summary = summaryOf(name, command);
     assertThat(summary.get("expired_windows").asInt()).isPositive();
   }
 
   private static JsonNode torture(String name, String faults) throws Exception {
-    return summaryOf(name, commandFor(name, faults));
+    return summaryOf(name, commandFor(name, faults, LIGHT_LOAD));
   }
 
-  private static ProcessBuilder commandFor(String name, String faults) throws IOException {
-    return Cli.command(
-        List.of(),
-        "torture",
-        "--seed=1",
-        "--rate=5k",
-        "--sources=20",
-        "--faults",
-        faults,
-        "--out",
-        OUT.resolve(name));
+  private static ProcessBuilder commandFor(String name, String faults, List<String> load)
+      throws IOException {
+    ProcessBuilder command =
+        Cli.command(List.of(), "torture", "--faults", faults, "--out", OUT.resolve(name));
+    command.command().addAll(load);
+    return command;
   }
 
   private static JsonNode summaryOf(String name, ProcessBuilder command) throws Exception {
