@@ -87,15 +87,18 @@ public final class HostileSenders {
     return send(batches, random);
   }
 
-  /** Latencies of all sizes up to the longest, in every region of one source's shards. */
+  /** Latencies of all sizes up to the longest, in many regions of one source's shards. */
   public boolean spreadLatencies(SplittableRandom random) throws InterruptedException {
     long timeMs = notebook.nowMs() + random.nextInt(2) * layout.windowMs();
     List<Event> events = new ArrayList<>();
+    // A cluster that refuses the widest batches is filled to its limit by the narrower ones.
+    int regions = pick(List.of(REGIONS, REGIONS, REGIONS / 5, REGIONS / 25), random);
+    int firstRegion = random.nextInt(REGIONS - regions + 1);
     // Each shard and region gets several, since a summary may keep its first values as they are.
-    for (int i = 0; i < Batch.MAX_EVENTS; i++) {
-      String merchant = merchants.get(i / REGIONS % merchants.size());
+    for (int i = 0; i < Batch.MAX_EVENTS / REGIONS * regions; i++) {
+      String merchant = merchants.get(i / regions % merchants.size());
       long latencyUs = (1L << random.nextInt(32, 41)) - 1 - random.nextInt(1 << 20);
-      events.add(new Event(timeMs, merchant, PREFIX + i % REGIONS, latencyUs));
+      events.add(new Event(timeMs, merchant, PREFIX + (firstRegion + i % regions), latencyUs));
     }
     boolean answered = send(List.of(batchOf(pick(sources, random), events)), random);
     // This attacks memory. At full speed it would only measure how fast the recorder is.
