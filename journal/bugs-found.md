@@ -530,3 +530,39 @@ likewise expired events, results and summaries. Age is now [time served since th
 
 Found by reading. A group seals whatever is published without it. On a node whose time was behind the publisher's, each such seal counted as a window's worth of age for
 sessions and OpenTelemetry fingerprints, many times a second. Only a seal that is exactly due counts now. `GroupStateTest` tests it. Its earlier test had only bursts of overdue seals.
+## A retry that came after its session had expired was counted again
+
+**Cause.** A group forgot a session completely after 15 minutes and the retention, and the Java client retries for ever.
+**Fix.** An expired session leaves a tombstone, and then a time before which unknown batches get 409 ([retries](retries.md)).
+**Test.** `RetriesIT` cuts the real client off while a node's clock is moved on. On 0.2.0 the batch counts twice. `ExpiryScenariosTest` covers
+dropped tombstones, wrong clocks and tries that are held up.
+**Why it was missed.** It was known, and documented as a limit of the API, and `SessionsTest` asserted it. Nobody compared that with the client's own promise.
+The simulation's random runs last under a minute.
+
+## Other events under a used number got a receipt
+
+**Cause.** A retry was recognised by its name alone, and its receipt was made from the events that it carried.
+**Fix.** Groups keep a digest of each batch's events, and every group of a source's row hears of each batch.
+**Test.** `RetriesIT` tries both protocols and withdrawals, through every node and after kills. One source in each run of the simulation reuses numbers, and two planted bugs show that it sees.
+**Why it was missed.** Every test's sender kept the rule that a retry has the same events, and the README's example was only ever run once.
+
+## Valid sessions exhausted the heap, and again at every replay
+
+**Cause.** Sessions, redated runs and fingerprints were bounded by their number in each group. Sixteen full tables with long names were larger than the default heap.
+**Fix.** They share a budget in bytes, and tokens have limits ([session-memory](session-memory.md)).
+**Test.** `SessionFloodIT` floods nodes that have the launcher's flags, and then kills one and all. `SessionMemoryTest` measures the real objects, and `TokenLimitsIT` tests the limits.
+**Why it was missed.** The tests filled one table, with short names, and never measured it.
+
+## Checkpoints of a large table of sessions used up the disks' reserve
+
+**Cause.** Every seal wrote the whole table, even when the disks were full. The reserve assumed that seals are small, but senders decide their size.
+**Fix.** A large checkpoint waits until as much else has been logged, and while the disks are full, until it holds up trimming.
+**Test.** `CheckpointTest`.
+**Why it was missed.** The tests of full disks had a handful of sessions, and the floods of sessions had unlimited disks.
+
+## A batch with 50,000 new regions held up every call to the metadata store
+
+**Cause.** Each name was looked up in a list, on the thread that delivers all of ZooKeeper's answers.
+**Fix.** The lookup uses a set, and a batch with more regions than any cluster allows is refused before it gets there.
+**Test.** `MetadataTest.moreRegionsThanAnyClusterAllowsAreRefusedWithoutAskingTheVoters`.
+**Why it was missed.** The tests of the limit added one region at a time.

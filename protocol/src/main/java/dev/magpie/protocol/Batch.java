@@ -35,8 +35,10 @@ public final class Batch implements BatchHead {
   static final int VERSION = 1;
   static final int STAMPED_VERSION = 2;
 
-  // Saved digests depend on this function, and on how checkEvents uses it.
+  // Saved digests depend on this function, and on digestWith.
   private static final Hasher64 HASH = Hashing.komihash5_0();
+
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private final byte[] bytes;
   private final BatchId id;
@@ -170,21 +172,32 @@ public final class Batch implements BatchHead {
       earliest = Math.min(earliest, event.timeMs);
       latest = Math.max(latest, event.timeMs);
       if (withDigest) {
-        long merchant = HASH.hashBytesToLong(bytes, event.merchantOffset, event.merchantLength);
-        digest = mix(digest + merchant + event.timeMs);
-        digest = mix(digest + regionHashes[event.regionIndex] + event.latencyUs);
+        digest = digestWith(digest, event, regionHashes[event.regionIndex]);
       }
     }
     if (event.in.hasMore()) {
       throw ByteSource.malformed("bytes follow the last event");
     }
-    return new Survey(earliest, latest, (int) digest);
+    return new Survey(earliest, latest, (int) mix(digest));
   }
 
-  /** One to one, so a difference in one field is never lost before the digest is cut to 32 bits. */
+  private long digestWith(long earlier, Cursor event, long regionHash) {
+    long digest = mix(earlier + event.timeMs);
+    // A latency has 40 bits, which leaves room for the name's length.
+    digest = mix(digest + regionHash + event.latencyUs + ((long) event.merchantLength << 48));
+    // The name's last word may overlap the one before. If the name is short it begins in the bytes
+    // before the name, of which there are always enough, and those are shifted out.
+    int lastWord = event.merchantOffset + event.merchantLength - Long.BYTES;
+    for (int at = event.merchantOffset; at < lastWord; at += Long.BYTES) {
+      digest = mix(digest + Words.get(bytes, at));
+    }
+    int foreignBits = Byte.SIZE * Math.max(0, Long.BYTES - event.merchantLength);
+    return mix(digest + (Words.get(bytes, lastWord) >>> foreignBits));
+  }
+
+  /** Folds the halves of a 128-bit product, so that every bit can change every other. */
   private static long mix(long bits) {
-    long product = bits * 0x9E3779B97F4A7C15L;
-    return product ^ (product >>> 32);
+    return (bits * GOLDEN_RATIO) ^ Math.multiplyHigh(bits, GOLDEN_RATIO);
   }
 
   /** The encoded form itself, not a copy. */

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.AfterEach;
@@ -121,6 +122,15 @@ class MetadataTest {
     assertThat(first.regions().list().get().regions())
         .containsExactlyInAnyOrderElementsOf(accepted);
     await("both know", () -> nodes.stream().allMatch(node -> node.knowsAll(accepted)));
+  }
+
+  @Test
+  void moreRegionsThanAnyClusterAllowsAreRefusedWithoutAskingTheVoters() {
+    List<String> names = IntStream.range(0, 50_000).mapToObj(i -> "r" + i).toList();
+    CompletableFuture<Void> registered = first.regions().register(names, "", Integer.MAX_VALUE);
+
+    assertThat(registered).isCompletedExceptionally();
+    assertRefused(registered, Refusal.INVALID);
   }
 
   @Test
