@@ -207,7 +207,7 @@ public final class Batch implements BatchHead {
 
   /** An upper bound on what this holds on the heap. A name may take twice its bytes as a string. */
   public int heapBytes() {
-    return 300 + bytes.length + 2 * eventsOffset + 52 * regions.size();
+    return 450 + bytes.length + 2 * eventsOffset + 52 * regions.size();
   }
 
   @Override

@@ -41,6 +41,9 @@ public record Context(
 
   public static final String BLOCKS_LOG = "blocks";
 
+  /** And this one, for the rare result that is too large for its own entry. */
+  public static final String OVERFLOW_LOG = "overflow";
+
   public static String groupLog(int group) {
     return "group-" + group;
   }

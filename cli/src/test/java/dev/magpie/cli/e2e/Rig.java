@@ -47,10 +47,15 @@ final class Rig implements AutoCloseable {
 
   /** Starts nothing, so that a test can first edit the nodes' files. */
   Rig(int nodes, int spread, long retentionMs) throws IOException {
-    layout = Layout.of(1000, 256, spread);
     // With no deadline for partial results, a slow machine makes a test slow and not wrong.
-    ClusterSettings settings =
-        new ClusterSettings(layout, "auto", "auto", 300, Durations.FOREVER_MS, retentionMs);
+    this(
+        nodes,
+        new ClusterSettings(
+            Layout.of(1000, 256, spread), "auto", "auto", 300, Durations.FOREVER_MS, retentionMs));
+  }
+
+  Rig(int nodes, ClusterSettings settings) throws IOException {
+    layout = settings.layout();
     temporary = TemporaryCluster.create(nodes, settings);
     cluster = temporary.cluster();
     // These nodes live for seconds, too briefly for the optimising compiler to pay.

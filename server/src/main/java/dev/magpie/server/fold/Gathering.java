@@ -11,10 +11,13 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.WindowPart;
 import dev.magpie.summary.ShardSet;
 import dev.magpie.summary.Stage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +26,10 @@ import java.util.function.Consumer;
 /**
  * Collects the parts of one window for the root of the merge trees. It asks again for whatever is
  * missing, so a slow group joins last and holds up no other. Belongs to its loop.
+ *
+ * <p>Each request says how large its reply may be, so that all replies together fit the publisher's
+ * share of the heap. A larger fold is fetched only for the window that is next to be published, one
+ * at a time, and parts are merged whenever they take too much.
  *
  * <p>Invariant: the parts are disjoint, and cover exactly the groups that are not missing.
  */
@@ -45,6 +52,16 @@ public final class Gathering {
   private static final long RETRY_PAUSE_MS = 30;
   private static final int OWN_ASKS_PER_DETOUR = 4;
 
+  private static final int MAX_WINDOWS_AT_ONCE = 8;
+
+  /** What an ordinary part takes on the heap, and twice what it takes as bytes. */
+  private static final int ORDINARY_BYTES = 1 << 20;
+
+  /** Merging early costs a cut of the counters, so it is never done for ordinary parts. */
+  private static final long MIN_CONDENSED_BYTES = 40L * ORDINARY_BYTES;
+
+  private record Reply(NodeFold.Fetched head, Optional<WindowPart> part) {}
+
   /** The search for one missing group. */
   private static final class Search {
     long epoch = -1;
@@ -52,6 +69,10 @@ public final class Gathering {
     int asks;
     // Requests in a row that got no reply in time.
     int unanswered;
+    // Its owner is there, but the part has to wait until this window is the next.
+    boolean deferred;
+    // It has had a turn among the large parts. Only the first earns it more time.
+    boolean wasLarge;
   }
 
   private final Context context;
@@ -64,6 +85,10 @@ public final class Gathering {
   private final Hedge hedge;
   private final long beganMs;
   private final List<String> arrivals = new ArrayList<>();
+  // Those whose replies were too large. While one is fetched it stays at the head.
+  private final Deque<Errand> large = new ArrayDeque<>();
+  private boolean fetchingLarge;
+  private boolean next;
   private boolean condensing;
   private ShardSet covered = ShardSet.of();
 
@@ -72,11 +97,7 @@ public final class Gathering {
     this.context = context;
     this.loop = loop;
     this.window = window;
-    long owners =
-        context.directory().view().owners().values().stream()
-            .map(Ownership::owner)
-            .distinct()
-            .count();
+    long owners = ownersIn(context);
     boolean relayed = owners > NodeFold.FAN_IN + 1;
     this.waitMs = relayed ? RELAYED_WAIT_MS : WAIT_MS;
     this.beganMs = loop.nowMs();
@@ -85,6 +106,54 @@ public final class Gathering {
     for (int group = 0; group < context.layout().groups(); group++) {
       missing.put(group, new Search());
     }
+  }
+
+  private static long ownersIn(Context context) {
+    return context.directory().view().owners().values().stream()
+        .map(Ownership::owner)
+        .distinct()
+        .count();
+  }
+
+  private static long repliesFor(Context context) {
+    return Math.max(1, Math.min(NodeFold.FAN_IN, ownersIn(context)));
+  }
+
+  /** How many windows to gather at once, while a backlog is worked off. */
+  public static int windowsAtOnce(Context context) {
+    long fitting = context.heap().publishing() / 2 / repliesFor(context) / ORDINARY_BYTES;
+    return (int) Math.max(2, Math.min(MAX_WINDOWS_AT_ONCE, fitting));
+  }
+
+  /** For one reply, if so many windows share a quarter of the publisher's memory. */
+  static int maxBytes(Context context, int windows) {
+    long fitting = context.heap().publishing() / 4 / repliesFor(context) / windows;
+    return (int) Math.max(ORDINARY_BYTES / 2, Math.min(NodeFold.SLICE_BYTES, fitting));
+  }
+
+  /**
+   * Says that all earlier windows are published. Groups that waited for that get their time now.
+   */
+  public void becomeNext() {
+    if (!next) {
+      next = true;
+      List<Integer> waited =
+          missing.keySet().stream().filter(group -> searchOf(group).deferred).toList();
+      if (!waited.isEmpty()) {
+        onArrival.accept(waited);
+      }
+    }
+  }
+
+  /** Whether a group is missing only because its large part has not had a turn yet. */
+  public boolean awaitsLargeParts() {
+    return large.stream()
+        .flatMap(errand -> errand.groups().stream())
+        .anyMatch(group -> missing.containsKey(group) && !searchOf(group).wasLarge);
+  }
+
+  private Search searchOf(int group) {
+    return missing.getOrDefault(group, new Search());
   }
 
   public long window() {
@@ -121,6 +190,9 @@ public final class Gathering {
     List<Integer> roundabout = new ArrayList<>();
     missing.forEach(
         (group, search) -> {
+          if (large.stream().anyMatch(errand -> errand.groups().contains(group))) {
+            return;
+          }
           long epoch = view.epochOf(Context.groupLog(group));
           if (epoch != search.epoch) {
             search.unanswered = 0;
@@ -138,7 +210,31 @@ public final class Gathering {
         });
     NodeFold.errandsFor(direct, view).forEach(this::send);
     NodeFold.errandsFor(roundabout, view).forEach(errand -> send(detour(errand, view)));
-    hedge.pursue(missing.keySet());
+    if (large.isEmpty()) {
+      hedge.pursue(missing.keySet());
+    } else if (next && !fetchingLarge && !condensing) {
+      fetchLarge(large.getFirst());
+    }
+  }
+
+  private void fetchLarge(Errand errand) {
+    fetchingLarge = true;
+    loop.after(
+        NodeFold.fetch(context, errand, window, waitMs, NodeFold.ANY_SIZE, TIMEOUT_MS)
+            .thenApplyAsync(NodeFold.Fetched::decode, context.compute())
+            .exceptionally(failure -> Optional.empty()),
+        part -> {
+          fetchingLarge = false;
+          large.removeFirst();
+          if (!errand.groups().stream().allMatch(group -> searchOf(group).wasLarge)) {
+            // They have not been asked for while they waited, so that time is not held against
+            // them.
+            errand.groups().forEach(group -> searchOf(group).wasLarge = true);
+            onArrival.accept(errand.groups().stream().filter(missing::containsKey).toList());
+          }
+          part.ifPresent(this::accept);
+        },
+        failure -> {});
   }
 
   /**
@@ -168,14 +264,32 @@ public final class Gathering {
 
   private void send(Errand errand) {
     long sentMs = loop.nowMs();
+    int maxBytes = maxBytes(context, next ? 1 : windowsAtOnce(context));
     loop.after(
-        NodeFold.fetch(context, errand, window, waitMs, TIMEOUT_MS)
-            .thenApplyAsync(NodeFold.Fetched::decode, context.compute()),
-        part -> {
+        NodeFold.fetch(context, errand, window, waitMs, maxBytes, TIMEOUT_MS)
+            .thenApplyAsync(
+                reply -> new Reply(reply.with(null), reply.decode()), context.compute()),
+        reply -> {
           askAgainSoon(errand, sentMs, true);
-          part.ifPresent(this::accept);
+          reply.head().deferred().forEach(group -> searchOf(group).deferred = true);
+          if (reply.part().isPresent()) {
+            accept(reply.part().get());
+          } else if (reply.head().bytes() > 0) {
+            noteLarge(errand);
+          }
         },
         failure -> askAgainSoon(errand, sentMs, false));
+  }
+
+  private void noteLarge(Errand errand) {
+    List<Integer> groups =
+        errand.groups().stream()
+            .filter(missing::containsKey)
+            .filter(group -> large.stream().noneMatch(other -> other.groups().contains(group)))
+            .toList();
+    if (!groups.isEmpty()) {
+      large.addLast(new Errand(errand.node(), groups));
+    }
   }
 
   private void askAgainSoon(Errand errand, long sentMs, boolean answered) {
@@ -213,7 +327,7 @@ public final class Gathering {
    * chain left when the last comes, the smallest are folded while it waits.
    */
   private void condense() {
-    if (condensing || missing.isEmpty() || parts.size() <= NodeFold.FAN_IN) {
+    if (condensing || missing.isEmpty() || (parts.size() <= NodeFold.FAN_IN && !takeTooMuch())) {
       return;
     }
     condensing = true;
@@ -234,5 +348,11 @@ public final class Gathering {
         failure -> {
           throw new IllegalStateException("disjoint parts cannot be folded", failure);
         });
+  }
+
+  private boolean takeTooMuch() {
+    long limit = Math.max(MIN_CONDENSED_BYTES, context.heap().publishing() / 4);
+    return parts.size() > 1
+        && parts.stream().mapToLong(part -> part.summaries().heapBytes()).sum() > limit;
   }
 }

@@ -69,7 +69,10 @@ final class Hedge {
     loop.after(
         context
             .peers()
-            .ask(standby.peerAddress(), new NodeFold.StandIn(window, group, WAIT_MS), TIMEOUT_MS)
+            .ask(
+                standby.peerAddress(),
+                new NodeFold.StandIn(window, group, WAIT_MS, Gathering.maxBytes(context, 1)),
+                TIMEOUT_MS)
             .thenApplyAsync(NodeFold.Fetched::decode, context.compute()),
         part -> {
           nextAskMs.put(group, sentMs + PAUSE_MS);

@@ -1,5 +1,6 @@
 package dev.magpie.server.fold;
 
+import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
@@ -10,13 +11,19 @@ import dev.magpie.server.shard.Groups;
 import dev.magpie.server.shard.WindowPart;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.Stage;
+import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,15 +43,37 @@ public final class NodeFold {
   /** Each level waits this much less than the one above, for its fold and its reply. */
   private static final long REPLY_MS = 75;
 
-  /** Asks for as many of these groups as are ready within the wait. */
-  record Fetch(long window, List<Integer> groups, long waitMs)
+  /** A fold that is larger than this is sent in slices, each of which fits a frame. */
+  static final int SLICE_BYTES = 8 << 20;
+
+  /** Stands for any size. Only the root asks so, and only one node at a time. */
+  static final int ANY_SIZE = Integer.MAX_VALUE;
+
+  private static final long SLICES_KEPT_MS = 30_000;
+
+  /** Asks for as many of these groups as are ready within the wait, unless their fold is larger. */
+  record Fetch(long window, List<Integer> groups, long waitMs, int maxBytes)
       implements Peers.BulkyRequest<Fetched> {}
 
   /** Asks a standby to make a group's part from the log. */
-  record StandIn(long window, int group, long waitMs) implements Peers.BulkyRequest<Fetched> {}
+  record StandIn(long window, int group, long waitMs, int maxBytes)
+      implements Peers.BulkyRequest<Fetched> {}
 
-  /** There are no summaries if no group was ready. */
-  record Fetched(byte @Nullable [] summaries, long redated) {
+  /** Asks for more of the fold that a node last began to send in slices. */
+  record Slice(int offset) implements Peers.BulkyRequest<Fetched> {}
+
+  /**
+   * A node's reply.
+   *
+   * @param summaries absent if no group was ready or the fold is too large; or just a slice of it
+   * @param bytes the size of the whole fold
+   * @param deferred groups that have no memory for this window until an older one is published
+   */
+  record Fetched(byte @Nullable [] summaries, long redated, int bytes, List<Integer> deferred) {
+    Fetched with(byte @Nullable [] other) {
+      return new Fetched(other, redated, bytes, deferred);
+    }
+
     Optional<WindowPart> decode() {
       return Optional.ofNullable(summaries)
           .map(bytes -> new WindowPart(Contribution.fromBytes(bytes), redated, bytes.length));
@@ -57,6 +86,7 @@ public final class NodeFold {
   private final Context context;
   private final Loop loop;
   private final Groups groups;
+  private final AtomicReference<@Nullable Fetched> sliced = new AtomicReference<>();
 
   private NodeFold(Context context, Loop loop, Groups groups) {
     this.context = context;
@@ -68,6 +98,12 @@ public final class NodeFold {
     NodeFold fold = new NodeFold(context, loop, groups);
     context.peers().serve(Fetch.class, fold::answer);
     context.peers().serve(StandIn.class, fold::standIn);
+    context
+        .peers()
+        .serve(
+            Slice.class,
+            slice ->
+                CompletableFuture.supplyAsync(() -> fold.slice(slice.offset()), context.compute()));
   }
 
   /** One errand for each owner; if they are too many, some owners also fetch from the others. */
@@ -95,22 +131,53 @@ public final class NodeFold {
     return errands;
   }
 
+  /** The whole fold, unless it is too large. */
   static CompletableFuture<Fetched> fetch(
-      Context context, Errand errand, long window, long waitMs, long timeoutMs) {
-
+      Context context, Errand errand, long window, long waitMs, int maxBytes, long timeoutMs) {
+    String address = errand.node().peerAddress();
     return context
         .peers()
-        .ask(errand.node().peerAddress(), new Fetch(window, errand.groups(), waitMs), timeoutMs);
+        .ask(address, new Fetch(window, errand.groups(), waitMs, maxBytes), timeoutMs)
+        .thenCompose(
+            first -> {
+              byte[] start = first.summaries();
+              return start == null || start.length == first.bytes()
+                  ? CompletableFuture.completedFuture(first)
+                  : fetchRest(
+                          context,
+                          address,
+                          ByteBuffer.allocate(first.bytes()).put(start),
+                          timeoutMs)
+                      .thenApply(all -> first.with(all));
+            });
+  }
+
+  /** Slices of different folds would fail the summaries' checksum. */
+  @SuppressWarnings("ByteBufferBackingArray")
+  private static CompletableFuture<byte[]> fetchRest(
+      Context context, String address, ByteBuffer whole, long timeoutMs) {
+    return !whole.hasRemaining()
+        ? CompletableFuture.completedFuture(whole.array())
+        : context
+            .peers()
+            .ask(address, new Slice(whole.position()), timeoutMs)
+            .thenCompose(
+                next ->
+                    fetchRest(
+                        context,
+                        address,
+                        whole.put(Objects.requireNonNull(next.summaries())),
+                        timeoutMs));
   }
 
   private CompletableFuture<Fetched> answer(Fetch request) {
-    List<CompletableFuture<WindowPart>> own = new ArrayList<>();
+    Map<Integer, CompletableFuture<WindowPart>> own = new LinkedHashMap<>();
     // Left as bytes until their fold: they are much smaller so, and some come too late.
     List<CompletableFuture<Fetched>> relayed = new ArrayList<>();
     List<Integer> elsewhere = new ArrayList<>();
     for (int group : request.groups()) {
       if (groups.runs(group)) {
-        own.add(groups.partOf(group, request.window()));
+        own.put(group, groups.partOf(group, request.window()));
       } else {
         elsewhere.add(group);
       }
@@ -120,47 +187,93 @@ public final class NodeFold {
     if (request.waitMs() >= MIN_RELAY_WAIT_MS) {
       for (Errand errand : errandsFor(elsewhere, context.directory().view())) {
         if (!errand.node().id().equals(context.self())) {
-          relayed.add(fetch(context, errand, request.window(), relayWaitMs, request.waitMs()));
+          relayed.add(
+              fetch(
+                  context,
+                  errand,
+                  request.window(),
+                  relayWaitMs,
+                  Gathering.maxBytes(context, 1),
+                  request.waitMs()));
         }
       }
     }
-    return foldWithin(request.waitMs(), own, relayed);
+    return foldWithin(request.waitMs(), request.maxBytes(), own, relayed);
   }
 
   private CompletableFuture<Fetched> standIn(StandIn request) {
     return foldWithin(
-        request.waitMs(), List.of(groups.standIn(request.group(), request.window())), List.of());
+        request.waitMs(),
+        request.maxBytes(),
+        Map.of(request.group(), groups.standIn(request.group(), request.window())),
+        List.of());
   }
 
   private CompletableFuture<Fetched> foldWithin(
       long waitMs,
-      List<CompletableFuture<WindowPart>> own,
+      int maxBytes,
+      Map<Integer, CompletableFuture<WindowPart>> own,
       List<CompletableFuture<Fetched>> relayed) {
     CompletableFuture<Boolean> enough =
-        Futures.all(Stream.concat(own.stream(), relayed.stream()).toList())
+        Futures.all(Stream.concat(own.values().stream(), relayed.stream()).toList())
             .handle((all, failed) -> true);
     loop.schedule(waitMs, () -> enough.complete(true));
-    return enough.thenApplyAsync(waited -> foldReady(own, relayed), context.compute());
+    return enough.thenApplyAsync(
+        waited -> fit(foldReady(own, relayed), maxBytes), context.compute());
   }
 
-  private static <T> Stream<T> ready(List<CompletableFuture<T>> futures) {
+  private Fetched fit(Fetched whole, int maxBytes) {
+    if (whole.bytes() > maxBytes) {
+      return whole.with(null);
+    }
+    if (whole.bytes() <= SLICE_BYTES) {
+      return whole;
+    }
+    sliced.set(whole);
+    // The timer must not hold on to a fold that has been sent.
+    WeakReference<Fetched> kept = new WeakReference<>(whole);
+    loop.schedule(SLICES_KEPT_MS, () -> sliced.compareAndSet(kept.get(), null));
+    return slice(0);
+  }
+
+  private Fetched slice(int offset) {
+    Fetched whole = sliced.get();
+    if (whole == null || offset >= whole.bytes()) {
+      throw Refusal.unavailable("that fold is no longer kept");
+    }
+    int end = Math.min(whole.bytes(), offset + SLICE_BYTES);
+    if (end == whole.bytes()) {
+      sliced.compareAndSet(whole, null);
+    }
+    return whole.with(Arrays.copyOfRange(Objects.requireNonNull(whole.summaries()), offset, end));
+  }
+
+  private static <T> Stream<T> ready(Collection<CompletableFuture<T>> futures) {
     return futures.stream()
         .filter(future -> future.isDone() && !future.isCompletedExceptionally())
         .map(CompletableFuture::join);
   }
 
   private Fetched foldReady(
-      List<CompletableFuture<WindowPart>> own, List<CompletableFuture<Fetched>> relayed) {
+      Map<Integer, CompletableFuture<WindowPart>> own, List<CompletableFuture<Fetched>> relayed) {
+    List<Integer> deferred =
+        Stream.concat(
+                own.entrySet().stream()
+                    .filter(part -> Groups.isDeferred(part.getValue()))
+                    .map(Map.Entry::getKey),
+                ready(relayed).flatMap(reply -> reply.deferred().stream()))
+            .toList();
     List<WindowPart> ready =
-        Stream.concat(ready(own), ready(relayed).flatMap(reply -> reply.decode().stream()))
+        Stream.concat(ready(own.values()), ready(relayed).flatMap(reply -> reply.decode().stream()))
             .toList();
     if (ready.isEmpty()) {
-      return new Fetched(null, 0);
+      return new Fetched(null, 0, 0, deferred);
     }
     WindowPart folded =
         ready.size() == 1
             ? ready.get(0)
             : WindowPart.fold(ready, context.foldSettings(), Stage.NODE);
-    return new Fetched(folded.summaries().toBytes(), folded.redated());
+    byte[] bytes = folded.summaries().toBytes();
+    return new Fetched(bytes, folded.redated(), bytes.length, deferred);
   }
 }

@@ -54,7 +54,9 @@ public final class Metadata implements AutoCloseable {
     this.charter = charter;
     presence = new Presence(store, peers, config.self());
     directory = new StoredDirectory(store, config.id());
-    regions = new StoredRegions(store, config.regionLimit());
+    // A window opens one ahead of its time, and after an outage may be six overdue.
+    long windowLifeMs = 8 * config.settings().layout().windowMs() + config.settings().graceMs();
+    regions = new StoredRegions(store, config.regionLimit(), windowLifeMs);
     documents = new StoredDocuments(store);
     watcher =
         new ViewWatcher(

@@ -35,13 +35,32 @@ final class StoredRegions implements RegionRegistry {
   private static final int MAX_BYTES = 1_000_000;
 
   /**
+   * A result lists every region that was registered at some time in its window's life. So that
+   * retiring and replacing them cannot make it as large as one likes, regions worth this much of a
+   * result may be retired in that time: over five full lists of the longest names.
+   */
+  private static final int MAX_RETIRED_BYTES = 6_000_000;
+
+  /** A region in a result, without its name. */
+  private static final int RESULT_BYTES = 350;
+
+  /** What has been retired since then, by the wall clock. A wrong one only ends the period. */
+  record Retired(long sinceMs, long bytes) {
+    static final Retired NONE = new Retired(0, 0);
+  }
+
+  /**
    * The list as it is stored.
    *
    * @param limit null until an operator sets one, and till then the configured one holds
    * @param registrants for each region that was registered with a token, that token's name
    */
   record Regions(
-      List<String> names, @Nullable Integer limit, boolean fixed, Map<String, String> registrants) {
+      List<String> names,
+      @Nullable Integer limit,
+      boolean fixed,
+      Map<String, String> registrants,
+      Retired retired) {
     Regions {
       names = List.copyOf(new TreeSet<>(names));
       registrants = new TreeMap<>(registrants);
@@ -49,7 +68,7 @@ final class StoredRegions implements RegionRegistry {
     }
 
     Regions with(List<String> others) {
-      return new Regions(others, limit, fixed, registrants);
+      return new Regions(others, limit, fixed, registrants, retired);
     }
   }
 
@@ -57,12 +76,15 @@ final class StoredRegions implements RegionRegistry {
 
   private final Store store;
   private final int configuredLimit;
+  private final long windowLifeMs;
   private volatile Set<String> known = Set.of();
   private int knownVersion = Documents.ABSENT;
   private List<Change> waiting = new ArrayList<>();
   private boolean busy;
 
-  StoredRegions(Store store, int configuredLimit) {
+  /** {@code windowLifeMs} is the longest that a window takes events. */
+  StoredRegions(Store store, int configuredLimit, long windowLifeMs) {
+    this.windowLifeMs = windowLifeMs;
     this.store = store;
     this.configuredLimit = configuredLimit;
   }
@@ -81,8 +103,7 @@ final class StoredRegions implements RegionRegistry {
     if (fresh == null) {
       return CompletableFuture.completedFuture(null);
     }
-    // Changes are made on the thread that all calls to the metadata store share, so the sender must
-    // not be the one who decides how long they take.
+    // Changes wait for each other, so a sender must not decide how long one takes.
     if (distinct.size() > NodeConfig.MAX_REGION_LIMIT) {
       return CompletableFuture.failedFuture(
           Refusal.invalid(
@@ -104,7 +125,8 @@ final class StoredRegions implements RegionRegistry {
           if (!old.names().contains(region)) {
             throw new Refusal(Refusal.NOT_FOUND, "region", "no region '" + region + "'");
           }
-          return old.with(old.names().stream().filter(name -> !name.equals(region)).toList());
+          return retiring(
+              old, old.with(old.names().stream().filter(name -> !name.equals(region)).toList()));
         });
   }
 
@@ -113,13 +135,15 @@ final class StoredRegions implements RegionRegistry {
     return change(
         old -> {
           listing.regions().forEach(name -> Names.check("regions", name));
-          Regions next = new Regions(listing.regions(), listing.limit(), listing.fixed(), Map.of());
+          Regions next =
+              new Regions(
+                  listing.regions(), listing.limit(), listing.fixed(), Map.of(), old.retired());
           int least = Math.max(1, next.names().size());
           if (listing.limit() < least || listing.limit() > NodeConfig.MAX_REGION_LIMIT) {
             throw Refusal.invalid(
                 "limit", "must lie between " + least + " and " + NodeConfig.MAX_REGION_LIMIT);
           }
-          return fitting(next);
+          return fitting(retiring(old, next));
         });
   }
 
@@ -161,7 +185,28 @@ final class StoredRegions implements RegionRegistry {
             .because(Reason.TOKEN_LIMIT);
       }
     }
-    return fitting(new Regions(List.copyOf(listed), old.limit(), old.fixed(), registrants));
+    return fitting(
+        new Regions(List.copyOf(listed), old.limit(), old.fixed(), registrants, old.retired()));
+  }
+
+  private Regions retiring(Regions old, Regions next) {
+    Set<String> gone = new HashSet<>(old.names());
+    next.names().forEach(gone::remove);
+    if (gone.isEmpty()) {
+      return next;
+    }
+    long nowMs = System.currentTimeMillis();
+    Retired before =
+        Math.abs(nowMs - old.retired().sinceMs()) < windowLifeMs
+            ? old.retired()
+            : new Retired(nowMs, 0);
+    long bytes = before.bytes() + Json.toBytes(gone).length + (long) RESULT_BYTES * gone.size();
+    if (bytes > MAX_RETIRED_BYTES) {
+      throw Refusal.overloaded(
+          "too many regions have just been retired; results must list them all");
+    }
+    Retired retired = new Retired(before.sinceMs(), bytes);
+    return new Regions(next.names(), next.limit(), next.fixed(), next.registrants(), retired);
   }
 
   private static Regions fitting(Regions regions) {
@@ -211,7 +256,8 @@ final class StoredRegions implements RegionRegistry {
   private CompletableFuture<Void> attempt(List<Change> round, int triesLeft) {
     return triesLeft == 0
         ? Store.outOfReach()
-        : store.readLatest(PATH).thenCompose(stored -> apply(round, stored, triesLeft));
+        : // Senders decide how long a round takes, so it must not run on ZooKeeper's event thread.
+        store.readLatest(PATH).thenComposeAsync(stored -> apply(round, stored, triesLeft));
   }
 
   private CompletableFuture<Void> apply(List<Change> round, Document stored, int triesLeft) {
@@ -257,6 +303,6 @@ final class StoredRegions implements RegionRegistry {
   }
 
   private static Regions parse(Document stored) {
-    return stored.parse(Regions.class, new Regions(List.of(), null, false, Map.of()));
+    return stored.parse(Regions.class, new Regions(List.of(), null, false, Map.of(), Retired.NONE));
   }
 }

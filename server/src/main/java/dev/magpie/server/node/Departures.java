@@ -82,7 +82,7 @@ record Departures(Context context, LedgerLogStore logs, SeatKeeper seatKeeper, N
         (int) view.owners().values().stream().filter(log -> log.owner().equals(node)).count();
     boolean draining = guidance.isDraining(node);
     List<String> names = new ArrayList<>(Context.logsOf(context.layout()));
-    names.addAll(List.of(Context.SUMMARIES_LOG, Context.BLOCKS_LOG));
+    names.addAll(List.of(Context.SUMMARIES_LOG, Context.BLOCKS_LOG, Context.OVERFLOW_LOG));
     return logs.release(node, guidance.drains().getOrDefault(node, 0L), names)
         .thenApply(
             segments ->

@@ -83,6 +83,14 @@ final class NodeMetrics {
       writeClock(page, parts.clock());
       writeFreshness(page, parts.core().context(), parts.core().feed());
       writeStorage(page, parts.storage());
+      page.gauge(
+          "groups_reserved_bytes",
+          "The heap that is reserved for the groups that this node runs or replays.",
+          parts.core().groups().reservedBytes());
+      page.gauge(
+          "group_allowance_bytes",
+          "The most that one group may take here. At that it answers 429.",
+          parts.core().groups().allowanceBytes());
       parts.core().groups().sessionUsage().forEach((log, usage) -> writeSessions(page, log, usage));
       LogKeeper keeper = parts.core().keeper();
       if (keeper != null) {

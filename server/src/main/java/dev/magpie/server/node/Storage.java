@@ -58,7 +58,12 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
   /** Logs are trimmed by whole segments, so this is how long data may outlive its retention. */
   private static Duration segmentAge(NodeConfig config, String log) {
     long retentionMs =
-        List.of(Context.RESULTS_LOG, Context.SUMMARIES_LOG, Context.BLOCKS_LOG).contains(log)
+        List.of(
+                    Context.RESULTS_LOG,
+                    Context.SUMMARIES_LOG,
+                    Context.BLOCKS_LOG,
+                    Context.OVERFLOW_LOG)
+                .contains(log)
             ? config.resultsRetentionMs()
             : config.settings().retentionMs();
     return Duration.ofMillis(

@@ -2,6 +2,7 @@ package dev.magpie.server.otlp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
@@ -12,6 +13,7 @@ import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.otlp.SpanReader.Named;
 import dev.magpie.server.otlp.SpanReader.Span;
+import dev.magpie.server.runtime.HeapShares;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,11 +31,18 @@ public final class Export {
   /** Fits {@link Batch#MAX_BYTES} even if every name is as long as it may be. */
   static final int EVENTS_PER_BATCH = 5_000;
 
+  /** A span's event and its identity, without their names. */
+  private static final int SPAN_BYTES = 48;
+
+  /** A small span can take its names from its resource, and so be far larger as an event. */
+  private static final int MAX_BYTES = HeapShares.ofThisProcess().largestBody();
+
   private static final String UNNAMED = "";
 
   private final SpanAttributes keys;
   private final Map<String, Draft> drafts = new LinkedHashMap<>();
   private final List<Batch> batches = new ArrayList<>();
+  private long bytes;
   private int rejected;
   private String reason = "";
 
@@ -92,6 +101,13 @@ public final class Export {
     } catch (Refusal unusable) {
       reject(1, "a server span's " + unusable.detail());
       return;
+    }
+    bytes += SPAN_BYTES + Utf8.encodedLength(event.merchant()) + Utf8.encodedLength(event.region());
+    if (bytes > MAX_BYTES) {
+      throw new Refusal(
+          Refusal.TOO_LARGE,
+          null,
+          "an export's events take at most " + MAX_BYTES + " bytes; send fewer spans");
     }
     drafts.computeIfAbsent(sourceOf(resource), Draft::new).add(span, event);
     if (drafts.size() > MAX_SOURCES) {

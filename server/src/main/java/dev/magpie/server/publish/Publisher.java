@@ -34,10 +34,6 @@ public final class Publisher {
 
   private static final long TICK_MS = 20;
 
-  /** While a backlog is worked off. The parts of one window may take 20 MB. */
-  private static final long WINDOWS_AT_ONCE =
-      Math.max(2, Math.min(8, Runtime.getRuntime().maxMemory() / (48 << 20)));
-
   /** Requests go out this long before the seal, so that they are waiting when it comes. */
   private static final long HEAD_START_MS = 40;
 
@@ -56,6 +52,7 @@ public final class Publisher {
   private final ResultFeed feed;
   private final SummaryWriter summaries;
   private final ResultExpiry expiry;
+  private final Overflow overflow;
   // Consecutive windows, of which the first is the next to publish.
   private final Deque<Gathering> gatherings = new ArrayDeque<>();
   // For each group, since when it could have been delivering the next window to publish.
@@ -71,6 +68,7 @@ public final class Publisher {
     this.loop = tenure.loop();
     this.feed = feed;
     this.summaries = new SummaryWriter(context, tenure);
+    this.overflow = new Overflow(context, tenure);
     this.expiry = new ResultExpiry(tenure, feed, last);
     this.awaitedSinceMs = new long[layout.groups()];
   }
@@ -91,9 +89,17 @@ public final class Publisher {
     Arrays.fill(awaitedSinceMs, lastTickMs);
     tenure.beginServing();
     tenure.repeat(TICK_MS, this::tick);
-    tenure.repeat(
-        TRIM_PAUSE_MS,
-        () -> context.logs().trim(Context.RESULTS_LOG, feed.oldestKept() - context.firstWindow()));
+    tenure.repeat(TRIM_PAUSE_MS, this::trim);
+  }
+
+  /** If it fails, the next one makes up for it. */
+  private void trim() {
+    long oldest = feed.oldestKept();
+    context.logs().trim(Context.RESULTS_LOG, oldest - context.firstWindow());
+    if (oldest > context.firstWindow()) {
+      feed.overflowOf(oldest)
+          .thenCompose(ref -> context.logs().trim(Context.OVERFLOW_LOG, ref.index()));
+    }
   }
 
   private void tick() {
@@ -107,14 +113,18 @@ public final class Publisher {
 
   private void advance() {
     long due = layout.windowOf(context.timeMs() + HEAD_START_MS - context.settings().graceMs());
-    while (nextToGather < due && gatherings.size() < WINDOWS_AT_ONCE) {
+    while (nextToGather < due && gatherings.size() < Gathering.windowsAtOnce(context)) {
       long window = nextToGather++;
       awaitAfresh();
       gatherings.addLast(new Gathering(context, loop, window, this::arrived));
     }
     Gathering next = gatherings.peekFirst();
+    if (next != null && !folding) {
+      next.becomeNext();
+    }
     if (next != null
         && !folding
+        && !next.awaitsLargeParts()
         && next.missingGroups().stream().allMatch(group -> isOverdue(group, next.window()))) {
       publish(gatherings.removeFirst());
     }
@@ -163,20 +173,23 @@ public final class Publisher {
     tenure.after(
         CompletableFuture.completedFuture(parts)
             .thenComposeAsync(all -> prepare(window, all), context.compute()),
-        prepared -> {
-          byte[] json = prepared.json();
-          if (window != context.firstWindow() + tenure.nextIndex()) {
-            throw new IllegalStateException("window " + window + " is out of order");
-          }
-          explainIfLate(gathering);
-          ResultEntry.Head head = expiry.head();
-          tenure.append(
-              ResultEntry.of(window, head, json, prepared.summary()),
-              () -> feed.learn(window, json, head.expired()));
-          tenure.afterAppends(() -> expiry.published(window, head.stamp()));
-          folding = false;
-          tick();
-        });
+        prepared -> overflow.put(prepared.json(), ref -> append(gathering, prepared, ref)));
+  }
+
+  private void append(Gathering gathering, Prepared prepared, Overflow.Ref chunks) {
+    long window = gathering.window();
+    byte[] json = prepared.json();
+    if (window != context.firstWindow() + tenure.nextIndex()) {
+      throw new IllegalStateException("window " + window + " is out of order");
+    }
+    explainIfLate(gathering);
+    ResultEntry.Head head = expiry.head();
+    tenure.append(
+        ResultEntry.of(window, head, json, prepared.summary(), chunks),
+        () -> feed.learn(window, json, head.expired()));
+    tenure.afterAppends(() -> expiry.published(window, head.stamp()));
+    folding = false;
+    tick();
   }
 
   private void explainIfLate(Gathering gathering) {

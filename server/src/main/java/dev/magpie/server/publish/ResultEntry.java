@@ -6,8 +6,8 @@ import dev.magpie.server.log.LogStore;
 import dev.magpie.server.retention.Stamp;
 
 /**
- * The format of the results log: a version, the window, a {@link Head}, the result, and where its
- * summary is.
+ * The format of the results log: a version, the window, a {@link Head}, the result, where its
+ * summary is, and where the result is instead if it is too large: see {@link Overflow}.
  */
 final class ResultEntry {
   /** What decides when earlier windows expire. */
@@ -17,15 +17,26 @@ final class ResultEntry {
 
   private ResultEntry() {}
 
-  static byte[] of(long window, Head head, byte[] json, SummaryRef summary) {
-    int size = json.length + summary.inline().length + 128;
+  static byte[] of(
+      long window, Head head, byte[] result, SummaryRef summary, Overflow.Ref overflow) {
+    byte[] json = overflow.bytes() == 0 ? result : new byte[0];
+    int size = json.length + summary.inline().length + 160;
     ByteSink entry = new ByteSink(size).unsigned(VERSION).signed(window);
     head.stamp().writeTo(entry);
     entry.signed(head.expired().resultsBelow()).signed(head.expired().summariesBelow()).sized(json);
     boolean fits = size <= LogStore.MAX_ENTRY_BYTES;
-    return (fits ? summary : SummaryRef.nowhere(summary.index())).writeTo(entry).toBytes();
+    (fits ? summary : SummaryRef.nowhere(summary.index())).writeTo(entry);
+    return entry.unsigned(overflow.index()).unsigned(overflow.bytes()).toBytes();
   }
 
+  static Overflow.Ref overflowIn(byte[] entry, long window) {
+    ByteSource in = new ByteSource(entry);
+    readJson(in, window);
+    SummaryRef.readFrom(in);
+    return new Overflow.Ref(in.unsigned(), (int) in.unsigned());
+  }
+
+  /** Empty if the result is in the overflow log. */
   static byte[] jsonIn(byte[] entry, long window) {
     return readJson(new ByteSource(entry), window);
   }

@@ -48,6 +48,10 @@ public final class ResultFeed {
   private record Waiter(long window, CompletableFuture<Void> published) {}
 
   private static final int CACHED = 64;
+
+  /** A larger result would delay the news of it. Those who want it read it from the log. */
+  private static final int MAX_SENT_BYTES = 2 << 20;
+
   private static final long FOLLOW_WAIT_MS = 400;
   private static final long FOLLOW_TIMEOUT_MS = FOLLOW_WAIT_MS + 400;
   private static final long TICK_MS = 25;
@@ -175,7 +179,7 @@ public final class ResultFeed {
                     context
                         .logs()
                         .read(Context.RESULTS_LOG, from - first, end - first)
-                        .thenApply(entries -> resultsOf(entries, from))));
+                        .thenCompose(entries -> resultsOf(entries, from))));
   }
 
   /** Reads the latest result from the log although it is at hand, to try the way to storage. */
@@ -206,15 +210,31 @@ public final class ResultFeed {
         .thenApply(entries -> entries.get(0));
   }
 
-  private List<byte[]> resultsOf(List<byte[]> entries, long from) {
+  CompletableFuture<Overflow.Ref> overflowOf(long window) {
+    return entryOf(window).thenApply(entry -> ResultEntry.overflowIn(entry, window));
+  }
+
+  /** A result from the overflow log is large, and so is given alone. */
+  private CompletableFuture<List<byte[]>> resultsOf(List<byte[]> entries, long from) {
     List<byte[]> results = new ArrayList<>();
     for (byte[] entry : entries) {
       long window = from + results.size();
       byte[] json = ResultEntry.jsonIn(entry, window);
+      if (json.length == 0) {
+        break;
+      }
       results.add(json);
       remember(window, json);
     }
-    return results;
+    if (!results.isEmpty()) {
+      return CompletableFuture.completedFuture(results);
+    }
+    return Overflow.read(context.logs(), ResultEntry.overflowIn(entries.get(0), from))
+        .thenApply(
+            json -> {
+              remember(from, json);
+              return List.of(json);
+            });
   }
 
   /** This node has become the publisher, and found the log to end with this window. */
@@ -261,7 +281,9 @@ public final class ResultFeed {
         waited -> {
           Expired gone = expired();
           long window = latest();
-          return new Latest(window, window > request.after() ? cache.get(window) : null, gone);
+          byte[] json = window > request.after() ? cache.get(window) : null;
+          return new Latest(
+              window, json != null && json.length <= MAX_SENT_BYTES ? json : null, gone);
         });
   }
 

@@ -38,7 +38,12 @@ public final class SideLog {
 
   /** Whether an entry may be appended now. It would get the index {@link #end}. */
   public boolean isReady() {
-    return writer != null && !appending && writer.hasRoom();
+    return isOpen() && Objects.requireNonNull(writer).hasRoom();
+  }
+
+  /** The same, however full the disks are. */
+  boolean isOpen() {
+    return writer != null && !appending;
   }
 
   /** All entries below this index are durable. It is 0 until the log is first taken over. */

@@ -29,21 +29,20 @@ final class Archive {
 
   record BlockCount(long durable) {}
 
-  private static final long CACHE_BYTES =
-      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
   private static final long PATIENCE_MS = 2500;
   private static final long COUNT_TIMEOUT_MS = 300;
 
   private final Context context;
   private final Loop loop;
   private final ResultFeed feed;
-  private final Cache<Block, RangeSummary> cache = cacheOf(CACHE_BYTES, RangeSummary::heapBytes);
+  private final Cache<Block, RangeSummary> cache;
   private final AtomicLong durableBlocks = new AtomicLong();
 
   Archive(Context context, Loop loop, ResultFeed feed) {
     this.context = context;
     this.loop = loop;
     this.feed = feed;
+    this.cache = cacheOf(context.heap().rollups() / 2, RangeSummary::heapBytes);
     context
         .peers()
         .serve(CountBlocks.class, query -> completedFuture(new BlockCount(durableBlocks.get())));
@@ -92,7 +91,7 @@ final class Archive {
 
   /** The one way in which a block is made, by the publisher and by readers alike. */
   RangeSummary make(Block block, List<RangeSummary> children) {
-    return keep(block, SummaryWriter.fit(RangeSummary.fold(children, context.foldSettings())));
+    return keep(block, SummaryWriter.fit(RangeMerger.fold(children, context)));
   }
 
   private CompletableFuture<Optional<RangeSummary>> find(Block block) {

@@ -2,6 +2,7 @@ package dev.magpie.server.rollup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.publish.SideLog;
@@ -88,8 +89,12 @@ final class Archivist {
               if (children.size() < found.size()) {
                 return NOT_STORED;
               }
-              byte[] bytes = archive.make(block, children).toBytes();
-              return bytes.length > SummaryWriter.MAX_BYTES ? NOT_STORED : bytes;
+              try {
+                byte[] bytes = archive.make(block, children).toBytes();
+                return bytes.length > SummaryWriter.MAX_BYTES ? NOT_STORED : bytes;
+              } catch (Refusal tooLarge) {
+                return NOT_STORED;
+              }
             });
   }
 

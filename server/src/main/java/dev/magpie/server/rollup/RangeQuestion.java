@@ -19,7 +19,7 @@ record RangeQuestion(Span span) implements Question<Rollup> {
 
   @Override
   public CompletableFuture<Rollup> answer(Context context, ArchiveWalk walk) {
-    RangeMerger merger = new RangeMerger(context.foldSettings());
+    RangeMerger merger = new RangeMerger(context);
     return walk.forEach(span.blocks(context.firstWindow(), Block.MAX_LEVEL), merger::add)
         .thenApply(done -> rollupOf(context, merger));
   }

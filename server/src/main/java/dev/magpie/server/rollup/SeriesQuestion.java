@@ -29,7 +29,7 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
     long step = Block.lengthAt(level);
     List<Series.Point> points = new ArrayList<>();
     List<RangeSummary.Gap> gaps = new ArrayList<>();
-    RangeMerger merger = new RangeMerger(context.foldSettings());
+    RangeMerger merger = new RangeMerger(context);
     return walk.forEach(
             span.blocks(first, level),
             part -> {

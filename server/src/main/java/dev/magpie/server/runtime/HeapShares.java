@@ -73,6 +73,11 @@ public record HeapShares(long heapBytes) {
     return percent(3);
   }
 
+  /** Of an HTTP request. Parsing one takes up to four times as much. */
+  public int largestBody() {
+    return (int) Math.min(16 << 20, heapBytes / 30);
+  }
+
   private long percent(int percent) {
     return heapBytes / 100 * percent;
   }

@@ -208,6 +208,14 @@ public final class Groups {
         : ask(group, owner -> owner.partOf(window));
   }
 
+  /** Whether {@link #partOf} was refused only until an older window is published. */
+  public static boolean isDeferred(CompletableFuture<WindowPart> part) {
+    return part.handle(
+            (made, failure) ->
+                failure != null && SealedParts.DEFERRED.equals(Loop.cause(failure).getMessage()))
+        .getNow(false);
+  }
+
   /** The counter tables behind the group's part of a window, if it still has them. */
   public CompletableFuture<List<ShardTable>> tablesOf(int group, long window) {
     return ask(group, owner -> owner.tablesOf(window));

@@ -27,6 +27,8 @@ final class SealedParts {
   /** Parts may take this fraction of the group's allowance. The oldest is kept in any case. */
   private static final int CACHE_FRACTION = 4;
 
+  static final String DEFERRED = "an older window comes first";
+
   /** The windows in {@code [from, to)} have no events. An outage leaves thousands in a row. */
   private record Gap(long from, long to) {
     static final Gap NONE = new Gap(0, 0);
@@ -131,7 +133,7 @@ final class SealedParts {
       Map.Entry<Long, Long> older = sizes.lowerEntry(window);
       if (window < sealedBelow && older != null && cachedBytes + older.getValue() > cacheLimit()) {
         // It would be made only to be evicted.
-        return CompletableFuture.failedFuture(Refusal.unavailable("an older window comes first"));
+        return CompletableFuture.failedFuture(Refusal.unavailable(DEFERRED));
       }
       part = new CompletableFuture<>();
       parts.put(window, part);

@@ -46,7 +46,7 @@ final class WindowCharge {
       new CounterTable(CounterTable.DEFAULT_CAPACITY).maxMemoryBytes() + CountQueue.MAX_HEAP_BYTES;
 
   /** A listed merchant in the sealed part, without its name. */
-  private static final int LISTED_BYTES = 64;
+  private static final int LISTED_BYTES = 72;
 
   private static final long MAX_LIST_BYTES =
       (long) Contribution.MERGE_KEEP * (LISTED_BYTES + Names.MAX_BYTES);

@@ -12,6 +12,7 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.summary.RangeSummary;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -76,6 +77,7 @@ final class Model {
   // For each entry of these two logs, the last window that needs it.
   private final List<Long> summaries = new ArrayList<>();
   private final List<Long> blocks = new ArrayList<>();
+  private final List<byte[]> chunks = new ArrayList<>();
   private final Map<String, Service> services = new HashMap<>();
 
   Model(Scheduler scheduler, Plan plan) {
@@ -155,6 +157,8 @@ final class Model {
       summaries.add(UNSAVED);
     } else if (log.equals(Context.BLOCKS_LOG)) {
       storeBlock(entry);
+    } else if (log.equals(Context.OVERFLOW_LOG)) {
+      chunks.add(entry);
     } else {
       durableEventsOrResult(log, entry);
     }
@@ -194,9 +198,13 @@ final class Model {
       skipStamp(in);
       in.signed(); // What has expired, which the readers see.
       in.signed();
-      publish(in.sized());
+      byte[] inline = in.sized();
+      String place = in.text();
+      int index = (int) in.unsigned();
+      byte[] summary = in.sized();
+      publish(inline.length > 0 ? inline : joinChunks((int) in.unsigned(), in.unsigned()));
       serviceOf(log).wrote(latest() + 1);
-      findSummary(in.text(), (int) in.unsigned(), in.sized());
+      findSummary(place, index, summary);
     } else {
       append(groupLogs.indexOf(log), version, in);
     }
@@ -206,6 +214,14 @@ final class Model {
   private static void skipStamp(ByteSource in) {
     in.unsigned();
     in.signed();
+  }
+
+  private byte[] joinChunks(int first, long bytes) {
+    ByteArrayOutputStream json = new ByteArrayOutputStream();
+    for (int i = first; json.size() < bytes; i++) {
+      json.writeBytes(chunks.get(i));
+    }
+    return json.toByteArray();
   }
 
   void trimmed(String log, long from, long before) {

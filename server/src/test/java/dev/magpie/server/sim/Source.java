@@ -92,6 +92,13 @@ final class Source {
               scheduler.pick(Regions.NAMES),
               scheduler.upTo(10_000_000)));
     }
+    send(events);
+  }
+
+  void send(List<Event> events) {
+    if (unanswered.size() >= buffered) {
+      return;
+    }
     unanswered.put(nextSequence, scheduler.nowMs());
     persist(model.send(new BatchId(name, session, nextSequence++), events));
   }

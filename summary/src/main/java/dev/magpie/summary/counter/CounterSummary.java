@@ -79,7 +79,7 @@ public final class CounterSummary {
 
   /** An upper bound on what this holds on the heap. */
   public long heapBytes() {
-    return 128 + 96L * columns.size() + entries.stream().mapToLong(e -> 64L + e.key().length).sum();
+    return 128 + 96L * columns.size() + entries.stream().mapToLong(e -> 72L + e.key().length).sum();
   }
 
   /** The number of columns that keys are divided among. */

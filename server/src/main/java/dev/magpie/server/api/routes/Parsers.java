@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Limits;
+import dev.magpie.server.runtime.HeapShares;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -20,7 +21,12 @@ final class Parsers {
   private final long patienceNanos;
 
   Parsers(Limits limits) {
-    int count = Math.min(4, Runtime.getRuntime().availableProcessors());
+    // Each may hold four times the largest body, which is to be at most an eighth of the heap in
+    // all.
+    long fitting = HeapShares.ofThisProcess().heapBytes() / 32 / Limits.MAX_BODY_BYTES;
+    int count =
+        (int)
+            Math.max(1, Math.min(Math.min(4, fitting), Runtime.getRuntime().availableProcessors()));
     threads =
         new ThreadPoolExecutor(
             count,

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.http.Request;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The body of a replay: one group after another, each in its log's order. */
@@ -29,7 +29,7 @@ final class ReplayBody implements StreamedBody {
   private final Budget replays;
   private final ReplayFormat format;
   private final Queue<Backend.Replay> groups = new ArrayDeque<>();
-  private final Queue<SavedBatch> batches = new ArrayDeque<>();
+  private final Queue<Predicate<ByteBuf>> batches = new ArrayDeque<>();
   private boolean begun;
   private boolean ended;
   private volatile boolean closed;
@@ -107,7 +107,9 @@ final class ReplayBody implements StreamedBody {
         format.begin(out);
       }
       while (!batches.isEmpty() && out.readableBytes() < PIECE_BYTES) {
-        format.write(batches.remove(), out);
+        if (batches.element().test(out)) {
+          batches.remove();
+        }
       }
       if (!closed && !groups.isEmpty() && out.readableBytes() < PIECE_BYTES) {
         readMore(out, piece);
@@ -137,7 +139,7 @@ final class ReplayBody implements StreamedBody {
               if (more.isEmpty()) {
                 groups.remove();
               }
-              batches.addAll(more);
+              more.forEach(batch -> batches.add(format.writerOf(batch)));
               fill(out, piece);
             },
             workers);

@@ -11,6 +11,7 @@ import dev.magpie.server.api.http.StreamedBody;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** How a replay is written. */
 interface ReplayFormat {
@@ -18,7 +19,8 @@ interface ReplayFormat {
 
   void begin(ByteBuf out);
 
-  void write(SavedBatch saved, ByteBuf out);
+  /** Gives what writes the batch. Each call adds a little, and says whether that was the last. */
+  Predicate<ByteBuf> writerOf(SavedBatch saved);
 
   void end(ByteBuf out);
 
@@ -36,9 +38,12 @@ interface ReplayFormat {
     public void begin(ByteBuf out) {}
 
     @Override
-    public void write(SavedBatch saved, ByteBuf out) {
-      byte[] bytes = saved.toBytes();
-      out.writeInt(bytes.length).writeBytes(bytes);
+    public Predicate<ByteBuf> writerOf(SavedBatch saved) {
+      return out -> {
+        byte[] bytes = saved.toBytes();
+        out.writeInt(bytes.length).writeBytes(bytes);
+        return true;
+      };
     }
 
     @Override
@@ -65,16 +70,21 @@ interface ReplayFormat {
       ByteBufUtil.writeAscii(out, "time_ms,source,merchant,region,latency_us,shard,window\n");
     }
 
+    /** One row at a time, since a batch can take 20 MB as text. */
     @Override
-    public void write(SavedBatch saved, ByteBuf out) {
+    public Predicate<ByteBuf> writerOf(SavedBatch saved) {
       Batch batch = saved.batch();
       byte[] source = batch.id().source().getBytes(UTF_8);
       List<byte[]> regions = batch.regions().stream().map(name -> name.getBytes(UTF_8)).toList();
       int rowStart = layout.rowStartOf(batch.id().source());
-      for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      Batch.Cursor event = batch.cursor();
+      return out -> {
+        if (!event.next()) {
+          return true;
+        }
         long window = saved.open().place(layout.windowOf(event.timeMs()));
         if (window < range.from() || window > range.to()) {
-          continue;
+          return false;
         }
         byte[] region = regions.get(event.regionIndex());
         int column = layout.columnOf(batch.bytes(), event.merchantOffset(), event.merchantLength());
@@ -85,7 +95,8 @@ interface ReplayFormat {
         number(out, event.latencyUs(), ',');
         number(out, rowStart + column, ',');
         number(out, window, '\n');
-      }
+        return false;
+      };
     }
 
     @Override

@@ -1,0 +1,150 @@
+package dev.magpie.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.shard.entry.GroupEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One group of the default layout, with the memory that it gets in clusters of several sizes. */
+@Tag("slow")
+class AdmissionTest {
+  private static final Layout LAYOUT = Layout.of(10_000, 256, 16);
+  private static final int GROUP = 0;
+  private static final List<String> SOURCES =
+      IntStream.range(0, 8000)
+          .mapToObj(i -> "api-" + i)
+          .filter(source -> LAYOUT.rowStartOf(source) == GROUP)
+          .toList();
+
+  private final SplittableRandom dice = new SplittableRandom(1);
+  private long nowMs;
+  private long sequence;
+
+  /** The group has a third more than its even share, and each seal takes a whole second. */
+  @ParameterizedTest
+  @CsvSource({"2048, 3, 16", "2048, 3, 1024", "2048, 5, 1024", "1024, 5, 16"})
+  void theReferenceLoadIsAdmitted(long heapMb, int nodes, int regions) {
+    Group group = new Group(heapMb, nodes);
+    long peak = 0;
+    for (; nowMs < 11_500; nowMs += 25) {
+      List<Batch> batches = new ArrayList<>();
+      for (int i = 0; i < 125; i++) {
+        batches.add(batchOf(SOURCES.get(dice.nextInt(SOURCES.size())), 50, e -> ordinary(regions)));
+      }
+      group.save(batches);
+      if (nowMs % 500 == 0) {
+        group.state.measure();
+        peak = Math.max(peak, group.state.heapBytes());
+      }
+    }
+    System.out.printf(
+        "%d MB, %d nodes, %d regions: %d of %d MB%n",
+        heapMb, nodes, regions, peak >> 20, group.memory.allowance() >> 20);
+  }
+
+  @Test
+  void aSourceThatFillsTheGroupIsRefusedAndOthersAreNot() {
+    Group group = new Group(512, 3);
+
+    assertThatThrownBy(
+            () -> {
+              while (sequence < 1000) {
+                group.save(List.of(batchOf(SOURCES.get(0), 500, this::hostile)));
+              }
+            })
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.status()).isEqualTo(429))
+        .hasMessageContaining("this source");
+
+    for (String source : SOURCES.subList(1, SOURCES.size())) {
+      group.save(List.of(batchOf(source, 50, i -> ordinary(16))));
+    }
+    assertThat(group.memory.usedBytes()).isLessThanOrEqualTo(group.memory.allowance() + 32_768);
+  }
+
+  /** The charge for the worst that they could be is many times the allowance. */
+  @Test
+  void largeBatchesOfFewMerchantsFitASmallNode() {
+    Group group = new Group(120, 3);
+
+    for (int i = 0; i < 2; i++) {
+      group.save(
+          List.of(batchOf(SOURCES.get(i), 40_000, e -> new Event(nowMs, "m" + e % 99, "r", e))));
+    }
+  }
+
+  @Test
+  void aWindowTakesOnlySoManyRegions() {
+    Group group = new Group(2048, 3);
+    group.save(List.of(batchOf(SOURCES.get(0), 4096, i -> new Event(0, "m", "r" + i, 1))));
+
+    assertThatThrownBy(
+            () -> group.save(List.of(batchOf(SOURCES.get(0), 1, i -> new Event(0, "m", "new", 1)))))
+        .hasMessageContaining("4096 regions");
+    group.save(List.of(batchOf(SOURCES.get(0), 1, i -> new Event(10_000, "m", "new", 1))));
+  }
+
+  private Event ordinary(int regions) {
+    long merchant = dice.nextInt(5) == 0 ? 0 : (long) Math.pow(1e6, dice.nextDouble());
+    String name = "acct_" + Long.toHexString(merchant * 0x9E3779B97F4A7C15L | Long.MIN_VALUE);
+    long latencyUs = (long) Math.exp(9 + dice.nextGaussian());
+    return new Event(nowMs - dice.nextInt(100), name, "region-" + dice.nextInt(regions), latencyUs);
+  }
+
+  private Event hostile(int i) {
+    return new Event(nowMs, "%0120d-%d".formatted(sequence, i), "r" + dice.nextInt(1024), 1L << 32);
+  }
+
+  private Batch batchOf(String source, int size, IntFunction<Event> event) {
+    return Batch.of(
+        new BatchId(source, "s", sequence++), IntStream.range(0, size).mapToObj(event).toList());
+  }
+
+  private final class Group {
+    final GroupMemory memory;
+    final GroupState state;
+    private final Admission admission;
+
+    @SuppressWarnings("NullAway")
+    Group(long heapMb, int nodes) {
+      HeapShares heap = new HeapShares(heapMb << 20);
+      ClusterSettings settings = new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 3_600_000);
+      Context context =
+          new Context("n", settings, 0, null, null, null, () -> nowMs, Runnable::run, heap);
+      memory = new GroupMemory(heap.groups(), () -> nowMs, 0);
+      memory.planFor(LAYOUT.groups(), nodes);
+      GroupMemory.Lease lease = memory.newLease();
+      lease.becomeOwner();
+      state = new GroupState(context, GROUP, 0);
+      admission = new Admission(memory, lease, state, () -> 0);
+    }
+
+    void save(List<Batch> batches) {
+      OpenWindows open = state.openWindows();
+      for (Batch batch : batches) {
+        admission.admit(batch, open);
+        state.sessions().add(batch, open);
+      }
+      GroupEntry entry = state.entryOf(batches, open);
+      state.summarise(entry.columns(), entry);
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.protocol.Durations.FOREVER_MS;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Event;
+import dev.magpie.server.Context;
+import dev.magpie.server.node.Core;
+import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.takeover.LogState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Nodes with heaps of a few megabytes, and senders that try to fill them. */
+@Tag("slow")
+class MemoryScenariosTest {
+  private static final int MB = 1 << 20;
+
+  private final List<String> troubles = new ArrayList<>();
+  private final List<Source> hostile = new ArrayList<>();
+  private boolean flooding = true;
+
+  static LongStream seeds() {
+    return LongStream.range(0, 3);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aFloodIsRefusedAndANeighbourTakesOverWithoutWaiting(long seed) {
+    Simulation world = cluster(seed, Plan.of(3, 2000, 8000), node -> 24 * MB);
+    List<Source> ordinary = List.copyOf(world.sources);
+    flood(world, 4);
+    world.scheduler.runFor(5000);
+
+    long beforeMs = world.scheduler.nowMs();
+    world.scheduler.runFor(700);
+    assertThat(hostile).noneMatch(source -> source.isAnsweredUpTo(beforeMs));
+    assertThat(ordinary).allMatch(source -> source.isAnsweredUpTo(beforeMs));
+
+    Host dead = world.hosts.get(2);
+    dead.crash();
+    Scenario.assertCompleteFor(world, 8000, Scenario.FRESH_MS);
+    assertThat(troubles).noneMatch(trouble -> trouble.contains("memory"));
+    world.start(dead);
+    recover(world);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aLogThatIsTooLargeForTheNodesLeftWaitsAndSaysWhy(long seed) {
+    Simulation world =
+        cluster(seed, Plan.of(3, 10_000, FOREVER_MS), node -> node == 2 ? 400 * MB : 8 * MB);
+    Host large = world.hosts.get(2);
+    Source heavy = sourceOwnedBy(world, large);
+    world.scheduler.runFor(10_000 - world.scheduler.timeOfDayMs() % 10_000 + 1000);
+    for (int i = 0; i < 12; i++) {
+      heavy.send(newNames(world, i, 4000, 4000));
+    }
+    world.scheduler.runFor(1000);
+
+    large.crash();
+    world.scheduler.runFor(30_000);
+    assertThat(troubles).anyMatch(trouble -> trouble.startsWith("waiting for memory"));
+
+    world.start(large);
+    recover(world);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theLastNodeOfFiveTakesAllLogsInTurn(long seed) {
+    Simulation world = cluster(seed, Plan.of(5, 4000, FOREVER_MS), node -> 16 * MB);
+    flood(world, 12);
+    world.scheduler.runFor(8000 - world.scheduler.timeOfDayMs() % 4000 - 500);
+
+    flooding = false;
+    long window = world.plan.layout().windowOf(world.scheduler.timeOfDayMs());
+    world.hosts.stream().skip(1).forEach(Host::crash);
+    world.await("the windows are published", 120_000, () -> world.model.latest() > window);
+
+    assertThat(troubles).anyMatch(trouble -> trouble.startsWith("waiting for memory"));
+    world.hosts.forEach(world::start);
+    recover(world);
+  }
+
+  /** Parts pile up, are evicted and made again, and none of that may make a window partial. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aBacklogOfLargePartsIsPublishedComplete(long seed) {
+    Simulation world = cluster(seed, Plan.of(3, 1000, 8000), node -> 24 * MB);
+    flood(world, 4);
+
+    world.scheduler.runFor(2000);
+
+    world.hosts.forEach(host -> host.noDirectory.lastFor(12_000));
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+    publisher.crash();
+    world.scheduler.runFor(12_000);
+    world.start(publisher);
+
+    recover(world);
+    assertThat(world.model.published()).allMatch(published -> published.result().complete());
+  }
+
+  /** Each group has regions of its own, as if the list had been replaced for each. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aResultOfAnySizeIsPublishedThoughThePublisherCrashes(long seed) {
+    Simulation world = cluster(seed, Plan.of(3, 10_000, 8000), node -> 100 * MB);
+    world.scheduler.runFor(10_000 - world.scheduler.timeOfDayMs() % 10_000 + 1000);
+    long window = world.plan.layout().windowOf(world.scheduler.timeOfDayMs());
+    Source source = new Source(world, "odd", "t", 0);
+    world.sources.add(source);
+    for (int batch = 0; batch < 8; batch++) {
+      int first = 1000 * batch;
+      source.send(
+          IntStream.range(first, first + 1000)
+              .mapToObj(i -> "\u0001".repeat(122) + "%06d".formatted(i))
+              .map(
+                  region ->
+                      new Event(world.scheduler.timeOfDayMs(), "m" + region.hashCode(), region, 1))
+              .toList());
+    }
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+    int[] chunks = {0};
+    world.logs.onDurable =
+        (log, writer) -> {
+          if (log.equals(Context.OVERFLOW_LOG) && ++chunks[0] == 2 + 3 * seed) {
+            publisher.crash();
+          }
+        };
+
+    world.await("the large window is published", 30_000, () -> world.model.latest() >= window);
+    assertThat(publisher.life).isNull();
+    world.start(publisher);
+    recover(world);
+
+    byte[] json = world.model.published().get((int) (window - world.model.firstWindow)).json();
+    assertThat(json.length).isGreaterThan(7 * MB);
+    for (Host host : world.hosts) {
+      var read = requireNonNull(host.core()).feed().read(window, window + 1);
+      world.await("it is read", 5000, read::isDone);
+      assertThat(read.join().get(0)).isEqualTo(json);
+    }
+  }
+
+  private Simulation cluster(long seed, Plan plan, IntFunction<Integer> heapBytes) {
+    Seeds.silenceNodes();
+    Simulation world = new Simulation(new Scheduler(seed, line -> {}), plan);
+    for (Host host : world.hosts) {
+      host.heap = new HeapShares(heapBytes.apply(host.index));
+      world.start(host);
+    }
+    for (int i = 0; i < 4; i++) {
+      world.addSource(200, 0);
+    }
+    world.demandRecovery();
+    world.scheduler.every(20, () -> world.hosts.forEach(this::watch));
+    return world;
+  }
+
+  private void watch(Host host) {
+    Core core = host.core();
+    if (core != null) {
+      assertThat(core.groups().reservedBytes()).isLessThanOrEqualTo(host.heap.groups());
+      requireNonNull(core.keeper()).states().stream()
+          .map(LogState::trouble)
+          .filter(Objects::nonNull)
+          .forEach(troubles::add);
+    }
+  }
+
+  private void flood(Simulation world, int sources) {
+    for (int i = 0; i < sources; i++) {
+      Source source = new Source(world, "flood-" + i, "t", 0);
+      source.bufferAtMost(20);
+      hostile.add(source);
+      world.sources.add(source);
+      world.scheduler.every(
+          50,
+          () -> {
+            if (flooding) {
+              source.send(newNames(world, world.scheduler.nowMs(), 150, 99));
+            }
+          });
+    }
+  }
+
+  private static List<Event> newNames(Simulation world, long batch, int events, int regions) {
+    String prefix = "%0100d".formatted(batch);
+    return IntStream.range(0, events)
+        .mapToObj(
+            i -> new Event(world.scheduler.timeOfDayMs(), prefix + i, "r" + i % regions, 1L << 32))
+        .toList();
+  }
+
+  /** One that reaches at least one of the host's groups. */
+  private static Source sourceOwnedBy(Simulation world, Host host) {
+    var layout = world.plan.layout();
+    for (int i = 0; ; i++) {
+      int row = layout.rowStartOf("heavy-" + i);
+      if (IntStream.range(row, row + layout.columns())
+          .anyMatch(s -> world.ownerOf(Context.groupLog(layout.groupOf(s))).equals(host))) {
+        return new Source(world, "heavy-" + i, "t", 0);
+      }
+    }
+  }
+
+  /** What was refused gets in, a little in each window. */
+  private void recover(Simulation world) {
+    flooding = false;
+    long nowMs = world.scheduler.nowMs();
+    world.await(
+        "the flood is saved",
+        300_000,
+        () -> hostile.stream().allMatch(source -> source.isAnsweredUpTo(nowMs)));
+    world.demandRecovery();
+  }
+}
