@@ -28,7 +28,7 @@ public final class Contribution {
   public static final int MERGE_KEEP = CounterSummary.DEFAULT_MERGE_KEEP;
 
   /** Latency summaries beyond this are held as bytes. The reference load's fit. */
-  public static final int MAX_UNPACKED_BYTES = 1_500_000;
+  static final int MAX_UNPACKED_BYTES = 1_500_000;
 
   private static final Envelope ENVELOPE = new Envelope('W', 3);
 
@@ -89,7 +89,11 @@ public final class Contribution {
     MergePlan plan = settings.latencyShape().plan(weights);
     RegionLatencies.Fold latencies =
         foldLatencies(
-            ordered.stream().map(Contribution::latencies).toList(), plan, stage, region -> {});
+            ordered.stream().map(Contribution::latencies).toList(),
+            plan,
+            stage,
+            MAX_UNPACKED_BYTES,
+            region -> {});
     return new Contribution(
         settings,
         parts.get(0).window,
@@ -118,6 +122,7 @@ public final class Contribution {
             recorders.stream().map(ShardRecorder::latencies).toList(),
             plan,
             Stage.GROUP,
+            maxUnpackedBytes(recorders.size()),
             whenFolded);
     List<Folded<CounterSummary>> counters =
         recorders.stream().map(one -> Folded.leaf(one.counts(), 0, Gauge.COUNTERS)).toList();
@@ -145,11 +150,13 @@ public final class Contribution {
       List<? extends LatencySource> parts,
       MergePlan plan,
       Stage stage,
+      long maxUnpackedBytes,
       Consumer<String> whenFolded) {
     return RegionLatencies.fold(
         parts,
         plan,
         (inputs, share) -> LatencySummary.merge(inputs, stage.slackSpent(share)),
+        maxUnpackedBytes,
         whenFolded);
   }
 
@@ -166,6 +173,11 @@ public final class Contribution {
     }
     return Folded.of(leaves, plan, (inputs, share) -> sizes.next(), stage, Gauge.LATENCY)
         .with(fold.root());
+  }
+
+  /** How much of the latencies {@link #seal} leaves as objects. Small groups come in numbers. */
+  public static long maxUnpackedBytes(int shards) {
+    return Math.min(MAX_UNPACKED_BYTES, 100_000L * shards);
   }
 
   /** The same with the counts of a second round, which must have asked just these shards. */

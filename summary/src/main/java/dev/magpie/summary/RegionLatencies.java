@@ -76,13 +76,15 @@ final class RegionLatencies implements LatencySource {
       List<? extends LatencySource> parts,
       MergePlan plan,
       MergePlan.Merge<LatencySummary> merge,
+      long maxUnpackedBytes,
       Consumer<String> whenFolded) {
     SortedSet<String> names = new TreeSet<>();
     parts.forEach(part -> names.addAll(part.regions()));
     List<Size> sizes = new ArrayList<>(Collections.nCopies(plan.nodes(), Size.NONE));
     RegionLatencies root = new RegionLatencies();
     for (String name : names) {
-      foldRegion(name, parts, plan, merge, sizes).ifPresent(summary -> root.put(name, summary));
+      foldRegion(name, parts, plan, merge, sizes)
+          .ifPresent(summary -> root.put(name, summary, maxUnpackedBytes, () -> pack(summary)));
       whenFolded.accept(name);
     }
     return new Fold(root, sizes);

@@ -20,18 +20,20 @@ public record Limits(
     long idleMs,
     long keepAliveMs) {
   /** Of an HTTP request, both as sent and after inflating. */
-  public static final int MAX_BODY_BYTES = 16 << 20;
+  public static final int MAX_BODY_BYTES = HeapShares.ofThisProcess().largestBody();
 
   /** The unanswered batches of one binary connection. */
   public static final int MAX_IN_FLIGHT = 256;
 
   // Beside its held bytes, a connection was measured to take 2.2 KB, or 4.3 KB with TLS.
   private static final int HEAP_BYTES_PER_CONNECTION = 6 << 10;
-  private static final int HEAP_BYTES_PER_REPLAY = 16 << 20;
+
+  // The largest entry unpacked, and its batches made again.
+  private static final int HEAP_BYTES_PER_REPLAY = 8_000_000;
 
   public static Limits forThisProcess() {
     HeapShares shares = HeapShares.ofThisProcess();
-    long heap = shares.heapBytes();
+
     long connections = Math.min(100_000, shares.connections() / HEAP_BYTES_PER_CONNECTION);
     if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
       // Callers must not take the descriptors that storage needs.
@@ -39,7 +41,7 @@ public record Limits(
       connections = Math.min(connections, Math.max(descriptors / 2, descriptors - 2048));
     }
     long bufferBytes = Math.max(shares.portBuffer(), 2L * MAX_BODY_BYTES);
-    int replays = (int) Math.max(16, Math.min(64, heap / HEAP_BYTES_PER_REPLAY));
+    int replays = (int) Math.max(2, Math.min(64, shares.replays() / HEAP_BYTES_PER_REPLAY));
     return new Limits((int) connections, replays, bufferBytes, 60_000, 300_000, 5_000);
   }
 

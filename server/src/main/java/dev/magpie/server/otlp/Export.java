@@ -34,8 +34,11 @@ public final class Export {
   /** A span's event and its identity, without their names. */
   private static final int SPAN_BYTES = 48;
 
-  /** A small span can take its names from its resource, and so be far larger as an event. */
-  private static final int MAX_BYTES = HeapShares.ofThisProcess().largestBody();
+  /**
+   * A small span can take its names from its resource, and so be far larger as an event. Its
+   * buffers are at least half full.
+   */
+  private static final int MAX_BYTES = HeapShares.ofThisProcess().largestBody() / 2;
 
   private static final String UNNAMED = "";
 

@@ -4,7 +4,7 @@ package dev.magpie.server.runtime;
  * Divides a node's heap among everything that input can make grow. Each user of a share refuses or
  * evicts when it is full, so the sum holds even if all are full at once.
  *
- * <p>The shares add up to 81%. The rest is for the storage and metadata engines, for what a thread
+ * <p>The shares add up to 82%. The rest is for the storage and metadata engines, for what a thread
  * holds during one step of its work, and for the collector, which needs free space to be quick.
  */
 public record HeapShares(long heapBytes) {
@@ -27,22 +27,22 @@ public record HeapShares(long heapBytes) {
 
   /** Batches that this node has taken from clients and not yet answered. */
   public long ingest() {
-    return percent(5);
+    return percent(4);
   }
 
   /** Batches that wait for an entry in the logs of this node's groups. */
   public long inboxes() {
-    return percent(4);
+    return percent(3);
   }
 
   /** The parts of the windows that the publisher is gathering. */
   public long publishing() {
-    return percent(6);
+    return percent(5);
   }
 
   /** Published results that are kept at hand. */
   public long results() {
-    return percent(2);
+    return percent(1);
   }
 
   /** Stored summaries that are cached or being folded for a range. */
@@ -52,7 +52,7 @@ public record HeapShares(long heapBytes) {
 
   /** Requests that are being parsed. */
   public long requests() {
-    return percent(4);
+    return percent(6);
   }
 
   /**
@@ -70,10 +70,10 @@ public record HeapShares(long heapBytes) {
 
   /** Saved events on their way from the logs to a reader. */
   public long replays() {
-    return percent(3);
+    return percent(6);
   }
 
-  /** Of an HTTP request. Parsing one takes up to four times as much. */
+  /** Of an HTTP request. Parsing one takes up to twice as much. */
   public int largestBody() {
     return (int) Math.min(16 << 20, heapBytes / 30);
   }

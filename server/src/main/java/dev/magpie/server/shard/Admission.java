@@ -1,6 +1,7 @@
 package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
@@ -18,7 +19,8 @@ import java.util.function.LongSupplier;
  * its allowance of memory. Belongs to the tenure's loop.
  *
  * <p>The last quarter of the allowance is kept for sources that have added little since the last
- * seal. So a source that fills the group is refused before the others are.
+ * seal, and the last eighth for such tokens, since one token may have many sources. So whoever
+ * fills the group is refused before the others are.
  */
 final class Admission {
   /** As many as can be registered at once. It binds only if regions are replaced in mid-window. */
@@ -38,6 +40,7 @@ final class Admission {
   private final LongSupplier sealedBytes;
   // Kept only while the group is over half full, which spares ordinary traffic the lookup.
   private Map<String, Long> addedBy = new HashMap<>();
+  private final Map<String, Long> addedByToken = new HashMap<>();
 
   Admission(
       GroupMemory memory, GroupMemory.Lease lease, GroupState state, LongSupplier sealedBytes) {
@@ -73,11 +76,13 @@ final class Admission {
 
   /** Gives back what seals, results and measuring have set free. */
   void settle() {
+    state.setAllowance(memory.allowance());
     lease.resize(heldBytes());
   }
 
   void noteSeal() {
     addedBy = new HashMap<>();
+    addedByToken.clear();
   }
 
   private static List<Claim> claims(
@@ -104,6 +109,7 @@ final class Admission {
     }
     if (total > memory.allowance() / 2) {
       addedBy.merge(batch.id().source(), added, Long::sum);
+      addedByToken.merge(batch.label().token(), added, Long::sum);
     }
     return true;
   }
@@ -122,14 +128,21 @@ final class Admission {
       return "a shard's windows have filled their %d MB of memory".formatted(allowance >> 20);
     }
     return isUnfair(batch, added, total)
-        ? "this source has filled its part of a shard's memory for this window"
+        ? "this source or its token has filled its part of a shard's memory for this window"
         : "this node's memory is needed for a replay";
   }
 
   private boolean isUnfair(Batch batch, long added, long total) {
     long allowance = memory.allowance();
-    return total > allowance / 4 * 3
-        && addedBy.getOrDefault(batch.id().source(), 0L) + added > allowance / HEAVY_FRACTION;
+    if (total <= allowance / 4 * 3) {
+      return false;
+    }
+    long light = allowance / HEAVY_FRACTION - added;
+    String token = batch.label().token();
+    return addedBy.getOrDefault(batch.id().source(), 0L) > light
+        || (total > allowance / 8 * 7
+            && !token.equals(BatchLabel.NO_TOKEN)
+            && addedByToken.getOrDefault(token, 0L) > light);
   }
 
   private static boolean hasTooManyRegions(List<Claim> claims) {

@@ -41,7 +41,7 @@ final class GroupState {
   private final Context context;
   private final FoldSettings foldSettings;
   private final int group;
-  private final long maxBacklogBytes;
+  private long maxBacklogBytes;
 
   private final NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
   // Invariant: the windows from this one on have all their durable events in the recorders.
@@ -62,7 +62,7 @@ final class GroupState {
     this.context = context;
     this.foldSettings = context.foldSettings();
     this.group = group;
-    this.maxBacklogBytes = Math.min(WindowRecorder.RUN_BYTES, context.heap().groups() / 256);
+
     this.sessions = newSessions();
     this.oldestOpen = context.firstWindow();
     this.reached = oldestOpen;
@@ -295,6 +295,11 @@ final class GroupState {
       bytes += recorder.charge().bytes();
     }
     return bytes;
+  }
+
+  /** Lets durable entries wait for a run of summarising, in a small part of the allowance. */
+  void setAllowance(long bytes) {
+    maxBacklogBytes = Math.min(WindowRecorder.RUN_BYTES, bytes / 16);
   }
 
   /** Lowers {@link #heapBytes} as far as it will go. */

@@ -48,13 +48,11 @@ final class WindowCharge {
   /** A listed merchant in the sealed part, without its name. */
   private static final int LISTED_BYTES = 72;
 
-  private static final long MAX_LIST_BYTES =
-      (long) Contribution.MERGE_KEEP * (LISTED_BYTES + Names.MAX_BYTES);
-
   /** A tuple and a histogram cell in the part, unless they are packed. */
   private static final int UNPACKED_VALUE_BYTES = 34;
 
   private final int shards;
+  private final long maxListBytes;
   private final Set<String> regions = new HashSet<>();
   private long events;
   private long keyBytes;
@@ -64,6 +62,8 @@ final class WindowCharge {
 
   WindowCharge(int shards) {
     this.shards = shards;
+    long listed = Math.min(Contribution.MERGE_KEEP, (long) CounterTable.DEFAULT_KEEP * shards);
+    this.maxListBytes = listed * (LISTED_BYTES + Names.MAX_BYTES);
     this.bytes = bytesWith(Growth.NONE, 0);
   }
 
@@ -97,12 +97,13 @@ final class WindowCharge {
     long regionCount = (long) regions.size() + newRegions;
     return (long) SHARD_BYTES * shards
         + regionCount * (REGION_BYTES + 4L * shards)
-        + Math.min(keyBytes + growth.keyBytes(), MAX_TABLE_BYTES * shards + MAX_LIST_BYTES)
+        + Math.min(keyBytes + growth.keyBytes(), MAX_TABLE_BYTES * shards + maxListBytes)
         + Math.min(recorders + growth.recorders(), regionCount * shards) * RECORDER_BYTES
         + latencyBytes
         + growth.events() * LatencyRecorder.MAX_BYTES_PER_VALUE
         + Math.min(
-            (events + growth.events()) * UNPACKED_VALUE_BYTES, Contribution.MAX_UNPACKED_BYTES);
+            (events + growth.events()) * UNPACKED_VALUE_BYTES,
+            Contribution.maxUnpackedBytes(shards));
   }
 
   void add(Growth growth, int newRegions) {
@@ -138,7 +139,7 @@ final class WindowCharge {
       regions.retainAll(usedRegions);
     }
     events = Math.min(events, seenEvents);
-    keyBytes = Math.min(keyBytes, seenKeyBytes + Math.min(listBytes, MAX_LIST_BYTES));
+    keyBytes = Math.min(keyBytes, seenKeyBytes + Math.min(listBytes, maxListBytes));
     recorders = Math.min(recorders, seenRecorders);
     latencyBytes = Math.min(latencyBytes, seenLatencyBytes);
     bytes = bytesWith(Growth.NONE, 0);

@@ -18,20 +18,21 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One group of the default layout, with the memory that it gets in clusters of several sizes. */
+/** One group, with the memory that it gets in clusters of several sizes. */
 @Tag("slow")
 class AdmissionTest {
   private static final Layout LAYOUT = Layout.of(10_000, 256, 16);
-  private static final int GROUP = 0;
+
   private static final List<String> SOURCES =
       IntStream.range(0, 8000)
           .mapToObj(i -> "api-" + i)
-          .filter(source -> LAYOUT.rowStartOf(source) == GROUP)
+          .filter(source -> LAYOUT.rowStartOf(source) == 0)
           .toList();
 
   private final SplittableRandom dice = new SplittableRandom(1);
@@ -40,14 +41,28 @@ class AdmissionTest {
 
   /** The group has a third more than its even share, and each seal takes a whole second. */
   @ParameterizedTest
-  @CsvSource({"2048, 3, 16", "2048, 3, 1024", "2048, 5, 1024", "1024, 5, 16"})
-  void theReferenceLoadIsAdmitted(long heapMb, int nodes, int regions) {
-    Group group = new Group(heapMb, nodes);
+  @CsvSource({
+    "2048, 3, 16, 16",
+    "2048, 3, 16, 1024",
+    "2048, 5, 16, 1024",
+    "1024, 5, 16, 16",
+    "2048, 3, 64, 16",
+    "2048, 5, 256, 16"
+  })
+  void theReferenceLoadIsAdmitted(long heapMb, int nodes, int groups, int regions) {
+    Group group = new Group(heapMb, nodes, groups);
     long peak = 0;
     for (; nowMs < 11_500; nowMs += 25) {
       List<Batch> batches = new ArrayList<>();
       for (int i = 0; i < 125; i++) {
-        batches.add(batchOf(SOURCES.get(dice.nextInt(SOURCES.size())), 50, e -> ordinary(regions)));
+        BatchId id = new BatchId(SOURCES.get(dice.nextInt(SOURCES.size())), "s", sequence++);
+        batches.add(
+            Batch.of(
+                id,
+                Stream.generate(() -> ordinary(regions))
+                    .limit(50)
+                    .filter(event -> group.holds(event.merchant()))
+                    .toList()));
       }
       group.save(batches);
       if (nowMs % 500 == 0) {
@@ -56,8 +71,8 @@ class AdmissionTest {
       }
     }
     System.out.printf(
-        "%d MB, %d nodes, %d regions: %d of %d MB%n",
-        heapMb, nodes, regions, peak >> 20, group.memory.allowance() >> 20);
+        "%d MB, %d nodes, %d groups, %d regions: %.1f of %.1f MB%n",
+        heapMb, nodes, groups, regions, peak / 1e6, group.memory.allowance() / 1e6);
   }
 
   @Test
@@ -104,9 +119,13 @@ class AdmissionTest {
 
   private Event ordinary(int regions) {
     long merchant = dice.nextInt(5) == 0 ? 0 : (long) Math.pow(1e6, dice.nextDouble());
-    String name = "acct_" + Long.toHexString(merchant * 0x9E3779B97F4A7C15L | Long.MIN_VALUE);
+    String name = nameOf(merchant);
     long latencyUs = (long) Math.exp(9 + dice.nextGaussian());
     return new Event(nowMs - dice.nextInt(100), name, "region-" + dice.nextInt(regions), latencyUs);
+  }
+
+  private static String nameOf(long merchant) {
+    return "acct_" + Long.toHexString(merchant * 0x9E3779B97F4A7C15L | Long.MIN_VALUE);
   }
 
   private Event hostile(int i) {
@@ -123,18 +142,33 @@ class AdmissionTest {
     final GroupState state;
     private final Admission admission;
 
-    @SuppressWarnings("NullAway")
+    private final Layout layout;
+    private final int number;
+
     Group(long heapMb, int nodes) {
+      this(heapMb, nodes, 16);
+    }
+
+    /** Of the first row's groups, the one with the largest merchant. */
+    @SuppressWarnings("NullAway")
+    Group(long heapMb, int nodes, int groups) {
+      layout = new Layout(10_000, 256, 16, groups);
+      number = layout.groupOf(layout.shardOf(SOURCES.get(0), nameOf(0)));
       HeapShares heap = new HeapShares(heapMb << 20);
-      ClusterSettings settings = new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 3_600_000);
+      ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 3_600_000);
       Context context =
           new Context("n", settings, 0, null, null, null, () -> nowMs, Runnable::run, heap);
       memory = new GroupMemory(heap.groups(), () -> nowMs, 0);
-      memory.planFor(LAYOUT.groups(), nodes);
+      memory.planFor(groups, nodes);
       GroupMemory.Lease lease = memory.newLease();
       lease.becomeOwner();
-      state = new GroupState(context, GROUP, 0);
+      state = new GroupState(context, number, 0);
       admission = new Admission(memory, lease, state, () -> 0);
+      admission.settle();
+    }
+
+    boolean holds(String merchant) {
+      return layout.groupOf(layout.shardOf(SOURCES.get(0), merchant)) == number;
     }
 
     void save(List<Batch> batches) {

@@ -21,12 +21,11 @@ final class Parsers {
   private final long patienceNanos;
 
   Parsers(Limits limits) {
-    // Each may hold four times the largest body, which is to be at most an eighth of the heap in
-    // all.
-    long fitting = HeapShares.ofThisProcess().heapBytes() / 32 / Limits.MAX_BODY_BYTES;
+    long fitting =
+        Math.round(HeapShares.ofThisProcess().requests() / (2.0 * Limits.MAX_BODY_BYTES));
     int count =
         (int)
-            Math.max(1, Math.min(Math.min(4, fitting), Runtime.getRuntime().availableProcessors()));
+            Math.min(Math.max(2, Math.min(4, fitting)), Runtime.getRuntime().availableProcessors());
     threads =
         new ThreadPoolExecutor(
             count,
