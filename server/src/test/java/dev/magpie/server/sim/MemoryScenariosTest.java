@@ -131,7 +131,7 @@ class MemoryScenariosTest {
     }
     Host publisher = world.ownerOf(Context.RESULTS_LOG);
     int[] chunks = {0};
-    world.logs.onDurable =
+    world.logs.checker.onSecondCopy =
         (log, writer) -> {
           if (log.equals(Context.OVERFLOW_LOG) && ++chunks[0] == 2 + 3 * seed) {
             publisher.crash();
