@@ -38,7 +38,7 @@ public final class Export {
    * A small span can take its names from its resource, and so be far larger as an event. Its
    * buffers are at least half full.
    */
-  private static final int MAX_BYTES = HeapShares.ofThisProcess().largestBody() / 2;
+  private static final int MAX_BYTES = HeapShares.ofThisProcess().largestBody();
 
   private static final String UNNAMED = "";
 

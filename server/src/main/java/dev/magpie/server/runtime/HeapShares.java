@@ -73,7 +73,7 @@ public record HeapShares(long heapBytes) {
     return percent(6);
   }
 
-  /** Of an HTTP request. Parsing one takes up to twice as much. */
+  /** Of an HTTP request. Parsing one takes up to three times as much. */
   public int largestBody() {
     return (int) Math.min(16 << 20, heapBytes / 30);
   }

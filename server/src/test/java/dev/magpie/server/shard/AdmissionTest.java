@@ -3,6 +3,7 @@ package dev.magpie.server.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
@@ -11,11 +12,18 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Role;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -137,6 +145,16 @@ class AdmissionTest {
         new BatchId(source, "s", sequence++), IntStream.range(0, size).mapToObj(event).toList());
   }
 
+  private static Directory directoryOf(int nodes) {
+    TreeMap<String, Member> members = new TreeMap<>();
+    for (int i = 0; i < nodes; i++) {
+      String id = "n" + i;
+      members.put(id, new Member(id, id, null, Set.of(Role.SHARD), id, id, id, false));
+    }
+    ClusterView view = new ClusterView(members, members.keySet(), new TreeMap<>(), Guidance.NONE);
+    return Reflection.newProxy(Directory.class, (proxy, method, arguments) -> view);
+  }
+
   private final class Group {
     final GroupMemory memory;
     final GroupState state;
@@ -157,7 +175,8 @@ class AdmissionTest {
       HeapShares heap = new HeapShares(heapMb << 20);
       ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 3_600_000);
       Context context =
-          new Context("n", settings, 0, null, null, null, () -> nowMs, Runnable::run, heap);
+          new Context(
+              "n", settings, 0, directoryOf(nodes), null, null, () -> nowMs, Runnable::run, heap);
       memory = new GroupMemory(heap.groups(), () -> nowMs, 0);
       memory.planFor(groups, nodes);
       GroupMemory.Lease lease = memory.newLease();

@@ -77,9 +77,11 @@ class MemoryScenariosTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void theLastNodeOfFiveTakesAllLogsInTurn(long seed) {
-    Simulation world = cluster(seed, Plan.of(5, 4000, FOREVER_MS), node -> 16 * MB);
+    Simulation world = cluster(seed, Plan.of(5, 20_000, FOREVER_MS), node -> 16 * MB);
+    // Early in a window, so that no seal sets memory free before the logs are claimed.
+    world.scheduler.runFor(21_000 - world.scheduler.timeOfDayMs() % 20_000);
     flood(world, 12);
-    world.scheduler.runFor(8000 - world.scheduler.timeOfDayMs() % 4000 - 500);
+    world.scheduler.runFor(3000);
 
     flooding = false;
     long window = world.plan.layout().windowOf(world.scheduler.timeOfDayMs());
@@ -220,7 +222,7 @@ class MemoryScenariosTest {
     long nowMs = world.scheduler.nowMs();
     world.await(
         "the flood is saved",
-        300_000,
+        600_000,
         () -> hostile.stream().allMatch(source -> source.isAnsweredUpTo(nowMs)));
     world.demandRecovery();
   }

@@ -22,7 +22,7 @@ final class Parsers {
 
   Parsers(Limits limits) {
     long fitting =
-        Math.round(HeapShares.ofThisProcess().requests() / (2.0 * Limits.MAX_BODY_BYTES));
+        Math.round(HeapShares.ofThisProcess().requests() / (3.0 * Limits.MAX_BODY_BYTES));
     int count =
         (int)
             Math.min(Math.max(2, Math.min(4, fitting)), Runtime.getRuntime().availableProcessors());
