@@ -77,6 +77,7 @@ public final class Checker {
       receipts.add(posted);
     } else if (fact instanceof Fact.Read read) {
       reads.add(read, record);
+      events().add(read);
     } else if (fact instanceof Fact.Audited audited) {
       reads.add(audited);
     } else if (fact instanceof Fact.Second second) {

@@ -18,8 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +60,9 @@ final class EventCheck {
   private final Map<String, BitSet> acknowledgedSequences = new HashMap<>();
   private final Set<Sent> refused = new HashSet<>();
   private final Map<Sent, Doubtful> doubtful = new HashMap<>();
-  private final Set<GroupWindow> expired = new HashSet<>();
+  private final Map<GroupWindow, Long> expiredMs = new HashMap<>();
+  // By window, the last time at which a reader asked for the latest result and was given this one.
+  private final NavigableMap<Long, Long> stillLatestMs = new TreeMap<>();
 
   EventCheck(ClusterSettings settings, Findings findings) {
     this.layout = settings.layout();
@@ -90,10 +94,24 @@ final class EventCheck {
   }
 
   void add(Fact.Expired fact) {
-    GroupWindow place = new GroupWindow(fact.window(), fact.group());
-    long ageMs = fact.atMs() - layout.endOf(fact.window());
-    if (expired.add(place) && ageMs < retentionMs) {
-      findings.broken(Promise.NONE_LOST, place + " expired early, " + ageMs + " ms after its end");
+    expiredMs.merge(new GroupWindow(fact.window(), fact.group()), fact.atMs(), Math::min);
+  }
+
+  void add(Fact.Read fact) {
+    if (fact.way() == Fact.Way.LATEST && fact.shown() != null) {
+      stillLatestMs.merge(fact.shown().window(), fact.askedMs(), Math::max);
+    }
+  }
+
+  /** The retention begins when a window is published, and "latest" is never stale. */
+  private void checkAge(GroupWindow place, long atMs) {
+    Map.Entry<Long, Long> before = stillLatestMs.lowerEntry(place.window());
+    long unpublishedMs =
+        Math.max(layout.endOf(place.window()), before == null ? 0 : before.getValue());
+    if (atMs - unpublishedMs < retentionMs) {
+      findings.broken(
+          Promise.NONE_LOST,
+          place + " expired early, within " + (atMs - unpublishedMs) + " ms of its result");
     }
   }
 
@@ -108,7 +126,7 @@ final class EventCheck {
   }
 
   long expiredWindows() {
-    return expired.stream().map(GroupWindow::window).distinct().count();
+    return expiredMs.keySet().stream().map(GroupWindow::window).distinct().count();
   }
 
   int unansweredBatches() {
@@ -122,6 +140,7 @@ final class EventCheck {
    * @param whole whether the records hold all that was sent
    */
   void finish(long first, long last, boolean whole) {
+    expiredMs.forEach(this::checkAge);
     for (long window = first; window <= last; window++) {
       for (int group = 0; group < layout.groups(); group++) {
         if (!replayFingerprints.containsKey(new GroupWindow(window, group))) {
@@ -241,7 +260,7 @@ final class EventCheck {
   }
 
   private String notReplayed(long window, int group) {
-    String why = expired.contains(new GroupWindow(window, group)) ? " before it expired" : "";
+    String why = expiredMs.containsKey(new GroupWindow(window, group)) ? " before it expired" : "";
     return "group " + group + " of window " + window + " was not replayed" + why;
   }
 }

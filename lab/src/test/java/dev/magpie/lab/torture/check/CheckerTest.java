@@ -141,6 +141,14 @@ final class CheckerTest {
   }
 
   @Test
+  void findsAWindowThatWasPublishedLateAndExpiredByItsDate() {
+    long endMs = SmallRun.LAYOUT.endOf(LAST);
+    run.more.add(run.read(endMs + 500, Way.LATEST, null, LAST - 1));
+    run.more.add(new Fact.Expired(endMs + SmallRun.RETENTION_MS, LAST, 0));
+    expect(Promise.NONE_LOST, "expired early");
+  }
+
+  @Test
   void doesNotPassAWindowThatExpiredInTimeButUnchecked() {
     long expiryMs = SmallRun.LAYOUT.endOf(FIRST) + SmallRun.RETENTION_MS;
     run.edit =
