@@ -9,6 +9,7 @@ import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.metadata.voter.Seating;
+import dev.magpie.server.publish.Publisher;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.takeover.LogState;
 import java.util.ArrayList;
@@ -107,6 +108,10 @@ final class StatusSurvey {
     List<String> waitingFor = new ArrayList<>();
     if (clock.disagreement() != null) {
       waitingFor.add(clock.disagreement());
+    }
+    long backlog = context.currentWindow() - 1 - latest;
+    if (backlog > Publisher.LONG_BACKLOG) {
+      waitingFor.add(backlog + " windows are overdue, and must be published in order.");
     }
     long earlyMs = layout.endOf(latest) - context.timeMs();
     if (earlyMs > layout.windowMs()) {

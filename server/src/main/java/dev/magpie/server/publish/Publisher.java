@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * reader sees a result before it is durable.
  */
 public final class Publisher {
+  /** More overdue windows than this take megabytes, though most of their results are empty. */
+  public static final long LONG_BACKLOG = 1000;
+
   private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
 
   private static final long TICK_MS = 20;
@@ -58,6 +61,7 @@ public final class Publisher {
   // For each group, since when it could have been delivering the next window to publish.
   private final long[] awaitedSinceMs;
   private long nextToGather;
+  private long gatheredMs;
   private long lastTickMs;
   private boolean folding;
 
@@ -113,7 +117,10 @@ public final class Publisher {
 
   private void advance() {
     long due = layout.windowOf(context.timeMs() + HEAD_START_MS - context.settings().graceMs());
-    while (nextToGather < due && gatherings.size() < Gathering.windowsAtOnce(context)) {
+    while (nextToGather < due
+        && gatherings.size() < Gathering.windowsAtOnce(context)
+        && hasRoomFor(due - nextToGather)) {
+      gatheredMs = loop.nowMs();
       long window = nextToGather++;
       awaitAfresh();
       gatherings.addLast(new Gathering(context, loop, window, this::arrived));
@@ -132,6 +139,16 @@ public final class Publisher {
     // A result is small beside its parts, so a link may carry the one and not the others.
     boolean unheard = gatherings.stream().anyMatch(Gathering::isUnheard);
     tenure.setHindrance(unheard ? "the owners' parts do not arrive" : null);
+  }
+
+  /**
+   * The disks' reserve is meant for one result a window. A long backlog, as after a leap of the
+   * clock, would use it up and stop the cluster, so while the disks are full it keeps to that pace.
+   */
+  private boolean hasRoomFor(long backlog) {
+    return backlog <= LONG_BACKLOG
+        || tenure.hasRoom()
+        || loop.nowMs() - gatheredMs >= layout.windowMs();
   }
 
   /**

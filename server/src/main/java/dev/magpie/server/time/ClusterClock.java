@@ -66,9 +66,9 @@ public final class ClusterClock {
 
   /**
    * Every window that is skipped gets an empty result, which takes time and space. Only an operator
-   * can make the cluster skip more than this, which is 29 days of the default windows.
+   * can make the cluster skip more than this, which is 11 days of the default windows.
    */
-  public static final long MAX_LEAP_WINDOWS = 250_000;
+  public static final long MAX_LEAP_WINDOWS = 100_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
 

@@ -156,6 +156,21 @@ class LeapScenariosTest {
     assertThat(statusesOf(world, window)).containsOnly(SERVED);
   }
 
+  @RepeatedTest(1)
+  void theEmptyResultsOfALongLeapDoNotUseUpTheReserveOfFullDisks() {
+    Simulation world = cluster(3);
+    world.logs.machines.forEach(machine -> machine.disk.noRoom.lastFor(MINUTE_MS));
+    world.scheduler.runFor(10_000);
+    world.scheduler.leap(2 * HOUR_MS);
+    long latest = world.model.latest();
+    order(world, MAX_LEAP_WINDOWS);
+    world.scheduler.runFor(40_000);
+    assertThat(world.model.latest() - latest).isBetween(7L, 10L);
+    world.scheduler.runFor(MINUTE_MS);
+    assertCompleteFor(world, 20_000, FRESH_MS);
+    assertThat(world.model.published()).allMatch(published -> published.result().complete());
+  }
+
   /** Everything is kept for a minute. */
   private Simulation cluster(int nodes) {
     ClusterSettings settings =
