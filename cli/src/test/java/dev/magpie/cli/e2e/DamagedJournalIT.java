@@ -1,22 +1,28 @@
 package dev.magpie.cli.e2e;
 
+import static dev.magpie.cli.e2e.Eventually.eventually;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.lab.local.LocalNode;
+import dev.magpie.protocol.BatchId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The launcher ends a node that runs out of heap, so a damaged length must allocate nothing. */
+/** Bits flip in the journals of real nodes. */
 @EndToEnd
 class DamagedJournalIT {
   private static final int HEADER_BYTES = 512;
   private static final int PADDING = -256;
 
+  /** The launcher ends a node that runs out of heap, so a damaged length must allocate nothing. */
   @Test
   void aNodeStartsThoughTheLengthsInItsJournalHaveAFlippedBit() throws Exception {
     try (Rig rig = new Rig(3, 16)) {
@@ -42,6 +48,44 @@ class DamagedJournalIT {
         senders.finishAndAudit();
       }
     }
+  }
+
+  @Test
+  void damageOnEveryNodeHoldsTheLogsUntilAnOperatorGivesUpEach() throws Exception {
+    try (Rig rig = new Rig(3, 16)) {
+      rig.cluster.start();
+      rig.awaitWhole();
+      rig.save(rig.node(1), new BatchId("api", "s", 0), IngestIT.events(500, "eu"));
+      long window = rig.receipts.lastWindow();
+      rig.awaitPublished(window + 3);
+      rig.auditResult(window);
+      rig.cluster.kill();
+      for (LocalNode node : rig.cluster.nodes()) {
+        flipLastTag(journalOf(node));
+        node.start();
+      }
+      eventually(
+          () ->
+              assertThat(rig.status().waitingFor())
+                  .anyMatch(reason -> reason.contains("damaged on n1, n2, n3")));
+
+      for (LocalNode node : rig.cluster.nodes()) {
+        Cli.ok("give-up", node.id(), "--yes", "--url", rig.node(1).url());
+      }
+      rig.save(rig.node(2), new BatchId("api", "s", 1), IngestIT.events(500, "eu"));
+      rig.awaitWhole();
+      rig.auditReplay(window);
+      rig.auditResult(window);
+    }
+  }
+
+  /** Then nothing says which entry the journal's last record held. */
+  private static void flipLastTag(List<Path> journal) throws IOException {
+    Path file = Collections.max(journal);
+    byte[] tag = HexFormat.of().parseHex(file.getName(file.getNameCount() - 2).toString());
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[new String(bytes, ISO_8859_1).lastIndexOf(new String(tag, ISO_8859_1))] ^= 1;
+    Files.write(file, bytes);
   }
 
   private static List<Path> journalOf(LocalNode node) throws IOException {

@@ -9,6 +9,7 @@ import dev.magpie.server.storage.StorageCluster.Client;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,21 @@ class DamagedCopiesTest extends StorageFixture {
     cluster.start("a", "b", "c");
     assertThatThrownBy(cluster.client().store.takeOver(LOG, 2)::join)
         .hasMessageContaining("damaged on a, b");
+  }
+
+  /** An operator may give up only a node that does not call itself healthy. */
+  @Test
+  void nodesThatMeetDamageWhileTheyRunCountTheOpenSegmentAsShort() throws Exception {
+    cluster.start("a", "b", "c");
+    writeToThree(cluster.client(), 1).append(LAST.getBytes(ISO_8859_1)).join();
+    for (String node : List.of("a", "b", "c")) {
+      cluster.node(node).awaitRepair();
+      StorageCluster.await(() -> filesWithLastEntry(node).size() == 2);
+      rot(node);
+    }
+    assertThatThrownBy(cluster.client().store.takeOver(LOG, 2)::join)
+        .hasMessageContaining("damaged on a, b, c");
+    StorageCluster.await(() -> cluster.node("a").storage().shortSegments() > 0);
   }
 
   @Test
@@ -112,7 +128,7 @@ class DamagedCopiesTest extends StorageFixture {
   private void rot(String node) throws IOException {
     for (Path file : filesWithLastEntry(node)) {
       String rotten = Files.readString(file, ISO_8859_1).replace(LAST, LAST.replace('y', 'x'));
-      Files.writeString(file, rotten, ISO_8859_1);
+      Files.writeString(file, rotten, ISO_8859_1, StandardOpenOption.WRITE);
     }
   }
 

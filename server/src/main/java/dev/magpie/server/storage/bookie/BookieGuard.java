@@ -36,6 +36,7 @@ public final class BookieGuard {
   private static final class Witness {
     final BitSet taken = new BitSet();
     boolean fenced;
+    volatile boolean damaged;
   }
 
   private final Map<Long, Witness> witnessed = new ConcurrentHashMap<>();
@@ -132,6 +133,16 @@ public final class BookieGuard {
   /** Tells repair that a reader has asked for an entry that is not intact here. */
   public void reportMissing(long ledger, long entryId) {
     foundWanting.merge(ledger, Math.max(0, entryId), Math::min);
+    Witness witness = witnessed.get(ledger);
+    if (witness != null && entryId >= 0 && hasTaken(ledger, entryId)) {
+      witness.damaged = true;
+    }
+  }
+
+  /** Whether an entry that this run took has been found missing. */
+  boolean isDamaged(long ledger) {
+    Witness witness = witnessed.get(ledger);
+    return witness != null && witness.damaged;
   }
 
   /** By ledger, the first entry that was reported missing since the last call. */

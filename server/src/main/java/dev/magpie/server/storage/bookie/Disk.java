@@ -116,9 +116,13 @@ public final class Disk implements AutoCloseable {
     return folder.toFile().getUsableSpace() < reserveBytes / 2;
   }
 
-  /** Whether an entry may be written. It takes its size twice: in the journal, then in a ledger. */
-  boolean admit(int entryBytes) {
-    return freeBytes.addAndGet(-2L * entryBytes) > reserveBytes / 4;
+  /**
+   * Whether an entry may be written. It takes its size twice: in the journal, then in a ledger.
+   *
+   * @param owedBytes what is in the journal only, and must fit too, or the next replay would not
+   */
+  boolean admit(int entryBytes, long owedBytes) {
+    return freeBytes.addAndGet(-2L * entryBytes) - owedBytes > reserveBytes / 4;
   }
 
   /**

@@ -32,8 +32,7 @@ final class FailStopJournal extends Journal {
       try {
         return super.forceWrite(withMetadata);
       } catch (IOException e) {
-        onFailure.accept(new IOException("its journal cannot be synced: " + e.getMessage(), e));
-        throw e;
+        throw report(new IOException("its journal cannot be synced: " + e.getMessage(), e));
       }
     }
 
@@ -76,7 +75,7 @@ final class FailStopJournal extends Journal {
       BufferedChannel file = new JournalFile(channel, capacity);
       files.add(file);
       if (file.position() != FILE_HEADER_BYTES) {
-        throw new IOException("the journal's header was cut short");
+        throw report(new IOException("its journal's header was cut short"));
       }
       Disk.sync(getJournalDirectory().toPath());
       return file;
@@ -99,6 +98,11 @@ final class FailStopJournal extends Journal {
   /** A replay reads all the files that are left, so there is no mark that could go wrong. */
   @Override
   protected void persistLastLogMark(LastLogMark mark) {}
+
+  private IOException report(IOException failure) {
+    onFailure.accept(failure);
+    return failure;
+  }
 
   private static ServerConfiguration configuration(int fileMegabytes, int queued) {
     ServerConfiguration conf = new ServerConfiguration();

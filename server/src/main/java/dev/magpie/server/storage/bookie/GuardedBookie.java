@@ -268,9 +268,6 @@ final class GuardedBookie implements Bookie, LocalStore {
     if (!isAddressee(to)) {
       throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
     }
-    if (!disk.admit(entry.readableBytes())) {
-      throw new IOException("the disk is full");
-    }
     if (!LedgerEntry.isIntact(entry)) {
       throw new IOException("the entry was damaged on its way");
     }

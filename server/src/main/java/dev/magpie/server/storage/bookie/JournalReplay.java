@@ -43,7 +43,8 @@ final class JournalReplay implements Closeable {
 
   private final long tag;
   private final Path ledgers;
-  private final Set<Long> rolledBack = new HashSet<>();
+  // By ledger, the bytes that its roll-back dropped, less those of its entries in the journal.
+  private final Map<Long, Long> owed = new HashMap<>();
   private final Map<Long, LedgerFiles.Appender> appenders = new HashMap<>();
   private final Set<Long> found = new HashSet<>();
   private long next;
@@ -71,7 +72,10 @@ final class JournalReplay implements Closeable {
       if (replay.unreadable) {
         return Outcome.UNREADABLE;
       }
-      return LongStream.range(replay.checkpointed, replay.synced).allMatch(replay.found::contains)
+      // A crash leaves nothing unindexed that is not in the journal, so more is a damaged index.
+      return replay.owed.values().stream().allMatch(bytes -> bytes <= 0)
+              && LongStream.range(replay.checkpointed, replay.synced)
+                  .allMatch(replay.found::contains)
           ? Outcome.WHOLE
           : Outcome.DAMAGED;
     }
@@ -137,9 +141,8 @@ final class JournalReplay implements Closeable {
   /** An entry that has rotted is marked in its ledger's index, and casts no doubt on the others. */
   private void keep(JournalRecord record, ByteBuf entry) throws IOException {
     LedgerFiles files = new LedgerFiles(ledgers, record.ledger());
-    if (rolledBack.add(record.ledger())) {
-      files.rollBack();
-    }
+    Long before = owed.get(record.ledger());
+    owed.put(record.ledger(), (before == null ? files.rollBack() : before) - record.entryBytes());
     if (holds(files, record.entryId())) {
       return;
     }

@@ -17,6 +17,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,9 @@ record LedgerFiles(Path folder, long ledger) {
           && offset <= fileBytes - size;
     }
   }
+
+  /** How far the slots that were given an entry reach, in the index and in the entries. */
+  private record Extent(long slots, long bytes) {}
 
   /** The disk has, or had, something that it cannot give intact. */
   static final class DamagedException extends IOException {
@@ -100,18 +104,12 @@ record LedgerFiles(Path folder, long ledger) {
       try (FileChannel index = FileChannel.open(indexFile(), CREATE, READ, WRITE)) {
         long known = index.size() / Slot.BYTES;
         long until = slots.lastKey() + 1;
-        for (long first = Math.min(known, slots.firstKey());
-            first < until;
-            first += SLOTS_AT_ONCE) {
-          ByteBuffer run = readSlots(index, first, until);
-          for (long id = first; run.hasRemaining(); id++) {
-            Slot old = Slot.readFrom(run);
-            Slot slot = slots.getOrDefault(id, id < known ? old : Slot.NEVER_CAME);
-            run.position(run.position() - Slot.BYTES).putLong(slot.offset()).putLong(slot.size());
-          }
-          writeSlots(index, run.flip(), first);
+        if (slots.tailMap(known).size() < until - known) {
+          // A power cut can leave zeros in what is added to a file. The journal mends the slots of
+          // entries, but not those of a gap, so these must be durable before any that follows them.
+          rewrite(index, known, until, (id, old) -> Slot.NEVER_CAME);
         }
-        index.force(false);
+        rewrite(index, Math.min(known, slots.firstKey()), until, slots::getOrDefault);
       }
     }
 
@@ -179,7 +177,7 @@ record LedgerFiles(Path folder, long ledger) {
   boolean hasLostSlots() throws IOException {
     long bytes = sizeOf(entriesFile());
     try (FileChannel index = FileChannel.open(indexFile(), READ)) {
-      return endOfEntries(index, bytes) < bytes;
+      return extentOf(index, bytes).bytes() < bytes;
     } catch (NoSuchFileException e) {
       return bytes > 0;
     }
@@ -190,22 +188,19 @@ record LedgerFiles(Path folder, long ledger) {
    *
    * <p>After a failed sync, Linux keeps the pages readable but calls them clean, so that no later
    * sync writes them. The index is therefore written once more, although it reads well.
+   *
+   * @return how many bytes of entries it dropped
    */
-  void rollBack() throws IOException {
+  long rollBack() throws IOException {
     try (FileChannel entries = FileChannel.open(entriesFile(), CREATE, WRITE);
         FileChannel index = FileChannel.open(indexFile(), CREATE, READ, WRITE)) {
-      entries.truncate(endOfEntries(index, entries.size()));
+      long bytes = entries.size();
+      Extent extent = extentOf(index, bytes);
+      entries.truncate(extent.bytes());
       entries.force(false);
-      long used = 0;
-      for (long first = 0, until = slots(); first < until; first += SLOTS_AT_ONCE) {
-        ByteBuffer run = readSlots(index, first, until);
-        for (long id = first; run.hasRemaining(); id++) {
-          used = Slot.readFrom(run).size() == 0 ? used : id + 1;
-        }
-        writeSlots(index, run.flip(), first);
-      }
-      index.truncate(used * Slot.BYTES);
-      index.force(false);
+      index.truncate(extent.slots() * Slot.BYTES);
+      rewrite(index, 0, extent.slots(), (id, old) -> old);
+      return bytes - extent.bytes();
     }
   }
 
@@ -224,15 +219,35 @@ record LedgerFiles(Path folder, long ledger) {
     }
   }
 
-  private long endOfEntries(FileChannel index, long fileBytes) throws IOException {
+  private Extent extentOf(FileChannel index, long fileBytes) throws IOException {
+    long used = 0;
     long end = 0;
     for (long first = 0, until = slots(); first < until; first += SLOTS_AT_ONCE) {
-      for (ByteBuffer run = readSlots(index, first, until); run.hasRemaining(); ) {
+      ByteBuffer run = readSlots(index, first, until);
+      for (long id = first; run.hasRemaining(); id++) {
         Slot slot = Slot.readFrom(run);
+        used = slot.size() == 0 || slot.equals(Slot.NEVER_CAME) ? used : id + 1;
         end = slot.liesWithin(fileBytes) ? Math.max(end, slot.offset() + slot.size()) : end;
       }
     }
-    return end;
+    return new Extent(used, end);
+  }
+
+  /** Writes this range of slots, each made from its id and its old value, and syncs them. */
+  private void rewrite(
+      FileChannel index, long from, long until, BiFunction<Long, Slot, Slot> change)
+      throws IOException {
+    for (long first = from; first < until; first += SLOTS_AT_ONCE) {
+      ByteBuffer run = readSlots(index, first, until);
+      for (long id = first; run.hasRemaining(); id++) {
+        Slot slot = change.apply(id, Slot.readFrom(run));
+        run.position(run.position() - Slot.BYTES).putLong(slot.offset()).putLong(slot.size());
+      }
+      for (run.flip(); run.hasRemaining(); ) {
+        index.write(run, first * Slot.BYTES + run.position());
+      }
+    }
+    index.force(false);
   }
 
   /** The first slots of this range, with zeros for those beyond the file's end. */
@@ -248,13 +263,6 @@ record LedgerFiles(Path folder, long ledger) {
       Disk.readInto(bytes, file, offset);
     } catch (IOException e) {
       throw new DamagedException(ledger, e);
-    }
-  }
-
-  private static void writeSlots(FileChannel index, ByteBuffer slots, long first)
-      throws IOException {
-    while (slots.hasRemaining()) {
-      index.write(slots, first * Slot.BYTES + slots.position());
     }
   }
 

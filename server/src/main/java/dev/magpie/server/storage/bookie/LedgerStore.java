@@ -50,7 +50,8 @@ final class LedgerStore implements AutoCloseable {
   private static final long WRITE_EVERY_MS = 100;
   private static final long CHECKPOINT_EVERY_MS = 2000;
   // Beyond these, appends fail until the disk has caught up, and their writers send them again.
-  private static final long MAX_UNWRITTEN_BYTES = 64 << 20;
+  private static final long MAX_UNWRITTEN_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 4);
   private static final int MAX_UNINDEXED = 1 << 17;
 
   /** An entry that is not in its ledger's index yet. It is in memory until it has a slot. */
@@ -77,6 +78,7 @@ final class LedgerStore implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
+  private final Disk disk;
   private final Path folder;
   private final long checkpointBytes;
   private final long tag = newTag();
@@ -107,10 +109,11 @@ final class LedgerStore implements AutoCloseable {
 
   /** Replays the journals of earlier runs, and begins its own. */
   LedgerStore(Disk disk) throws IOException {
+    this.disk = disk;
     folder = Files.createDirectories(disk.store().resolve("ledgers"));
     checkpointBytes = (2L * disk.fileMegabytes()) << 20;
     Files.createDirectories(disk.journals());
-    replayJournals(disk);
+    replayJournals();
     ledgers.addAll(LedgerFiles.ledgersIn(folder));
     // The tag is in the folder's name, where damage to a file's bytes cannot change it.
     Path own = disk.journals().resolve(HexFormat.of().toHexDigits(tag));
@@ -137,6 +140,9 @@ final class LedgerStore implements AutoCloseable {
     checkRunning();
     if (unwrittenBytes > MAX_UNWRITTEN_BYTES || records - checkpointed > MAX_UNINDEXED) {
       throw new IOException("the disk is too far behind");
+    }
+    if (!disk.admit(entry.readableBytes(), unwrittenBytes)) {
+      throw new IOException("the disk is full");
     }
     Pending added = new Pending(entry, records, recordOf(entry));
     pending.computeIfAbsent(added.ledger, unused -> new TreeMap<>()).put(added.id, added);
@@ -213,7 +219,7 @@ final class LedgerStore implements AutoCloseable {
     }
   }
 
-  private void replayJournals(Disk disk) throws IOException {
+  private void replayJournals() throws IOException {
     Path replayed = disk.store().resolve("replayed");
     Disk.delete(replayed);
     try (DirectoryStream<Path> journals =
@@ -229,7 +235,8 @@ final class LedgerStore implements AutoCloseable {
         if (outcome == JournalReplay.Outcome.WHOLE) {
           Files.move(old, replayed);
         } else {
-          LOG.error("The journal is damaged; its lost entries will be fetched from other nodes");
+          LOG.error(
+              "The journal or an index is damaged; what is lost will be fetched from other nodes");
           Files.createDirectories(disk.setAside());
           disk.syncFolders();
           Disk.delete(disk.setAside().resolve(name));
@@ -426,8 +433,9 @@ final class LedgerStore implements AutoCloseable {
   }
 
   void checkRunning() throws IOException {
-    if (failure.get() != null) {
-      throw new IOException("the store has stopped", failure.get());
+    Exception cause = failure.get();
+    if (cause != null) {
+      throw new IOException(Futures.messageOf(cause), cause);
     }
   }
 

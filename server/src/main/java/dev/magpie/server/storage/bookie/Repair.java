@@ -290,7 +290,9 @@ public final class Repair {
   }
 
   private boolean isOpenAndDoubtful(@Nullable Segment open) {
-    return open != null && isMine(open) && !guard.isTrusted(open.ledger());
+    return open != null
+        && isMine(open)
+        && (!guard.isTrusted(open.ledger()) || guard.isDamaged(open.ledger()));
   }
 
   private long failedAt(Closed segment) {

@@ -3,6 +3,6 @@
  * role storage runs it.
  *
  * <p>Begin with {@link StorageNode}, which keeps a {@link GuardedBookie} and its {@link Repair}
- * running.
+ * running. The bookie keeps its entries in a {@link LedgerStore}.
  */
 package dev.magpie.server.storage.bookie;

@@ -41,7 +41,7 @@ class FailingWritesTest {
   private static final int EARLIER = 2;
   private static final int ENTRIES = 20;
   private static final int BURST = 4;
-  private static final String DONE = "acknowledged:";
+  static final String DONE = "acknowledged:";
 
   @Test
   @Timeout(300)
@@ -70,38 +70,50 @@ class FailingWritesTest {
     }
     Path root = folder.resolve("disk");
     FaultyDisk disk = FaultyDisk.under(root, folder.resolve("faults"));
-    ProcessBuilder builder =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:TieredStopAtLevel=1",
-                "-cp",
-                System.getProperty("java.class.path"),
-                FailingWritesTest.class.getName())
-            .redirectErrorStream(true);
-    builder.environment().putAll(disk.environment());
-    Process process = builder.start();
+    Process process = start(FailingWritesTest.class, disk);
     try (PrintWriter orders = new PrintWriter(process.outputWriter(UTF_8), true);
         BufferedReader answers = process.inputReader(UTF_8)) {
+      StringBuilder said = new StringBuilder();
       int call = 0;
       do {
         Path data = root.resolve("call-" + ++call);
         Folders.copy(earlier, data);
         disk.failOnly(call, fault, FaultyDisk.EVERYWHERE);
         orders.println(data);
-        List<String> acknowledged = awaitAnswer(answers);
+        List<String> acknowledged = awaitAnswer(answers, said);
         disk.cutPower(call % 2 * call);
         check(data, acknowledged);
         Disk.delete(data);
       } while (disk.failures() > 0);
       System.out.printf("%s: swept %d calls%n", fault, call - 1);
+      // These come from FailStopJournal's hooks, which a new BookKeeper might cease to call.
+      switch (fault) {
+        case SYNC_LOSES_WRITES ->
+            assertThat(said).contains("stopped: its journal cannot be synced");
+        case SHORT_WRITE -> assertThat(said).contains("header was cut short");
+        default -> assertThat(said).contains("stopped: its journal cannot be written");
+      }
       return call - 1;
     } finally {
       process.destroyForcibly();
     }
   }
 
-  private static List<String> awaitAnswer(BufferedReader answers) throws IOException {
-    StringBuilder said = new StringBuilder();
+  static Process start(Class<?> main, FaultyDisk disk) throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                main.getName())
+            .redirectErrorStream(true);
+    builder.environment().putAll(disk.environment());
+    return builder.start();
+  }
+
+  /** The numbers in the process's next answer. Its other lines go to {@code said}. */
+  static List<String> awaitAnswer(BufferedReader answers, StringBuilder said) throws IOException {
     for (String line = answers.readLine(); line != null; line = answers.readLine()) {
       if (line.startsWith(DONE)) {
         return List.of(line.split("[^0-9]+"));
@@ -131,6 +143,7 @@ class FailingWritesTest {
       try (TestBookie bookie = new TestBookie(Path.of(data))) {
         write(bookie, acknowledged);
       } catch (IOException stopped) {
+        System.out.println("stopped: " + stopped.getMessage());
         try {
           new TestBookie(Path.of(data)).close();
         } catch (IOException e) {

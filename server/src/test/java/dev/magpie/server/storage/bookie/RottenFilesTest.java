@@ -95,6 +95,29 @@ class RottenFilesTest {
     }
   }
 
+  @Test
+  void aZeroedIndexIsKnownThoughTheJournalHasLaterEntries() throws Exception {
+    write(".index", SIZE);
+    try (TestBookie bookie = new TestBookie(folder.resolve("good"))) {
+      bookie.add(LEDGER, ENTRIES, SIZE).get();
+    }
+    assertThat(answersAfter(".index", SIZE, bytes -> new byte[bytes.length]))
+        .containsOnly(Knows.DAMAGED);
+  }
+
+  /** The power went while the slots of a gap were written, and only the later ones arrived. */
+  @Test
+  void aTornGapIsNotDamage() throws Exception {
+    Path good = folder.resolve("good");
+    try (TestBookie bookie = new TestBookie(good)) {
+      bookie.add(LEDGER, 100, SIZE).get();
+    }
+    byte[] torn = new byte[1024];
+    Arrays.fill(torn, 512, 1024, (byte) -1);
+    Files.write(good.resolve("cluster-test/store/ledgers/" + LEDGER + ".index"), torn);
+    assertThat(answersAfter(".index", SIZE, bytes -> bytes)).containsOnly(Knows.MAY_HAVE_LOST_IT);
+  }
+
   /** Leaves a store in which the entries are only in the journal, or else only outside it. */
   private byte[] write(String ending, int size) throws Exception {
     Path good = folder.resolve("good");
