@@ -42,7 +42,8 @@ Read these first:
 
 | Entry | Question | Decided |
 |---|---|---|
-| [choice-of-log](choice-of-log.md) | BookKeeper or Kafka? | BookKeeper's bookies, with our own writer. |
+| [choice-of-log](choice-of-log.md) † | BookKeeper or Kafka? | BookKeeper's bookies, with our own writer. † The files below its journal are [now ours too](ledger-files.md). |
+| [ledger-files](ledger-files.md) | Which store survives full, failing and rotting disks? | Two plain files for each ledger below BookKeeper's journal, and no compaction. |
 | [old-disk-storage](old-disk-storage.md) | What if a storage node returns with an old disk? | Believe its "no" only for ledgers made since it started. |
 | [old-disk-voters](old-disk-voters.md) | What if a voter does? | An election needs one more promise while a voter is unproven. |
 | [voter-disks](voter-disks.md) | What does a voter do when a write fails? | It takes no more writes, starts again, and first puts its log on disk anew. |

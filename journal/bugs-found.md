@@ -566,3 +566,43 @@ The simulation's random runs last under a minute.
 **Fix.** The lookup uses a set, and a batch with more regions than any cluster allows is refused before it gets there.
 **Test.** `MetadataTest.moreRegionsThanAnyClusterAllowsAreRefusedWithoutAskingTheVoters`.
 **Why it was missed.** The tests of the limit added one region at a time.
+
+## Full disks lost acknowledged events and old results
+
+- **Cause:** a compaction ran on a full disk, and its write failed. Only a failed checkpoint stopped the store, so later entries were
+  indexed at wrong offsets, and then the journal was deleted. Every node did the same.
+- **Fix:** there is no compaction, and every failed write or sync stops the store. [ledger-files.md](ledger-files.md) has the design.
+- **Tests:** `FullDisksIT` on real nodes. `FailingWritesTest` fails each call of a run in turn, and `RepeatedCrashesTest` does so at random.
+- **Why it was missed:** the one test with full disks trimmed nothing, so nothing was compacted, and the torture filled one disk at a time.
+
+## Failing writes made every node discard a healthy store
+
+- **Cause:** a store that failed to open three times was set aside if an empty one then opened. Writes that fail now and then do that by chance.
+- **Fix:** a store is never set aside. It is opened again until that works.
+- **Test:** `RepeatedCrashesTest`, whose faults also strike during the start.
+- **Why it was missed:** our faults always failed every write, so the empty store failed too.
+
+## Damage on every copy ended a log early
+
+- **Cause:** a bookie said "may have lost it" both for an entry that it did not find and for one that it could not read, and three such
+  answers ended the log. In the results log, that published a window a second time.
+- **Fix:** a bookie now says "damaged" where it knows, and recovery waits if a quorum may be damaged. A recovery that keeps failing
+  no longer opens a new ledger at each try.
+- **Tests:** `DamagedCopiesTest` and `RottenFilesTest`. `DamagedJournalIT` follows the operator's way out on real nodes.
+- **Why it was missed:** the argument, the model and the tests all allowed one bad disk, and nothing asked what happens beyond that.
+
+## One flipped bit in a journal kept a node down
+
+- **Cause:** BookKeeper's replay allocated as many bytes as a record's length said. We caught the `OutOfMemoryError`, but the launcher
+  tells the JVM to exit on one.
+- **Fix:** our own replay, which believes no length without a checksum.
+- **Tests:** `DamagedJournalIT` and `RottenFilesTest`.
+- **Why it was missed:** tests ran bookies without the launcher's flags.
+
+## Scrubbing could not keep up
+
+- **Cause:** it read 1 MB a second, while the reference load stores 13 to 21 MB a second on each node. A pass took about a day, and
+  the oldest results came last.
+- **Fix:** the pace is what covers the stored bytes in an hour, and `magpie_storage_scrub_age_seconds` shows how it is doing.
+- **Test:** `ScrubberTest` runs twelve hours of the reference load on an injected clock.
+- **Why it was missed:** the only test had a store of 2 MB.

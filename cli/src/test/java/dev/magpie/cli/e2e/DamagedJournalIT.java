@@ -26,7 +26,6 @@ class DamagedJournalIT {
   @Test
   void aNodeStartsThoughTheLengthsInItsJournalHaveAFlippedBit() throws Exception {
     try (Rig rig = new Rig(3, 16)) {
-      rig.cluster.useLauncherDefaults();
       rig.cluster.start();
       try (Senders senders = new Senders(rig)) {
         senders.awaitProgress();
