@@ -434,9 +434,9 @@ A caller that opened a stream and pipelined more requests behind it made the nod
 100 KB of parsed headers, for as long as the connection lasted. Nothing was charged for it. With 13,000 such connections the node ran out
 of heap, and with 17,000 it ran out of the direct memory that storage needs too. An outside reviewer found it.
 
-Everything that a connection keeps between two reads now counts towards one limit (`HeldBytes`), and beyond it the connection that
-has kept something for the longest is closed. We did not refuse the newest instead, because the stalling callers would then shut out
-the prompt ones. Our first version still ran out of heap: Netty tells a closed connection's handlers only after it has read from every other
+Everything that a connection keeps between two reads now counts towards one limit (`HeldBytes`), and beyond it the connections that have kept
+the most for the longest are closed. Refusing the newest would let stalling callers shut out prompt ones. Closing the oldest, which we
+built first, let eight hostile connections cut off honest streams and a fifth of the honest requests. That version also still ran out of heap: Netty tells a closed connection's handlers only after it has read from every other
 ready socket, so thousands of evicted connections were still holding their memory. They are now told at once.
 
 `HostileCallersIT` tests it, and fails on 0.2.0. The earlier tests of the limits each used a few connections, and the limit on their

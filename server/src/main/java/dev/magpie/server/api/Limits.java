@@ -25,8 +25,11 @@ public record Limits(
   /** The unanswered batches of one binary connection. */
   public static final int MAX_IN_FLIGHT = 256;
 
-  // Beside its held bytes, a connection was measured to take 2.2 KB, or 4.3 KB with TLS.
-  private static final int HEAP_BYTES_PER_CONNECTION = 6 << 10;
+  /** What a connection may keep without its counting as held: enough for a browser's request. */
+  public static final int FREE_HELD_BYTES = 4 << 10;
+
+  // Beside what it holds, a connection was measured to take 2.2 KB, or 4.3 KB with TLS.
+  private static final int HEAP_BYTES_PER_CONNECTION = 4400 + FREE_HELD_BYTES;
 
   // The largest entry unpacked, and its batches made again.
   private static final int HEAP_BYTES_PER_REPLAY = 8_000_000;

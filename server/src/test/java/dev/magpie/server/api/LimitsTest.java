@@ -148,6 +148,26 @@ class LimitsTest extends ServedApi {
     }
   }
 
+  @Test
+  void callersThatHoldMuchAreClosedBeforeOneThatHasWaitedLonger() throws Exception {
+    restartWith(new Limits(1000, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver = batch -> slow;
+    Socket honest = connectAndSay(rawPost(batchJson(0, 1)));
+    backend.received.take();
+
+    String largeHead = "GET /-/healthy HTTP/1.1\r\np: " + "p".repeat(8000) + "\r\n\r\n";
+    String input = largeHead + rawPost(batchJson(1, 1)) + "GET / HTTP/1.1\r\n\r\n".repeat(400);
+    Socket first = connectAndSay(input);
+    for (int i = 0; i < 200; i++) {
+      connectAndSay(input);
+    }
+    assertThat(readToEnd(first)).doesNotContain("saved");
+
+    slow.complete(new Receipt(1, List.of()));
+    readUntil(honest, "[]}");
+  }
+
   private boolean isServed() {
     return HTTP.sendAsync(at("/-/healthy").build(), BodyHandlers.discarding())
         .handle((response, failure) -> failure == null && response.statusCode() == 200)

@@ -1,15 +1,20 @@
 package dev.magpie.server.api.port;
 
+import dev.magpie.server.api.Limits;
 import io.netty.buffer.ByteBuf;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Bounds what the connections of one event loop keep between two reads: input that waits for its
  * turn, requests that have arrived in part, and the beginning of an unread answer.
  *
- * <p>Beyond the limit, the connection that has held something for the longest is closed. A prompt
- * caller holds nothing, or not for long, so those that stall cannot shut it out.
+ * <p>Beyond the limit, it closes the connections that cost the most, in bytes times the time for
+ * which they have held them. An ordinary caller holds little, or not for long, so it is not shut
+ * out by a few that hold much, nor by many that stall.
  */
 final class HeldBytes {
   /** A handler in a connection's pipeline that may keep input. */
@@ -17,9 +22,16 @@ final class HeldBytes {
     int heldBytes();
   }
 
+  private record Holding(Connection connection, long bytes, long sinceNanos) {
+    /** A millisecond is added, or one that has only just taken megabytes would cost nothing. */
+    double costAt(long nowNanos) {
+      return bytes * (nowNanos - sinceNanos + 1e6);
+    }
+  }
+
   private final long limit;
-  // In the order in which they began to hold. Invariant: all are positive, and add up to total.
-  private final Map<Connection, Long> holders = new LinkedHashMap<>();
+  // Invariant: their bytes are positive, and add up to total.
+  private final Map<Connection, Holding> holdings = new HashMap<>();
   private long total;
 
   HeldBytes(long limit) {
@@ -32,13 +44,31 @@ final class HeldBytes {
   }
 
   void set(Connection connection, long bytes) {
-    Long before = bytes == 0 ? holders.remove(connection) : holders.put(connection, bytes);
-    total += bytes - (before == null ? 0 : before);
-    while (total > limit) {
-      Map.Entry<Connection, Long> oldest = holders.entrySet().iterator().next();
-      total -= oldest.getValue();
-      holders.remove(oldest.getKey());
-      oldest.getKey().evict(connection);
+    long excess = Math.max(0, bytes - Limits.FREE_HELD_BYTES);
+    Holding before = holdings.remove(connection);
+    total += excess - (before == null ? 0 : before.bytes);
+    if (excess > 0) {
+      long sinceNanos = before == null ? System.nanoTime() : before.sinceNanos;
+      holdings.put(connection, new Holding(connection, excess, sinceNanos));
     }
+    if (total > limit) {
+      evictDearest(connection);
+    }
+  }
+
+  /** Frees a quarter of the limit, so that one sort serves many evictions. */
+  private void evictDearest(Connection atWork) {
+    long nowNanos = System.nanoTime();
+    List<Holding> dearestFirst = new ArrayList<>(holdings.values());
+    dearestFirst.sort(Comparator.comparingDouble(holding -> -holding.costAt(nowNanos)));
+    List<Connection> victims = new ArrayList<>();
+    for (Holding holding : dearestFirst) {
+      if (total > limit / 4 * 3) {
+        holdings.remove(holding.connection);
+        total -= holding.bytes;
+        victims.add(holding.connection);
+      }
+    }
+    victims.forEach(victim -> victim.evict(atWork));
   }
 }

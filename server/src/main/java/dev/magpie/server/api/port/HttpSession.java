@@ -77,8 +77,8 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
 
   @Override
   public int heldBytes() {
-    // Beside those that wait, one head is being answered and another decoded.
-    int bytes = (pipelined.size() + 2) * decoder.largestHeadBytes() + decoder.undecodedBytes();
+    // Beside those that wait, there is the head that is being answered, and the decoder's own.
+    int bytes = (pipelined.size() + 1) * decoder.largestHeadBytes() + decoder.heldBytes();
     for (HttpObject part : pipelined) {
       bytes += part instanceof HttpContent piece ? HeldBytes.of(piece.content()) : 0;
     }

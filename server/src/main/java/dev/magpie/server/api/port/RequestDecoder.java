@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.util.List;
@@ -22,6 +23,7 @@ final class RequestDecoder extends HttpRequestDecoder {
 
   private static final int MAX_HEAD_BYTES = 2 * MAX_HEADER_BYTES + MAX_FIELDS * OBJECT_BYTES;
 
+  private boolean midRequest;
   private int fields;
   private int headBytes;
   private int largestHeadBytes;
@@ -34,6 +36,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   protected HttpMessage createMessage(String[] initialLine) throws Exception {
     fields = 0;
     headBytes = 0;
+    midRequest = true;
     grow(4 * OBJECT_BYTES);
     return super.createMessage(initialLine);
   }
@@ -45,6 +48,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     super.decode(context, in, out);
     int bodyBytes = 0;
     for (Object part : out) {
+      midRequest &= !(part instanceof LastHttpContent);
       bodyBytes += part instanceof HttpContent body ? body.content().readableBytes() : 0;
     }
     // The lines between chunks count too, which only errs on the safe side.
@@ -66,8 +70,9 @@ final class RequestDecoder extends HttpRequestDecoder {
     return largestHeadBytes;
   }
 
-  int undecodedBytes() {
-    return HeldBytes.of(internalBuffer());
+  /** The input that waits, and the head that has arrived in part. */
+  int heldBytes() {
+    return HeldBytes.of(internalBuffer()) + (midRequest ? largestHeadBytes : 0);
   }
 
   private void grow(int bytes) {
