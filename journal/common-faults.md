@@ -37,7 +37,12 @@ says that it is healthy. From then on each window must give the same events as b
 than one retention after the window's end is a loss.
 
 With a retention of 20 s, version 0.2.0 also deleted windows within seconds of publishing them after an outage, before the recorder had
-replayed them. Such a run is `UNKNOWN` and fails. The retention now counts from a window's publication, so that race is gone.
+replayed them. Such a run is `UNKNOWN` and fails. The retention now counts from a window's publication.
+
+That was not enough. After an outage of 40 s on a busy machine, some 25 windows were published at once, and the recorder replayed fewer than
+one a second, because it asked for each group of each window separately and held only four windows at a time. Some expired unchecked,
+24 s after their publication. A longer retention would only have hidden that. The recorder now asks for up to eight windows in one
+request when it is behind, and limits its tallies by their events instead of their number.
 
 ## Hostile senders in the record
 

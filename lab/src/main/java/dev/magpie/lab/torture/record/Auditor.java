@@ -30,8 +30,12 @@ import java.util.stream.IntStream;
  * against it. Each group has a thread, so one that is unreachable holds up no other.
  */
 final class Auditor {
-  // A tally takes about four bytes an event.
-  private static final int TALLIES_AT_ONCE = 4;
+  // A tally takes about four bytes an event. There is room for four large ones, or more small ones.
+  private static final int TALLY_PERMITS = 32;
+  private static final int LARGE_TALLY_PERMITS = 8;
+  private static final long EVENTS_PER_PERMIT = 500_000;
+  // After an outage many windows are published at once. Replayed singly, they might expire first.
+  private static final int WINDOWS_PER_REPLAY = 8;
   // The machines of a run do not start and stop together, so each takes all windows at its ends.
   private static final int SHARED_AT_ENDS = 3;
   // Each holds a table of its merchants.
@@ -45,7 +49,7 @@ final class Auditor {
   private final Duties duties;
   private final Notebook notebook;
   private final List<BlockingQueue<Window>> queues = new ArrayList<>();
-  private final Semaphore tallies = new Semaphore(TALLIES_AT_ONCE);
+  private final Semaphore tallies = new Semaphore(TALLY_PERMITS);
   private final Semaphore replays = new Semaphore(REPLAYS_AT_ONCE, true);
   private final CountDownLatch ended = new CountDownLatch(1);
   private final AtomicInteger replaysDue = new AtomicInteger();
@@ -115,8 +119,9 @@ final class Auditor {
       } else if (part.number() == 0
           || isAtAnEnd(window, firstWindow)
           || window % part.count() == part.number() - 1) {
-        tallies.acquire();
-        Window job = new Window(fetch(window));
+        byte[] json = fetch(window);
+        tallies.acquire(permitsFor(Json.read(json, WindowResult.class)));
+        Window job = new Window(json);
         replaysDue.addAndGet(queues.size());
         queues.forEach(queue -> queue.add(job));
       }
@@ -142,37 +147,64 @@ final class Auditor {
     }
   }
 
+  private static int permitsFor(WindowResult result) {
+    return (int) Math.min(LARGE_TALLY_PERMITS, 1 + result.events() / EVENTS_PER_PERMIT);
+  }
+
   private void replayAll(int group, BlockingQueue<Window> queue) throws InterruptedException {
     // Stays with a node while it answers, since each try at a dead one costs seconds.
     int turn = group;
+    List<Window> due = new ArrayList<>();
     while (true) {
-      Window job = queue.take();
-      long window = job.result.window();
-      while (true) {
-        replays.acquire();
-        GroupAudit audit = new GroupAudit(layout, group, job.result);
-        try {
-          nodes.get(turn % nodes.size()).replay(group, window, window, audit);
-          notebook.write(audit.finish(notebook.nowMs()));
-          job.add(audit, true);
-          break;
-        } catch (IOException | Refusal e) {
-          lastFailure = "group " + group + " of window " + window + ": " + e.getMessage();
-          if (e instanceof Refusal refusal && refusal.status() == Refusal.EXPIRED) {
-            notebook.say("too late to replay " + lastFailure);
-            notebook.write(new Fact.Expired(notebook.nowMs(), window, group));
-            job.add(audit, false);
-            break;
-          }
-          turn++;
-        } finally {
-          replays.release();
-        }
+      if (due.isEmpty()) {
+        due.add(queue.take());
+      }
+      queue.drainTo(due);
+      long first = due.get(0).result.window();
+      int count = 1;
+      while (count < Math.min(due.size(), WINDOWS_PER_REPLAY)
+          && due.get(count).result.window() == first + count) {
+        count++;
+      }
+      int done = replay(nodes.get(turn % nodes.size()), group, due.subList(0, count));
+      due.subList(0, done).clear();
+      replaysDue.addAndGet(-done);
+      if (done == 0) {
         Thread.sleep(RETRY_MS);
       }
-      replaysDue.decrementAndGet();
       // Now and then another node, so that one which came back is tested too.
-      turn += window % layout.groups() == group ? 1 : 0;
+      turn += done == 0 || first % layout.groups() == group ? 1 : 0;
+    }
+  }
+
+  /** Tries consecutive windows in one request, and returns how many of them are dealt with. */
+  private int replay(NodeApi node, int group, List<Window> jobs) throws InterruptedException {
+    long first = jobs.get(0).result.window();
+    replays.acquire();
+    List<GroupAudit> audits =
+        jobs.stream().map(job -> new GroupAudit(layout, group, job.result)).toList();
+    try {
+      node.replay(
+          group,
+          first,
+          first + jobs.size() - 1,
+          saved -> audits.forEach(each -> each.accept(saved)));
+      for (int i = 0; i < jobs.size(); i++) {
+        notebook.write(audits.get(i).finish(notebook.nowMs()));
+        jobs.get(i).add(audits.get(i), true);
+      }
+      return jobs.size();
+    } catch (IOException | Refusal e) {
+      lastFailure = "group " + group + " of window " + first + ": " + e.getMessage();
+      if (e instanceof Refusal refusal && refusal.status() == Refusal.EXPIRED) {
+        notebook.say("too late to replay " + lastFailure);
+        notebook.write(new Fact.Expired(notebook.nowMs(), first, group));
+        jobs.get(0).add(audits.get(0), false);
+        return 1;
+      }
+      return 0;
+    } finally {
+      replays.release();
     }
   }
 
@@ -216,7 +248,7 @@ final class Auditor {
       }
       audited = result.window();
       truth = new ExactTally();
-      tallies.release();
+      tallies.release(permitsFor(result));
     }
   }
 }
