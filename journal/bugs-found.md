@@ -556,7 +556,7 @@ The simulation's random runs last under a minute.
 ## Checkpoints of a large table of sessions used up the disks' reserve
 
 **Cause.** Every seal wrote the whole table, even when the disks were full. The reserve assumed that seals are small, but senders decide their size.
-**Fix.** A large checkpoint waits until as much else has been logged, and while the disks are full, until it holds up trimming.
+**Fix.** A large checkpoint waits until as much else has been logged, and while the disks are full, checkpoints of any size are rare.
 **Test.** `CheckpointTest`.
 **Why it was missed.** The tests of full disks had a handful of sessions, and the floods of sessions had unlimited disks.
 

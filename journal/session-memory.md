@@ -37,5 +37,6 @@ A fixed default cannot both admit 60,000 sources under one token and leave room 
 ## Checkpoints
 
 A checkpoint is written when as many bytes have been logged since the last one as that one had, and each seal counts as 32 KB. So small tables are written at every seal, as before, and
-large ones at most double the log. Other seals are entries without items, at which a replay ages the sessions as the owner did. While the disks are full, a large table is
-written only when its last checkpoint is older than the retention, since nothing can be trimmed past a checkpoint.
+large ones at most double the log. Other seals are entries without items, at which a replay ages the sessions as the owner did. While the disks are full, the table is
+written only when its last checkpoint is older than the retention, since nothing can be trimmed past a checkpoint, or so rarely that it adds under 300 bytes to a seal.
+We first exempted small tables from that rule. But 250 sessions in each group, written at nearly every seal, still used up the reserve of a small disk.

@@ -35,8 +35,8 @@ final class GroupState {
   /** A checkpoint of up to this size is written at every seal. The reference load's is smaller. */
   private static final int SMALL_CHECKPOINT_BYTES = 32 << 10;
 
-  /** Sessions that take no more heap than this are checkpointed even while the disks are full. */
-  private static final int SMALL_TABLE_BYTES = 256 << 10;
+  /** While the disks are full, a checkpoint waits for this multiple of the sessions' heap bytes. */
+  private static final int RARITY_WITHOUT_ROOM = 64;
 
   private final Context context;
   private final FoldSettings foldSettings;
@@ -236,16 +236,19 @@ final class GroupState {
 
   /**
    * Senders decide how large a checkpoint is. So a large one waits until as much else has been
-   * logged, which at most doubles both what is written and what a new owner reads. It takes from
-   * the disks' reserve only once the last one is what keeps expired events from being trimmed.
+   * logged, which at most doubles both what is written and what a new owner reads.
+   *
+   * <p>The disks' reserve must last until events expire. So without room a checkpoint is written
+   * only if the last one keeps them from being trimmed, or so rarely that it adds under 300 bytes
+   * to each seal. A log's first checkpoint has no sessions, and is therefore always due.
    */
   private boolean isCheckpointDue(boolean hasRoom) {
     // The table's heap bounds the next checkpoint, and is the lesser once a flood has expired.
     long bytes = Math.min(checkpointBytes, sessions.heapBytes());
-    return bytesSinceCheckpoint >= bytes
-        && (hasRoom
-            || sessions.heapBytes() <= SMALL_TABLE_BYTES
-            || stamp.servedMs() - checkpointServedMs > context.settings().retentionMs());
+    boolean holdsUpTrimming =
+        stamp.servedMs() - checkpointServedMs > context.settings().retentionMs();
+    return bytesSinceCheckpoint
+        >= (hasRoom || holdsUpTrimming ? bytes : RARITY_WITHOUT_ROOM * sessions.heapBytes());
   }
 
   private void noteCheckpoint(Collection<byte[]> parts) {

@@ -61,6 +61,22 @@ class CheckpointTest {
   }
 
   @Test
+  void withoutRoomASmallTableAddsLittleToEachSealEither() {
+    log.clear();
+    owner = newState();
+    seal(false);
+    assertThat(log).map(GroupEntry::kind).containsExactly(GroupEntry.Kind.CHECKPOINT_END);
+    save(IntStream.range(0, 100).mapToObj(i -> batchOf("%0128d".formatted(i))).toList());
+    seal(true);
+    long before = bytesLogged();
+    for (int i = 0; i < RETAINED_WINDOWS; i++) {
+      seal(false);
+    }
+
+    assertThat(bytesLogged() - before).isBetween(1L, RETAINED_WINDOWS * 300L);
+  }
+
+  @Test
   void aReplayThroughBareSealsHasTheOwnersSessions() {
     for (int i = 0; i < 500; i++) {
       if (i % 7 == 0) {
