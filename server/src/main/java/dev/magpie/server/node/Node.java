@@ -33,6 +33,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.InstantSource;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
@@ -146,7 +147,9 @@ public final class Node implements AutoCloseable {
             peers,
             clock::timeMs,
             compute,
-            HeapShares.ofThisProcess());
+            new HeapShares(
+                HeapShares.ofThisProcess().heapBytes(),
+                config.member().roles().equals(Set.of(Role.SHARD))));
     List<Loop> groupLoops = IntStream.range(0, threads).mapToObj(i -> loop("groups-" + i)).toList();
     Core core =
         new Core(

@@ -6,15 +6,22 @@ package dev.magpie.server.runtime;
  *
  * <p>The shares add up to 82%. The rest is for the storage and metadata engines, for what a thread
  * holds during one step of its work, and for the collector, which needs free space to be quick.
+ *
+ * @param onlyShards whether the node has no other role. It then has no engine to leave room for,
+ *     and takes no batches or replays from clients, so its groups get more
  */
-public record HeapShares(long heapBytes) {
+public record HeapShares(long heapBytes, boolean onlyShards) {
+  public HeapShares(long heapBytes) {
+    this(heapBytes, false);
+  }
+
   public static HeapShares ofThisProcess() {
     return new HeapShares(Runtime.getRuntime().maxMemory());
   }
 
   /** The windows, sealed parts and sessions of all groups that the node runs or replays. */
   public long groups() {
-    return percent(40);
+    return percent(onlyShards ? 60 : 40);
   }
 
   /**

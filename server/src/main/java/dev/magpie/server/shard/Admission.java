@@ -26,7 +26,10 @@ final class Admission {
   /** As many as can be registered at once. It binds only if regions are replaced in mid-window. */
   static final int MAX_REGIONS = 4096;
 
-  /** A source is heavy once it has added this fraction of the allowance. */
+  /**
+   * A source is heavy once it has added this fraction of the allowance, and a quarter of what all
+   * have.
+   */
   private static final int HEAVY_FRACTION = 16;
 
   /** An entry in {@link #addedBy}, with the longest name. */
@@ -41,6 +44,7 @@ final class Admission {
   // Kept only while the group is over half full, which spares ordinary traffic the lookup.
   private Map<String, Long> addedBy = new HashMap<>();
   private final Map<String, Long> addedByToken = new HashMap<>();
+  private long addedByAll;
 
   Admission(
       GroupMemory memory, GroupMemory.Lease lease, GroupState state, LongSupplier sealedBytes) {
@@ -83,6 +87,7 @@ final class Admission {
   void noteSeal() {
     addedBy = new HashMap<>();
     addedByToken.clear();
+    addedByAll = 0;
   }
 
   private static List<Claim> claims(
@@ -109,6 +114,7 @@ final class Admission {
     }
     if (total > memory.allowance() / 2) {
       addedBy.merge(batch.id().source(), added, Long::sum);
+      addedByAll += added;
       addedByToken.merge(batch.label().token(), added, Long::sum);
     }
     return true;
@@ -139,7 +145,7 @@ final class Admission {
     }
     long light = allowance / HEAVY_FRACTION - added;
     String token = batch.label().token();
-    return addedBy.getOrDefault(batch.id().source(), 0L) > light
+    return addedBy.getOrDefault(batch.id().source(), 0L) > Math.max(light, addedByAll / 4 - added)
         || (total > allowance / 8 * 7
             && !token.equals(BatchLabel.NO_TOKEN)
             && addedByToken.getOrDefault(token, 0L) > light);

@@ -55,7 +55,8 @@ class AdmissionTest {
     "2048, 5, 16, 1024",
     "1024, 5, 16, 16",
     "2048, 3, 64, 16",
-    "2048, 5, 256, 16"
+    "2048, 5, 256, 16",
+    "118, 32, 32, 16"
   })
   void theReferenceLoadIsAdmitted(long heapMb, int nodes, int groups, int regions) {
     Group group = new Group(heapMb, nodes, groups);
@@ -172,7 +173,7 @@ class AdmissionTest {
     Group(long heapMb, int nodes, int groups) {
       layout = new Layout(10_000, 256, 16, groups);
       number = layout.groupOf(layout.shardOf(SOURCES.get(0), nameOf(0)));
-      HeapShares heap = new HeapShares(heapMb << 20);
+      HeapShares heap = new HeapShares(heapMb << 20, heapMb < 200);
       ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 3_600_000);
       Context context =
           new Context(

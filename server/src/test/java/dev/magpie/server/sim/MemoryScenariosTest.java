@@ -4,7 +4,10 @@ import static dev.magpie.protocol.Durations.FOREVER_MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.runtime.HeapShares;
@@ -12,10 +15,12 @@ import dev.magpie.server.takeover.LogState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -152,6 +157,35 @@ class MemoryScenariosTest {
       world.await("it is read", 5000, read::isDone);
       assertThat(read.join().get(0)).isEqualTo(json);
     }
+  }
+
+  /** Up to 1,024 latencies a region are kept exactly, and these take five bytes each. */
+  @Test
+  void aPartThatIsLargerThanASliceArrivesWhole() {
+    Layout layout = new Layout(10_000, 1, 1, 1);
+    Plan plan =
+        new Plan(3, 3, new ClusterSettings(layout, "auto", "auto", 500, 8000, 60_000), 600_000);
+    Simulation world = cluster(0, plan, node -> 500 * MB);
+    world.scheduler.runFor(11_000 - world.scheduler.timeOfDayMs() % 10_000);
+    long nowMs = world.scheduler.timeOfDayMs();
+    Source source = new Source(world, "wide", "t", 0);
+    world.sources.add(source);
+    SplittableRandom dice = new SplittableRandom(0);
+    List<String> regions = IntStream.range(0, 4000).mapToObj(i -> "r" + i).toList();
+    for (int batch = 0; batch < 36; batch++) {
+      source.send(
+          IntStream.range(0, 48_000)
+              .mapToObj(i -> new Event(nowMs, "m", regions.get(i % 4000), dice.nextLong(1L << 40)))
+              .toList());
+      world.scheduler.runFor(200);
+    }
+
+    long window = layout.windowOf(nowMs);
+    world.await("it is published", 10_000, () -> world.model.latest() >= window);
+    WindowResult result =
+        world.model.published().get((int) (window - world.model.firstWindow)).result();
+    assertThat(result.complete()).isTrue();
+    assertThat(result.fold().rootBytes()).isGreaterThan(8 * MB);
   }
 
   private Simulation cluster(long seed, Plan plan, IntFunction<Integer> heapBytes) {
