@@ -99,5 +99,6 @@ Read these first:
 | [torture](torture.md) | How is a run of billions of events recorded? | As sums of hashes for each session, group and window. |
 | [common-faults](common-faults.md) | How are faults that strike all nodes alike made and checked? | A preloaded library with an undo log, hostile senders in the record, and a second replay after each fault. |
 | [chance-failures](chance-failures.md) | Why did tests fail by chance? | Sleeps that stood for conditions, shared ports, and the collector. |
+| [heap-shares](heap-shares.md) | How is the heap bounded, and how does a result of any size get published? | Shares of the heap, a charge for each batch, leases for replays, and chunks. |
 | [layout](layout.md) | How do the server's folders show an event's way? | Contracts apart from what fulfils them, one job to a folder, and a test for both. |
 | [repeats](repeats.md) | Which repeated code was merged, and which was kept? | Merged within a module; kept where a checker must stand apart. |

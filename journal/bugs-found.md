@@ -606,3 +606,29 @@ The simulation's random runs last under a minute.
 - **Fix:** the pace is what covers the stored bytes in an hour, and `magpie_storage_scrub_age_seconds` shows how it is doing.
 - **Test:** `ScrubberTest` runs twelve hours of the reference load on an injected clock.
 - **Why it was missed:** the only test had a store of 2 MB.
+## Long latencies over many regions exhausted the heap, and again at every replay
+
+**Cause.** The first latency of 2^32 µs or more made a recorder allocate 4 KB, and there is a recorder for each shard, region and open window.
+Behind that, nothing compared what a group held with the heap, neither when events were admitted nor when a node took over a log.
+**Fix.** The high bits grow with the buffer. Each group has an allowance, each batch is charged against it, and every replay reserves its memory
+([heap-shares](heap-shares.md)).
+**Test.** `HostileEventsIT` sends those events to nodes with a heap of 1 GB and kills one. `WindowChargeTest` holds the charge to the measured objects,
+and `MemoryScenariosTest` simulates small and unequal heaps.
+**Why it was missed.** Sizes were bounded for one recorder and one table, and never multiplied by their number. The simulation had no notion of a heap,
+and no test had both many regions and long latencies.
+
+## A result over 4 MiB stopped publishing for good
+
+**Cause.** A result had to fit one entry of the log. The limit on regions was meant to ensure that, but regions could be retired and replaced while
+a window was open, and JSON spells a control character in six bytes. A node's part had to fit one message in the same way.
+**Fix.** A large result goes into the overflow log in chunks, and a large part travels in slices. The rate at which regions are retired is limited.
+**Test.** `HostileEventsIT`, and `MemoryScenariosTest`, where the publisher also crashes between two chunks.
+**Why it was missed.** The tests of the region limit used short names, and never read the result of a window in which the list had changed.
+
+## Ranges, trace exports and replays could take far more heap than their input
+
+These were found by reading. A range kept every region that had ever been registered in it. A span can take its names from its resource, so an export
+could grow tenfold as events. A replay made all the text of a batch at once, which can be 20 MB.
+**Fix.** A range is weighed before it is folded, an export's events are counted in bytes, and text is made a row at a time.
+**Test.** `RangeMergerTest` covers the first. The other two have no test of their size.
+**Why it was missed.** Each had a bound on its input, which was taken for a bound on its memory.

@@ -110,9 +110,10 @@ final class GroupMemory {
     private volatile long held;
     private boolean early = true;
     private boolean owner;
-    private boolean closed;
+    private volatile boolean closed;
     // What the last replay that ran short asked for.
     private long wanted;
+    private long shortMs;
     private long queuedMs;
 
     /** Says that it is now for a group that this node owns. */
@@ -144,6 +145,7 @@ final class GroupMemory {
       if (!tryResize(bytes)) {
         synchronized (GroupMemory.this) {
           wanted = bytes;
+          shortMs = clock.getAsLong();
         }
         throw new Shortage();
       }
@@ -158,10 +160,13 @@ final class GroupMemory {
       }
     }
 
-    /** False if another replay would only run short where the last one did. */
+    /**
+     * False if another replay would only run short where the last one did. In time it may need
+     * less, since it leaves out the windows that are published.
+     */
     boolean isWorthTrying() {
       synchronized (GroupMemory.this) {
-        return wanted <= held || fits(roundUp(wanted));
+        return wanted <= held || fits(roundUp(wanted)) || clock.getAsLong() - shortMs > patienceMs;
       }
     }
 
@@ -189,8 +194,9 @@ final class GroupMemory {
     }
 
     private void await(Tenure tenure, CompletableFuture<Void> room) {
-      if (tenure.hasEnded()) {
-        room.completeExceptionally(Refusal.unavailable("the log has moved"));
+      if (closed || tenure.hasEnded()) {
+        tenure.setHindrance(null);
+        room.completeExceptionally(Refusal.unavailable("the replay is no longer needed"));
         return;
       }
       tenure.setHindrance(whyWaiting());

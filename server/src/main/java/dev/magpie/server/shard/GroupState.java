@@ -95,7 +95,8 @@ final class GroupState {
       checkpoint = entry.checkpoint();
       stamp = entry.stamp();
       // Of the sealed windows, only the last is worth its memory, and only until it is published.
-      dropRecordersBelow(published < oldestOpen - 1 ? oldestOpen - 1 : oldestOpen);
+      // Nor is an open one that has been published without this group.
+      dropRecordersBelow(Math.max(oldestOpen - 1, published + 1));
       switch (entry.kind()) {
         case BATCHES -> bytesSinceCheckpoint += entry.itemBytes();
         case SEAL, UNTIMELY_SEAL -> {

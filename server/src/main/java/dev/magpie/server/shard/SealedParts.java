@@ -9,6 +9,7 @@ import dev.magpie.summary.ShardTable;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -170,18 +171,22 @@ final class SealedParts {
   /** One at a time, so that a backlog takes no more memory than one open window. */
   private void rebuild(long window) {
     long end = sealEnd;
+    CompletableFuture<WindowPart> wanted = Objects.requireNonNull(parts.get(window));
     CompletableFuture<Rebuilt> rebuilt =
         lastRebuild.thenCompose(
             gap ->
                 gap.contains(window)
                     ? fold(state.newRecorder(window)).thenApply(part -> new Rebuilt(part, gap))
-                    : replayWithLease(window, end));
+                    : replayWithLease(window, end, wanted));
     lastRebuild = rebuilt.thenApply(Rebuilt::emptyAfter).exceptionally(failure -> Gap.NONE);
     finish(window, rebuilt.thenApply(Rebuilt::part));
   }
 
-  private CompletableFuture<Rebuilt> replayWithLease(long window, long end) {
+  private CompletableFuture<Rebuilt> replayWithLease(
+      long window, long end, CompletableFuture<?> wanted) {
     GroupMemory.Lease lease = memory.newLease();
+    // That ends the replay, or its wait, if the window is published or the log moves meanwhile.
+    wanted.whenComplete((part, failure) -> lease.close());
     return lease
         .insist(tenure, () -> replay(window, end, lease))
         .whenComplete((rebuilt, failure) -> lease.close());
@@ -192,9 +197,6 @@ final class SealedParts {
     AtomicLong reached = new AtomicLong(window);
     Consumer<GroupEntry> record =
         entry -> {
-          if (tenure.hasEnded()) {
-            throw Groups.moved(tenure.log());
-          }
           reached.accumulateAndGet(entry.reached(), Math::max);
           recorder.add(entry.columns(), entry.open());
           long bytes = recorder.charge().bytes() + recorder.backlogBytes();

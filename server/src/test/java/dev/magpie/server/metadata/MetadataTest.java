@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
@@ -131,6 +132,22 @@ class MetadataTest {
 
     assertThat(registered).isCompletedExceptionally();
     assertRefused(registered, Refusal.INVALID);
+  }
+
+  @Test
+  void regionsCannotBeReplacedWithoutEndWhileAWindowIsOpen() throws Exception {
+    RegionRegistry regions = first.regions();
+    IntFunction<Listing> listing =
+        list ->
+            new Listing(
+                IntStream.range(0, 4096).mapToObj(i -> "%064d%064d".formatted(list, i)).toList(),
+                4096,
+                false);
+    for (int list = 0; list < 4; list++) {
+      regions.replace(listing.apply(list)).get();
+    }
+
+    assertRefused(regions.replace(listing.apply(4)), Refusal.OVERLOADED);
   }
 
   @Test

@@ -64,19 +64,36 @@ class MemoryScenariosTest {
     Simulation world =
         cluster(seed, Plan.of(3, 10_000, FOREVER_MS), node -> node == 2 ? 400 * MB : 8 * MB);
     Host large = world.hosts.get(2);
+    fillAndCrash(world, large);
+
+    world.scheduler.runFor(30_000);
+    assertThat(troubles).anyMatch(trouble -> trouble.startsWith("waiting for memory"));
+
+    world.start(large);
+    recover(world);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void suchALogIsServedAgainOnceItsWindowIsPublishedWithoutIt(long seed) {
+    Simulation world =
+        cluster(seed, Plan.of(3, 10_000, 8000), node -> node == 2 ? 400 * MB : 8 * MB);
+    fillAndCrash(world, world.hosts.get(2));
+
+    world.scheduler.runFor(70_000);
+
+    assertThat(troubles).anyMatch(trouble -> trouble.startsWith("waiting for memory"));
+    Scenario.assertCompleteFor(world, 20_000, Scenario.FRESH_MS);
+  }
+
+  private void fillAndCrash(Simulation world, Host large) {
     Source heavy = sourceOwnedBy(world, large);
     world.scheduler.runFor(10_000 - world.scheduler.timeOfDayMs() % 10_000 + 1000);
     for (int i = 0; i < 12; i++) {
       heavy.send(newNames(world, i, 4000, 4000));
     }
     world.scheduler.runFor(1000);
-
     large.crash();
-    world.scheduler.runFor(30_000);
-    assertThat(troubles).anyMatch(trouble -> trouble.startsWith("waiting for memory"));
-
-    world.start(large);
-    recover(world);
   }
 
   @ParameterizedTest

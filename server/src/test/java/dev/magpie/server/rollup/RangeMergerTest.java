@@ -1,0 +1,48 @@
+package dev.magpie.server.rollup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.ShardRecorder;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class RangeMergerTest {
+  private final ClusterSettings settings =
+      new ClusterSettings(Layout.of(10_000, 1, 1), "auto", "auto", 0, 8000, 3_600_000);
+
+  @SuppressWarnings("NullAway")
+  private final Context context =
+      new Context(
+          "n", settings, 0, null, null, null, () -> 0, Runnable::run, new HeapShares(2L << 30));
+
+  @Test
+  void theSameRegionsFoldHoweverOftenTheyCome() {
+    assertThat(fold(120, window -> 0).regionCount()).isEqualTo(1024);
+  }
+
+  @Test
+  void regionsThatAreReplacedInEveryWindowAreRefusedBeforeTheyPileUp() {
+    assertThatThrownBy(() -> fold(Long.MAX_VALUE, window -> window))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining("too many regions");
+  }
+
+  private RangeSummary fold(long windows, LongUnaryOperator listOf) {
+    RangeMerger merger = new RangeMerger(context);
+    for (long window = 0; window < windows; window++) {
+      ShardRecorder shard = new ShardRecorder(context.foldSettings(), 0);
+      for (int region = 0; region < 1024; region++) {
+        shard.add("m", listOf.applyAsLong(window) + "-" + region, 5);
+      }
+      merger.add(RangeSummary.of(shard.seal(window), 0));
+    }
+    return merger.fold();
+  }
+}
