@@ -48,7 +48,7 @@ class SessionFloodIT {
         flood(rig);
         assertThat(rig.cluster.nodes()).allMatch(LocalNode::isRunning);
         assertThat(new String(rig.node(1).api().get("/metrics"), UTF_8))
-            .contains("magpie_refusal_reasons_total{reason=\"sessions_full\"");
+            .containsPattern("magpie_refusal_reasons_total.reason=\"sessions_full\".* [1-9]");
         assertThat(rig.node(1).logTail(1000)).contains("too many sessions");
 
         // The others must replay its tables and hold them beside their own.

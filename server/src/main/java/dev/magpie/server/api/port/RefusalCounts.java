@@ -1,5 +1,6 @@
 package dev.magpie.server.api.port;
 
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.metrics.Page;
@@ -38,6 +39,9 @@ final class RefusalCounts {
     // Prometheus sees no rise in a series that begins with it.
     List.of(400, 401, 403, 404, 409, 413, 429, 503)
         .forEach(status -> requests.put(status, new LongAdder()));
+    for (Reason reason : Reason.values()) {
+      tallyOf(reason, BatchLabel.NO_TOKEN);
+    }
   }
 
   void ofRequest(int status) {
@@ -47,14 +51,8 @@ final class RefusalCounts {
   /** Logs the first refusal of each kind, and then one a minute. */
   void ofReason(Refusal refusal, String token, SocketAddress caller) {
     Reason reason = refusal.reason();
-    if (namedTokens.size() < MAX_TOKENS) {
-      namedTokens.add(token);
-    }
+    Tally tally = tallyOf(reason, token);
     long now = System.nanoTime();
-    Tally tally =
-        reasons.computeIfAbsent(
-            new Kind(reason, namedTokens.contains(token) ? token : OTHER_TOKENS),
-            first -> new Tally(new LongAdder(), new AtomicLong(now)));
     tally.count.increment();
     long next = tally.nextLogNanos.get();
     // Readers are told "not found" all day, as they wait for the next window.
@@ -72,6 +70,15 @@ final class RefusalCounts {
               tally.count.sum(),
               printable(refusal.detail()));
     }
+  }
+
+  private Tally tallyOf(Reason reason, String token) {
+    if (namedTokens.size() < MAX_TOKENS) {
+      namedTokens.add(token);
+    }
+    return reasons.computeIfAbsent(
+        new Kind(reason, namedTokens.contains(token) ? token : OTHER_TOKENS),
+        first -> new Tally(new LongAdder(), new AtomicLong(System.nanoTime())));
   }
 
   /** A detail may quote the caller, who must not be able to forge a line of the log. */

@@ -25,6 +25,6 @@ class RefusalCountsTest {
         .hasSize(RefusalCounts.MAX_TOKENS + 1)
         .contains(
             "magpie_refusal_reasons_total{reason=\"token_limit\",token=\"token-7\"} 2.0",
-            "magpie_refusal_reasons_total{reason=\"token_limit\",token=\"(other)\"} 1800.0");
+            "magpie_refusal_reasons_total{reason=\"token_limit\",token=\"(other)\"} 1802.0");
   }
 }
