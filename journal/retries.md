@@ -60,7 +60,7 @@ Where a row of shards spans several groups, other events can reach a group for w
 | That group is asked first | Every batch waits for two appends in a row. |
 | **Every group of the row gets a piece, even without events** | Chosen. A batch of 50 events reaches most of them anyway. A small batch now needs them all to be up. |
 
-The Kafka bridge relied on the old behaviour, because compaction can remove records between two tries. It now names each batch's content by its offsets.
+The Kafka bridge relied on the old behaviour, because compaction can remove records between two tries. It now says so in each batch, with `may_differ`, and its plans in Kafka make sure that one number means one range of offsets.
 
 ## A wrong guess
 

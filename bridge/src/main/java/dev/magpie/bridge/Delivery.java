@@ -33,9 +33,9 @@ record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters)
   private static final int TRIES_PER_WARNING = 50;
   private static final int MAX_TOPIC_CHARS = 100;
 
-  /** The cluster compares tries by their offsets, since compaction can change their events. */
+  /** Tries may differ, since compaction can remove records between them. */
   private record Body(
-      String source, String session, long sequence, String contentId, List<Event> events) {}
+      String source, String session, long sequence, boolean mayDiffer, List<Event> events) {}
 
   /** Tries until there is an answer. */
   Outcome deliver(TopicPartition partition, Mark plan, List<ConsumerRecord<byte[], byte[]>> records)
@@ -60,8 +60,7 @@ record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters)
         bad.add(new Letter(record, refusal.detail()));
       }
     }
-    String contentId = "offsets " + plan.offset() + "-" + plan.end();
-    Body body = new Body(sourceOf(partition), plan.session(), plan.sequence(), contentId, events);
+    Body body = new Body(sourceOf(partition), plan.session(), plan.sequence(), true, events);
     try {
       if (!events.isEmpty()) {
         post("/v1/events", body);

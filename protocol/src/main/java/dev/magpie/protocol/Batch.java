@@ -106,7 +106,12 @@ public final class Batch implements BatchHead {
     long statedMs = id.isTimed() ? id.sequence() : stampMs;
     boolean stamped = statedMs != NO_STAMP;
     return new BatchLabel(
-        survey.digest, stamped ? statedMs : survey.latestMs, stamped, false, BatchLabel.NO_TOKEN);
+        survey.digest,
+        false,
+        stamped ? statedMs : survey.latestMs,
+        stamped,
+        false,
+        BatchLabel.NO_TOKEN);
   }
 
   /** Checks every byte, or throws a {@link Refusal}. The array must not change afterwards. */
@@ -135,11 +140,9 @@ public final class Batch implements BatchHead {
     return new Batch(this, label.withToken(token), tokenLimits);
   }
 
-  /**
-   * The same batch, which is to be compared with other tries by this text instead of its events.
-   */
-  public Batch identifiedBy(String contentId) {
-    return new Batch(this, label.withDigest((int) HASH.hashCharsToLong(contentId)), limits);
+  /** The same batch, from a sender whose tries under one number need not have the same events. */
+  public Batch allowedToDiffer() {
+    return new Batch(this, label.allowedToDiffer(), limits);
   }
 
   public static Refusal tooLarge() {

@@ -6,6 +6,7 @@ package dev.magpie.protocol;
  * into the log as well.
  *
  * @param digest of all the batch's events, in order, however they were encoded
+ * @param mayDiffer whether this try is to pass for a retry whatever its digest
  * @param madeMs a time that is the same in every try of the batch: its stamp if it has one, and
  *     otherwise the time of its latest event
  * @param stamped whether the sender gave that time on purpose, as a stamp or a timed sequence
@@ -13,28 +14,30 @@ package dev.magpie.protocol;
  * @param token the name of the token that it came with, or {@link #NO_TOKEN}
  */
 public record BatchLabel(
-    int digest, long madeMs, boolean stamped, boolean withdrawal, String token) {
+    int digest, boolean mayDiffer, long madeMs, boolean stamped, boolean withdrawal, String token) {
   /** Stands for every sender of a cluster that is not secured. */
   public static final String NO_TOKEN = "";
 
   private static final int STAMPED = 1;
   private static final int WITHDRAWAL = 2;
+  private static final int MAY_DIFFER = 4;
 
-  public BatchLabel withDigest(int other) {
-    return new BatchLabel(other, madeMs, stamped, withdrawal, token);
+  public BatchLabel allowedToDiffer() {
+    return new BatchLabel(digest, true, madeMs, stamped, withdrawal, token);
   }
 
   public BatchLabel withToken(String name) {
-    return new BatchLabel(digest, madeMs, stamped, withdrawal, name);
+    return new BatchLabel(digest, mayDiffer, madeMs, stamped, withdrawal, name);
   }
 
   public BatchLabel asWithdrawal() {
-    return new BatchLabel(digest, madeMs, stamped, true, token);
+    return new BatchLabel(digest, mayDiffer, madeMs, stamped, true, token);
   }
 
   /** The time is written as a step from {@code nearMs}, which the reader must give too. */
   public void writeTo(ByteSink out, long nearMs) {
-    out.unsigned((stamped ? STAMPED : 0) | (withdrawal ? WITHDRAWAL : 0));
+    out.unsigned(
+        (stamped ? STAMPED : 0) | (withdrawal ? WITHDRAWAL : 0) | (mayDiffer ? MAY_DIFFER : 0));
     out.fixed(digest).signed(madeMs - nearMs).text(token);
   }
 
@@ -42,6 +45,7 @@ public record BatchLabel(
     long flags = in.unsigned();
     return new BatchLabel(
         in.fixed(),
+        (flags & MAY_DIFFER) != 0,
         nearMs + in.signed(),
         (flags & STAMPED) != 0,
         (flags & WITHDRAWAL) != 0,

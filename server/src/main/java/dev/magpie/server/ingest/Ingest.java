@@ -98,7 +98,9 @@ public final class Ingest {
   public CompletableFuture<Withdrawal> withdraw(Batch batch) {
     Map<Integer, CompletableFuture<OpenWindows>> datings = new HashMap<>();
     for (Piece piece : Piece.split(batch, layout)) {
-      datings.put(piece.group(), savePiece(piece.withdrawal()));
+      if (piece.hasEvents() || batch.size() == 0) {
+        datings.put(piece.group(), savePiece(piece.withdrawal()));
+      }
     }
     return Futures.all(datings.values())
         .handle(

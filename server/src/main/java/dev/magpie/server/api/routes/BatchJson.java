@@ -13,7 +13,6 @@ import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Fingerprint;
-import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -39,7 +38,7 @@ final class BatchJson {
           .build();
 
   private static final List<String> BATCH_KEYS =
-      List.of("source", "session", "sequence", "events", "content_id");
+      List.of("source", "session", "sequence", "events", "may_differ");
   private static final int REQUIRED_BATCH_KEYS = 4;
   private static final List<String> EVENT_KEYS =
       List.of("time_ms", "merchant", "region", "latency_us");
@@ -98,13 +97,13 @@ final class BatchJson {
     String source = "";
     String session = "";
     long sequence = 0;
-    String contentId = null;
+    boolean mayDiffer = false;
     while (keys.next()) {
       switch (json.currentName()) {
         case "source" -> source = text();
         case "session" -> session = text();
         case "sequence" -> sequence = number();
-        case "content_id" -> contentId = Names.check("content_id", text());
+        case "may_differ" -> mayDiffer = flag();
         default -> readEvents();
       }
     }
@@ -112,7 +111,7 @@ final class BatchJson {
       throw invalid("holds more than one JSON value");
     }
     Batch batch = Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0));
-    return Fingerprint.checkAbsent(contentId == null ? batch : batch.identifiedBy(contentId));
+    return Fingerprint.checkAbsent(mayDiffer ? batch.allowedToDiffer() : batch);
   }
 
   private void readEvents() throws IOException {
@@ -154,6 +153,13 @@ final class BatchJson {
       throw invalid("must be a string");
     }
     return json.getText();
+  }
+
+  private boolean flag() throws IOException {
+    if (!json.currentToken().isBoolean()) {
+      throw invalid("must be true or false");
+    }
+    return json.getBooleanValue();
   }
 
   private long number() throws IOException {

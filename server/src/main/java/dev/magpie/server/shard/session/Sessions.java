@@ -127,7 +127,7 @@ public final class Sessions {
       checkNotForgotten(id, label, session.floor(), session.knownFromMs());
       return null;
     }
-    if (session.digestAt(place) != label.digest()) {
+    if (session.digestAt(place) != label.digest() && !label.mayDiffer()) {
       throw new Refusal(
           Refusal.TOO_OLD,
           "sequence",
