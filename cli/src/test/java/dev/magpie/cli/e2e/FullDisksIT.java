@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FullDisksIT {
   private static final long RETENTION_MS = 8000;
   private static final long FULL_MS = 5000;
-  private static final int EPISODES = 2;
+  private static final int EPISODES = 3;
 
   /** Long random names give the bytes of a heavy load, with few events to keep track of. */
   private static final class Bulk implements AutoCloseable {
@@ -85,11 +85,14 @@ class FullDisksIT {
           long before = rig.now();
           rig.awaitPublished(before);
           rig.sameOnEveryNode(before);
-          fillSteadily(rig);
+          // A node sees a steady fill coming. Only a sudden one is sure to fail its writes.
+          if (episode != 1) {
+            fillSteadily(rig);
+          }
           keepFull(disks);
           disks.freeAll();
           for (LocalNode node : rig.cluster.nodes()) {
-            Files.delete(fillerOf(node));
+            Files.deleteIfExists(fillerOf(node));
           }
           bulk.awaitProgress();
           senders.awaitProgress();
