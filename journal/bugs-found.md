@@ -612,7 +612,7 @@ The simulation's random runs last under a minute.
 Behind that, nothing compared what a group held with the heap, neither when events were admitted nor when a node took over a log.
 **Fix.** The high bits grow with the buffer. Each group has an allowance, each batch is charged against it, and every replay reserves its memory
 ([heap-shares](heap-shares.md)).
-**Test.** `HostileEventsIT` sends those events to nodes with a heap of 1 GB and kills one. `WindowChargeTest` holds the charge to the measured objects,
+**Test.** `HostileEventsIT` sends those events to nodes with a heap of 512 MB and kills one. `WindowChargeTest` holds the charge to the measured objects,
 and `MemoryScenariosTest` simulates small and unequal heaps.
 **Why it was missed.** Sizes were bounded for one recorder and one table, and never multiplied by their number. The simulation had no notion of a heap,
 and no test had both many regions and long latencies.

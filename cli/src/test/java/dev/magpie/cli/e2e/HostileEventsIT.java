@@ -34,8 +34,8 @@ class HostileEventsIT {
   @Test
   void longLatenciesInEveryShardAndRegionSurviveACrash() throws Exception {
     try (Rig rig = new Rig(3, SETTINGS)) {
-      // This heap ran out, so the larger default must not be what passes the test.
-      rig.cluster.setJavaOptions(List.of("-Xmx1g"));
+      // One full window was too much for this heap, so the test does not depend on timing.
+      rig.cluster.setJavaOptions(List.of("-Xmx512m"));
       List<Integer> exits = new CopyOnWriteArrayList<>();
       rig.cluster.nodes().forEach(node -> node.onOwnExit(exits::add));
       rig.cluster.start();
@@ -46,7 +46,10 @@ class HostileEventsIT {
         for (String merchant :
             oneOfEach(name -> LAYOUT.columnOf(name.getBytes(UTF_8), 0, name.length()))) {
           for (int region = 0; region < 1024; region++) {
-            events.add(new Event(LAYOUT.startOf(window + ahead), merchant, "r" + region, 1L << 32));
+            Event event =
+                new Event(LAYOUT.startOf(window + ahead), merchant, "r" + region, 1L << 32);
+            // Fewer events would wait unsummarised until the seal.
+            events.addAll(List.of(event, event, event));
           }
         }
         for (String source : oneOfEach(LAYOUT::rowStartOf)) {
