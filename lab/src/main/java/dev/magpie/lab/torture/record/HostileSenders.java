@@ -116,14 +116,17 @@ public final class HostileSenders {
     Thread.sleep(Math.max(0, layout.startOf(window - 1) - notebook.nowMs()));
     long timeMs = layout.startOf(window);
     boolean answered = false;
+    int regions = REGIONS;
     for (int round = 0; round < NAME_ROUNDS; round++) {
       retireRegions(random);
       List<Event> events = new ArrayList<>();
-      for (int i = 0; i < REGIONS; i++) {
+      for (int i = 0; i < regions; i++) {
         String merchant = longest("\"\\\n,\u2028😀", '\u0002', i % 100);
         events.add(new Event(timeMs, merchant, longest("", '\u0001', round * REGIONS + i), i));
       }
       answered |= send(List.of(batchOf(pick(sources, random), events)), random);
+      // A token may register fewer regions than the cluster holds.
+      regions = answered ? regions : regions / 2;
     }
     return answered;
   }
