@@ -27,9 +27,11 @@
 #define FENCED(ledger)    (1 << (12 + (ledger))) /* in memory only */
 #define DISTRUSTS(ledger) (1 << (16 + (ledger))) /* it has restarted since, or deleted it */
 #define BAD               (1 << 20)              /* its disk has lost something, and is not mended */
+#define DAMAGED           (1 << 30)              /* and it knows that */
 #define SAID_NO           (1 << (21 + 3 * me))   /* in this owner's recovery, of the entry at hand */
 #define NEVER_HAD_IT      (2 * SAID_NO)
 #define TOOK_COPY         (4 * SAID_NO)
+#define SAID_DAMAGED      TOOK_COPY              /* shares a bit: nothing is copied until it is found */
 int nodes[3];
 
 #define is(n, facts) ((nodes[n] & (facts)) != 0)
@@ -70,10 +72,20 @@ inline order(a, b) {
   fi
 }
 
+/*
+ * KNOWN_DAMAGE goes beyond the fault model: any number of disks go bad, but each node knows of it.
+ * An entry may then be lost. The log must still never go on without it.
+ */
+#ifdef KNOWN_DAMAGE
+#define isHeld(e) true
+#else
+#define isHeld(e) (count(HOLDS(e)) > 0)
+#endif
+
 /* Ends every step. Part 2: whoever reads a shown window from the log finds the same bytes. */
 inline done() {
   for (i : 0 .. WINDOWS - 1) {
-    assert(shown[i] == NONE || (shown[i] == author[home[i]] && count(HOLDS(entry(home[i], i))) > 0))
+    assert(shown[i] == NONE || (shown[i] == author[home[i]] && isHeld(entry(home[i], i))))
   }
   /* No step remembers a node by its place, so states that differ only in that are made one. */
   order(0, 1); order(1, 2); order(0, 1);
@@ -94,7 +106,9 @@ inline done() {
 #define vouches(n, ledger) (!is(n, DISTRUSTS(ledger)))
 #endif
 
-#ifdef TWO_BAD_DISKS
+#if defined(KNOWN_DAMAGE)
+#define BAD_DISKS 3
+#elif defined(TWO_BAD_DISKS)
 #define BAD_DISKS 2
 #else
 #define BAD_DISKS 1
@@ -119,6 +133,9 @@ inline restartWithout(n, e) {
     e < ENTRIES && is(n, HOLDS(e)) && (is(n, BAD) || count(BAD) < BAD_DISKS) ->
     clear(n, HOLDS(e));
     set(n, BAD);
+#ifdef KNOWN_DAMAGE
+    set(n, DAMAGED);
+#endif
     distrustBelow(n, nextId);
     done()
   }
@@ -136,7 +153,7 @@ inline fetch(n, index) {
 inline endRepair(n) {
   d_step {
     is(n, BAD) && !lacks(n, 0) && !lacks(n, WINDOWS - 1) && !is(n, DISTRUSTS(openLedger)) ->
-    clear(n, BAD);
+    clear(n, BAD | DAMAGED);
     done()
   }
 }
@@ -183,6 +200,13 @@ end:
 #define mayShow (isDurable(mine) && (nextFirst == NONE || isDurable(next)))
 #endif
 
+/* Recovery.whyWait: two damaged members may be the very two that took the entry. */
+#ifdef END_AT_DAMAGE
+#define allLackIt (count(SAID_NO) == 3)
+#else
+#define allLackIt (count(SAID_NO) == 3 && count(SAID_DAMAGED) < 2)
+#endif
+
 inline newLedger(ledger) {
   ledger = nextId;
   nextId++;
@@ -206,8 +230,8 @@ inline ask(n) {
     set(n, (is(n, DISTRUSTS(old)) -> 0 : FENCED(old)));
 #endif
     if
-    :: is(n, HOLDS(entry(old, index))) -> found = true; clearAll(SAID_NO | NEVER_HAD_IT)
-    :: else -> set(n, SAID_NO | (vouches(n, old) -> NEVER_HAD_IT : 0))
+    :: is(n, HOLDS(entry(old, index))) -> found = true; clearAll(SAID_NO | NEVER_HAD_IT | SAID_DAMAGED)
+    :: else -> set(n, SAID_NO | (vouches(n, old) -> NEVER_HAD_IT : (is(n, DAMAGED) -> SAID_DAMAGED : 0)))
     fi;
     done()
   }
@@ -265,11 +289,11 @@ endRecovering:
   /* One compare-and-set. A loser's next try is played by another owner. */
   :: d_step {
        mine != NONE && openLedger == old &&
-       (index == WINDOWS || count(NEVER_HAD_IT) >= 2 || count(SAID_NO) == 3) ->
+       (index == WINDOWS || count(NEVER_HAD_IT) >= 2 || allLackIt) ->
        continueBy(mine, index);
        first = index;
        old = 0;
-       clearAll(SAID_NO | NEVER_HAD_IT);
+       clearAll(SAID_NO | NEVER_HAD_IT | SAID_DAMAGED);
        /* ResultFeed.publishFrom: all that the log holds is published. */
        for (i : 0 .. index - 1) { reveal(i, author[home[i]]) }
        done()

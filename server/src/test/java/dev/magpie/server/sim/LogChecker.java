@@ -134,9 +134,8 @@ final class LogChecker {
         () -> host + " deletes ledger " + id + ", which a manifest lists or may list");
   }
 
-  /** The ledgers that no manifest lists or ever will. */
-  List<Long> garbage() {
-    return ledgers.keySet().stream().filter(this::isGarbage).toList();
+  boolean isListed(String node) {
+    return logs.values().stream().anyMatch(log -> log.manifest.segmentsOn(node) > 0);
   }
 
   /** Where the members of the logs' segments have synced committed entries at some time. */

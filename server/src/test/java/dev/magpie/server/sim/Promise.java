@@ -8,6 +8,8 @@ enum Promise {
   DURABLE,
   /** A storage node that reports no short segments after a restart has all that it had lost. */
   REPAIRED,
+  /** Once a draining node is said to hold nothing, no manifest lists it while its drain stands. */
+  DRAINED,
   /** A log holds only events that were sent, each at most once. */
   SAVED_ONCE,
   /** A receipt's events are durable, in the windows that it names. A refusal is true too. */

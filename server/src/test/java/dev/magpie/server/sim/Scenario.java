@@ -18,8 +18,12 @@ final class Scenario {
 
   /** A balanced cluster under load, at any point of a window. */
   static Simulation settled(long seed, Plan plan) {
+    return settled(seed, plan, StoragePlan.DEDICATED);
+  }
+
+  static Simulation settled(long seed, Plan plan, StoragePlan storage) {
     Seeds.silenceNodes();
-    Simulation world = new Simulation(new Scheduler(seed, line -> {}), plan);
+    Simulation world = new Simulation(new Scheduler(seed, line -> {}), plan, storage);
     world.hosts.forEach(world::start);
     for (int i = 0; i < 4; i++) {
       world.addSource(200, 0);

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
  */
 final class SimulatedBookie {
   final Life life;
+  final LedgerLogStore store;
   final Repair repair;
 
   private final Scheduler scheduler;
@@ -41,6 +42,7 @@ final class SimulatedBookie {
       Runnable restart) {
     this.scheduler = scheduler;
     this.life = life;
+    this.store = store;
     this.disk = disk;
     this.restart = restart;
     this.loop = life.newStorageLoop();

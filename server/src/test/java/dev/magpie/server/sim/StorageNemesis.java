@@ -1,10 +1,13 @@
 package dev.magpie.server.sim;
 
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Role;
 import dev.magpie.server.storage.manifest.Segment;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,7 @@ final class StorageNemesis {
   private List<LogChecker.Place> lost = List.of();
   private boolean restarted;
   private boolean raging;
+  private final Set<Long> drained = new HashSet<>();
 
   StorageNemesis(Simulation world, Nemesis nemesis) {
     this.world = world;
@@ -61,6 +65,9 @@ final class StorageNemesis {
     raging = !kinds.isEmpty();
     strikeLater(dice.between(300, 2500));
     watchRepair();
+    if (world.hosts.get(0).member.has(Role.STORAGE)) {
+      dice.every(500, this::askAboutDrains);
+    }
   }
 
   void end() {
@@ -166,6 +173,41 @@ final class StorageNemesis {
     }
     if (raging || bad != null) {
       dice.after(100, this::watchRepair);
+    }
+  }
+
+  /** As {@code magpie drain} does, through any node. */
+  private void askAboutDrains() {
+    SimulatedBookie asked = dice.pick(logs.machines).bookie();
+    if (asked == null || asked.life.host.paused.isOn()) {
+      return;
+    }
+    List<String> names = new ArrayList<>(Context.logsOf(world.plan.layout()));
+    names.addAll(List.of(Context.SUMMARIES_LOG, Context.BLOCKS_LOG));
+    world
+        .metadata
+        .truth()
+        .guidance()
+        .drains()
+        .forEach(
+            (node, drain) ->
+                asked
+                    .store
+                    .release(node, drain, names)
+                    .thenAccept(
+                        segments -> {
+                          if (segments == 0 && drained.add(drain)) {
+                            dice.reach(Rare.STORAGE_NODE_DRAINED);
+                            dice.note(node + " is drained");
+                            watchDrained(node, drain);
+                          }
+                        }));
+  }
+
+  private void watchDrained(String node, Long drain) {
+    if (drain.equals(world.metadata.truth().guidance().drains().get(node))) {
+      dice.check(!logs.checker.isListed(node), Promise.DRAINED, () -> node + " is listed again");
+      dice.after(20, () -> watchDrained(node, drain));
     }
   }
 

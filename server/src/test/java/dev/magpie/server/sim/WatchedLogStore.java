@@ -53,7 +53,8 @@ final class WatchedLogStore implements LogStore {
                 scheduler.reach(
                     epoch == before.epoch() ? Rare.TAKEOVER_AT_THE_SAME_EPOCH : Rare.TAKEOVER);
               }
-              model.tookOver(log);
+              // A node that was paused may hear of its takeover long after the next one.
+ if (writer.mark().segment() == checker.manifestOf(log).openLedger()) { model.tookOver(log); }
               if (logs.flakes()) {
                 writer.close();
                 throw new Outage("logs");
