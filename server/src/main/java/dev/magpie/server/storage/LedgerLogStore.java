@@ -303,8 +303,8 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     // ledger behind at each try, and none can be deleted until the log has a newer open segment.
     CompletableFuture<LedgerWriter> opened =
         unrecovered.add(log)
-            ? shared.opener().open(log)
-            : end.thenCompose(first -> shared.opener().open(log));
+            ? shared.opener().open(log, false)
+            : end.thenCompose(first -> shared.opener().open(log, false));
     end.thenRun(() -> unrecovered.remove(log));
     return end.thenCompose(
         first ->

@@ -30,14 +30,14 @@ final class LedgerOpener {
   }
 
   /** Gives a ledger whose marker is durable. If no manifest comes to list it, it is garbage. */
-  CompletableFuture<LedgerWriter> open(String log) {
+  CompletableFuture<LedgerWriter> open(String log, boolean rollOver) {
     List<String> members = health.choose(copies, heir.apply(log));
     String obstacle = health.obstacle(members, copies);
     if (obstacle != null) {
       return LogException.failed(obstacle);
     }
     return fleet
-        .create(log, members)
+        .create(log, members, rollOver)
         .thenComposeAsync(
             id -> await(new LedgerWriter(log, id, members, fleet.bookies(), health, loop)), loop);
   }

@@ -196,7 +196,7 @@ final class SegmentWriter implements LogWriter {
       shared
           .loop()
           .after(
-              shared.opener().open(log),
+              shared.opener().open(log, true),
               fresh -> opened(fresh, admission),
               problem -> {
                 LOG.debug("Log {} cannot roll over yet", log, problem);
@@ -216,16 +216,17 @@ final class SegmentWriter implements LogWriter {
     record(
         current.segment(),
         successor,
-        manifest -> admission.test(manifest, ledger.members()),
-        false);
+        manifest ->
+            ledger.ledger() >= manifest.rollOversFrom()
+                && admission.test(manifest, ledger.members()));
   }
 
   /**
    * Only the writer of the open segment can continue it, so a deposed one never gets back in.
    *
-   * @param inDoubt an earlier try may yet take effect
+   * @param admits once false, it stays so; an earlier try that is still on its way then fails too
    */
-  private void record(Segment old, Open successor, Predicate<Manifest> admits, boolean inDoubt) {
+  private void record(Segment old, Open successor, Predicate<Manifest> admits) {
     if (failure != null) {
       return;
     }
@@ -241,19 +242,19 @@ final class SegmentWriter implements LogWriter {
     Loop loop = shared.loop();
     loop.after(
         updated,
-        manifest -> recorded(manifest, successor, inDoubt),
-        problem -> loop.schedule(TICK_MS, () -> record(old, successor, admits, true)));
+        manifest -> recorded(manifest, successor),
+        problem -> loop.schedule(TICK_MS, () -> record(old, successor, admits)));
   }
 
-  private void recorded(Manifest manifest, Open successor, boolean inDoubt) {
+  private void recorded(Manifest manifest, Open successor) {
     if (manifest.openLedger() == successor.segment().ledger()) {
       current = successor;
       shared.fleet().changed(log, manifest);
-    } else if (manifest.openLedger() != current.segment().ledger() || inDoubt) {
+    } else if (manifest.openLedger() != current.segment().ledger()) {
       fail("was taken over");
       return;
     }
-    // Otherwise a member has begun to drain since it was chosen, and no manifest will list it.
+    // Otherwise a node has restarted or begun to drain since, and no manifest will list the ledger.
     next = null;
     rolling = false;
     report();

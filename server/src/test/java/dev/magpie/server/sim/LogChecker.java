@@ -40,7 +40,7 @@ final class LogChecker {
 
   private static final class Log {
     final List<byte[]> committed = new ArrayList<>();
-    Manifest manifest = new Manifest(0, List.of(), 0);
+    Manifest manifest = new Manifest(0, List.of(), 0, 0);
     long mayTrimBefore;
   }
 

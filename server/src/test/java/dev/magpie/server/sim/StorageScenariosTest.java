@@ -9,8 +9,8 @@ import static dev.magpie.server.sim.Scenario.settled;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.storage.manifest.LedgerIds;
@@ -33,7 +33,7 @@ class StorageScenariosTest {
 
   private static final String GROUP = Context.groupLog(0);
 
- private final int seed;
+  private final int seed;
 
   StorageScenariosTest(RepetitionInfo repetition) {
     seed = repetition.getCurrentRepetition();
@@ -71,15 +71,15 @@ class StorageScenariosTest {
   @RepeatedTest(SEEDS)
   void allDisksFillOrFailJustAfterATrim() {
     Simulation world = settled(seed, planWith(500, 2000), new StoragePlan(0, 1000, 500, HOUR_MS));
- long first = world.logs.checker.manifestOf(GROUP).firstIndex();
- runUntil(world, () -> world.logs.checker.manifestOf(GROUP).firstIndex() > first);
+    long first = world.logs.checker.manifestOf(GROUP).firstIndex();
+    runUntil(world, () -> world.logs.checker.manifestOf(GROUP).firstIndex() > first);
     for (StorageMachine machine : world.logs.machines) {
       (seed % 2 == 0 ? machine.disk.full : machine.disk.failing).lastFor(12_000);
     }
-    
+
     world.scheduler.runFor(100);
     assertThat(resultsWithin(world, 11_900)).isEmpty();
-    
+
     world.demandRecovery();
   }
 
@@ -122,8 +122,10 @@ class StorageScenariosTest {
    */
   @RepeatedTest(SEEDS)
   void aLedgerThatLostCopiesBeforeItWasRecordedIsNeverRecorded() {
-    ClusterSettings oneGroup = new ClusterSettings(new Layout(200, 1, 1, 1), "auto", "auto", 100, 8000, 60_000);
-    Simulation world = settled(seed, new Plan(2, 2, oneGroup, 60_000), new StoragePlan(4, 1, 500, HOUR_MS));
+    ClusterSettings oneGroup =
+        new ClusterSettings(new Layout(200, 1, 1, 1), "auto", "auto", 100, 8000, 60_000);
+    Simulation world =
+        settled(seed, new Plan(2, 2, oneGroup, 60_000), new StoragePlan(4, 1, 500, HOUR_MS));
     Host writer = world.ownerOf(GROUP);
     runUntil(world, () -> newcomerTo(world).isPresent());
     StorageMachine newcomer = newcomerTo(world).orElseThrow();
@@ -146,7 +148,7 @@ class StorageScenariosTest {
     world.demandRecovery();
   }
 
-/** As by the late takeover of an earlier tenure on the same node. */
+  /** As by the late takeover of an earlier tenure on the same node. */
   @RepeatedTest(SEEDS)
   void anIdleLogWhoseWriterWasOustedStillRollsOverAfterARestart() {
     Simulation world = new Simulation(new Scheduler(seed, line -> {}), Plan.of(3, HOUR_MS, 8000));
@@ -200,7 +202,8 @@ class StorageScenariosTest {
     }
   }
 
-  private static Segment openSegment(Simulation world, String log) { return requireNonNull(world.logs.checker.manifestOf(log).open());
+  private static Segment openSegment(Simulation world, String log) {
+    return requireNonNull(world.logs.checker.manifestOf(log).open());
   }
 
   private static long entriesInOpenSegment(Simulation world) {

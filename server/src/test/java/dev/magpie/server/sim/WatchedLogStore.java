@@ -54,7 +54,9 @@ final class WatchedLogStore implements LogStore {
                     epoch == before.epoch() ? Rare.TAKEOVER_AT_THE_SAME_EPOCH : Rare.TAKEOVER);
               }
               // A node that was paused may hear of its takeover long after the next one.
- if (writer.mark().segment() == checker.manifestOf(log).openLedger()) { model.tookOver(log); }
+              if (writer.mark().segment() == checker.manifestOf(log).openLedger()) {
+                model.tookOver(log);
+              }
               if (logs.flakes()) {
                 writer.close();
                 throw new Outage("logs");

@@ -18,7 +18,7 @@ class BookiesTest extends StorageFixture {
     Client client = cluster.client();
     StorageCluster.await(() -> client.store.health().of("a").isUp());
     Bookies bookies = client.store.fleet().bookies();
-    long ledger = client.store.fleet().create(LOG, List.of("a")).join();
+    long ledger = client.store.fleet().create(LOG, List.of("a"), false).join();
     assertThat(bookies.fenceAndRead("a", ledger, 0).join().knows())
         .isEqualTo(Bookies.Knows.NEVER_HAD_IT);
 
@@ -37,7 +37,7 @@ class BookiesTest extends StorageFixture {
     Client client = cluster.client();
     StorageCluster.await(() -> client.store.health().of("a").isUp());
     Bookies bookies = client.store.fleet().bookies();
-    long ledger = client.store.fleet().create(LOG, List.of("a")).join();
+    long ledger = client.store.fleet().create(LOG, List.of("a"), false).join();
 
     for (long id = 0; id < 5; id++) {
       LedgerEntry entry = LedgerEntry.of(ledger, id, -1, 100, new byte[100]);

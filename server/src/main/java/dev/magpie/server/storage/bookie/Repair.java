@@ -150,7 +150,7 @@ public final class Repair {
   private void round() {
     roundBeganMs = loop.nowMs();
     loop.after(
-        then(fleet.ids().read(!surveyed), counter -> survey(counter.logs())),
+        then(fleet.ids().read(!surveyed), this::survey),
         done -> awaitNextRound(),
         failure -> {
           LOG.debug("Repair is held up", failure);
@@ -163,9 +163,10 @@ public final class Repair {
     loop.schedule(roundBeganMs + ROUND_MS - loop.nowMs(), this::round);
   }
 
-  private CompletableFuture<Void> survey(List<String> logs) {
+  private CompletableFuture<Void> survey(LedgerIds.Counter counter) {
+    List<String> logs = counter.logs();
     return then(
-        Futures.valuesOf(readManifests(logs)),
+        Futures.valuesOf(surveyed ? readManifests(logs) : stopOlderRollOvers(counter)),
         manifests -> {
           surveyed = true;
           CompletableFuture<WriteOffs.Listing> writeOffs =
@@ -230,6 +231,24 @@ public final class Repair {
   }
 
   /**
+   * Gives the latest manifests. A roll-over's ledger holds acknowledged entries before a manifest
+   * lists it, so this node may have lost some that it cannot see to. Such a ledger is either listed
+   * in what this gives, or never will be; its entries are then still in the segment before it.
+   */
+  private List<CompletableFuture<Manifest>> stopOlderRollOvers(LedgerIds.Counter counter) {
+    Manifests all = store.manifests();
+    List<CompletableFuture<Manifest>> manifests = new ArrayList<>();
+    for (String log : counter.logs()) {
+      long below = Math.min(guard.trustedFrom(), counter.rollOvers().getOrDefault(log, -1L) + 1);
+      manifests.add(
+          all.readLatest(log)
+              .thenCompose(
+                  latest -> all.update(log, manifest -> manifest.refusingRollOversBelow(below))));
+    }
+    return manifests;
+  }
+
+  /**
    * In a large cluster, each round reads only the logs that this node is being sent and a share of
    * the others. An older manifest delays a deletion or a copy, and cannot make either wrong.
    */
@@ -244,13 +263,9 @@ public final class Repair {
     for (String log : logs) {
       Manifest known = all.known(log);
       Segment open = known.open();
-      boolean due =
-          !surveyed || open == null || isMine(open) || (rounds + reads.size()) % shares == 0;
+      boolean due = open == null || isMine(open) || (rounds + reads.size()) % shares == 0;
       reads.add(
-          due
-              ? (surveyed ? all.read(log) : all.readLatest(log))
-                  .thenApply(Manifests.Versioned::manifest)
-              : completedFuture(known));
+          due ? all.read(log).thenApply(Manifests.Versioned::manifest) : completedFuture(known));
     }
     return reads;
   }

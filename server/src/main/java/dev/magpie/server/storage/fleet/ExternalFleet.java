@@ -117,7 +117,7 @@ public final class ExternalFleet implements Fleet {
   }
 
   @Override
-  public CompletableFuture<Long> create(String log, List<String> members) {
+  public CompletableFuture<Long> create(String log, List<String> members, boolean rollOver) {
     CompletableFuture<Long> id = new CompletableFuture<>();
     calls.execute(
         () ->

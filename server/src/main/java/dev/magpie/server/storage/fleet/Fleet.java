@@ -53,8 +53,12 @@ public interface Fleet extends AutoCloseable {
 
   CompletableFuture<Report> probe(String node);
 
-  /** A new ledger, with a higher id than any that was made before the call. */
-  CompletableFuture<Long> create(String log, List<String> members);
+  /**
+   * A new ledger, with a higher id than any that was made before the call.
+   *
+   * @param rollOver it will hold acknowledged entries before a manifest lists it
+   */
+  CompletableFuture<Long> create(String log, List<String> members, boolean rollOver);
 
   /**
    * Stops the segment's writer, and gives an index at which the segment may be closed: all below it

@@ -131,8 +131,8 @@ public final class OwnFleet implements Fleet {
   }
 
   @Override
-  public CompletableFuture<Long> create(String log, List<String> members) {
-    return ids.next(log);
+  public CompletableFuture<Long> create(String log, List<String> members, boolean rollOver) {
+    return ids.next(log, rollOver);
   }
 
   @Override

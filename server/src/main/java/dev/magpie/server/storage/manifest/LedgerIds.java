@@ -34,9 +34,11 @@ public final class LedgerIds {
    *
    * @param logs in the order of their numbers
    * @param runs by node, the boundary at which its bookie last started
+   * @param rollOvers by log, the last id that was taken for a roll-over
    */
-  public record Counter(long next, List<String> logs, Map<String, Long> runs) {
-    static final Counter FIRST = new Counter(1, List.of(), Map.of());
+  public record Counter(
+      long next, List<String> logs, Map<String, Long> runs, Map<String, Long> rollOvers) {
+    static final Counter FIRST = new Counter(1, List.of(), Map.of(), Map.of());
 
     static Counter parse(Document document) {
       return document.parse(Counter.class, FIRST);
@@ -44,7 +46,11 @@ public final class LedgerIds {
   }
 
   private record Request(
-      @Nullable String log, @Nullable String starting, long above, CompletableFuture<Long> id) {}
+      @Nullable String log,
+      boolean rollOver,
+      @Nullable String starting,
+      long above,
+      CompletableFuture<Long> id) {}
 
   private final Documents documents;
   private final Loop loop;
@@ -64,13 +70,13 @@ public final class LedgerIds {
     return Math.floorMod(ledger, MAX_LOGS);
   }
 
-  public CompletableFuture<Long> next(String log) {
-    return ask(log, null, 0);
+  public CompletableFuture<Long> next(String log, boolean rollOver) {
+    return ask(log, rollOver, null, 0);
   }
 
   /** A number above every id handed out before the call, and below every id asked for after it. */
   public CompletableFuture<Long> boundary() {
-    return ask(null, null, 0);
+    return ask(null, false, null, 0);
   }
 
   /**
@@ -79,7 +85,7 @@ public final class LedgerIds {
    * @param known an id that is in use, in case an operator has put the metadata back in time
    */
   public CompletableFuture<Long> beginRun(String node, long known) {
-    return ask(null, node, known);
+    return ask(null, false, node, known);
   }
 
   /** The node's latest run that is known here, or 0. */
@@ -104,8 +110,9 @@ public final class LedgerIds {
     return seen;
   }
 
-  private CompletableFuture<Long> ask(@Nullable String log, @Nullable String starting, long above) {
-    Request request = new Request(log, starting, above, new CompletableFuture<>());
+  private CompletableFuture<Long> ask(
+      @Nullable String log, boolean rollOver, @Nullable String starting, long above) {
+    Request request = new Request(log, rollOver, starting, above, new CompletableFuture<>());
     synchronized (this) {
       waiting.add(request);
       if (writing) {
@@ -145,6 +152,7 @@ public final class LedgerIds {
     Counter old = Counter.parse(document);
     List<String> logs = new ArrayList<>(old.logs());
     Map<String, Long> runs = new TreeMap<>(old.runs());
+    Map<String, Long> rollOvers = new TreeMap<>(old.rollOvers());
     long next = old.next();
     long[] ids = new long[requests.size()];
     for (int i = 0; i < ids.length; i++) {
@@ -154,6 +162,9 @@ public final class LedgerIds {
       }
       next = Math.max(next, requests.get(i).above() / MAX_LOGS + 1);
       ids[i] = next++ * MAX_LOGS + (log == null ? 0 : logs.indexOf(log));
+      if (log != null && requests.get(i).rollOver()) {
+        rollOvers.put(log, ids[i]);
+      }
       String starting = requests.get(i).starting();
       if (starting != null) {
         runs.put(starting, ids[i]);
@@ -162,7 +173,7 @@ public final class LedgerIds {
     if (logs.size() > MAX_LOGS) {
       return LogException.failed("a cluster can have " + MAX_LOGS + " logs at most");
     }
-    Counter advanced = new Counter(next, logs, runs);
+    Counter advanced = new Counter(next, logs, runs, rollOvers);
     return documents
         .write(NAME, Json.toBytes(advanced), document.version())
         .thenCompose(

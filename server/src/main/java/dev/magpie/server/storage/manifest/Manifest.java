@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch of the writer that took the log last
  * @param drainsHeeded no node whose drain has this number or a lower one may become a member
+ * @param rollOversFrom no roll-over may record a ledger with a lower id
  */
-public record Manifest(long epoch, List<Segment> segments, long drainsHeeded) {
-  static final Manifest EMPTY = new Manifest(0, List.of(), 0);
+public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, long rollOversFrom) {
+  static final Manifest EMPTY = new Manifest(0, List.of(), 0, 0);
 
   public Manifest {
     segments = List.copyOf(segments);
@@ -98,12 +99,15 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded) {
       list.remove(list.size() - 1);
     }
     list.add(next);
-    return new Manifest(writersEpoch, list, drainsHeeded);
+    return new Manifest(writersEpoch, list, drainsHeeded, rollOversFrom);
   }
 
   public Manifest trimmedBefore(long index) {
     return new Manifest(
-        epoch, segments.subList(Math.max(0, placeOf(index)), segments.size()), drainsHeeded);
+        epoch,
+        segments.subList(Math.max(0, placeOf(index)), segments.size()),
+        drainsHeeded,
+        rollOversFrom);
   }
 
   /** Changes a closed segment's members, unless somebody else has changed them. */
@@ -113,7 +117,7 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded) {
     if (place >= 0 && place < list.size() - 1) {
       list.set(place, new Segment(segment.ledger(), segment.first(), members));
     }
-    return new Manifest(epoch, list, drainsHeeded);
+    return new Manifest(epoch, list, drainsHeeded, rollOversFrom);
   }
 
   public int segmentsOn(String node) {
@@ -121,6 +125,13 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded) {
   }
 
   public Manifest heeding(long drain) {
-    return new Manifest(epoch, segments, Math.max(drainsHeeded, drain));
+    return new Manifest(epoch, segments, Math.max(drainsHeeded, drain), rollOversFrom);
+  }
+
+  /** Changes nothing if no ledger below this id could still follow the open one. */
+  public Manifest refusingRollOversBelow(long ledger) {
+    return ledger <= Math.max(openLedger() + 1, rollOversFrom)
+        ? this
+        : new Manifest(epoch, segments, drainsHeeded, ledger);
   }
 }

@@ -43,7 +43,8 @@ class ManifestTest {
 
   @Test
   void trimsOnlyWholeClosedSegments() {
-    Manifest manifest = new Manifest(1, List.of(segment(1, 0), segment(2, 10), segment(3, 20)), 0);
+    Manifest manifest =
+        new Manifest(1, List.of(segment(1, 0), segment(2, 10), segment(3, 20)), 0, 0);
     assertThat(
             LongStream.of(-1, 0, 9, 10, 19, 20, 99)
                 .map(i -> manifest.trimmedBefore(i).firstIndex()))
@@ -57,7 +58,7 @@ class ManifestTest {
     for (long i = 0, first = 0; i < 31_000; i++, first += 8000 + random.nextInt(1000)) {
       segments.add(segment((20 * i + random.nextInt(20)) * 100_000 + 7, first));
     }
-    Manifest manifest = new Manifest(1, segments, 0);
+    Manifest manifest = new Manifest(1, segments, 0, 0);
     assertThat(manifest.toBytes().length).isLessThan(500_000);
     assertThat(Manifest.parse(manifest.toBytes())).isEqualTo(manifest);
   }
