@@ -132,10 +132,8 @@ final class SimulatedBookie {
     if (entry != null) {
       return new Answer(Knows.HAS_IT, entry);
     }
-    guard.reportMissing(ledger, entryId);
-    boolean damaged =
-        !last && (guard.hasTaken(ledger, entryId) || disk.showsDamageAt(ledger, entryId));
-    return new Answer(damaged ? Knows.DAMAGED : Knows.MAY_HAVE_LOST_IT, null);
+    return new Answer(
+        guard.explainAbsence(ledger, entryId, disk.showsDamageAt(ledger, entryId)), null);
   }
 
   /** One sync serves all the writes that were waiting when it began. */

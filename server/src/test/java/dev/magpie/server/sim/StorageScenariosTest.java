@@ -127,10 +127,13 @@ class StorageScenariosTest {
     Simulation world =
         settled(seed, new Plan(2, 2, oneGroup, 60_000), new StoragePlan(4, 1, 500, HOUR_MS));
     Host writer = world.ownerOf(GROUP);
-    runUntil(world, () -> newcomerTo(world).isPresent());
+    do {
+      // The cut comes too late if the other two have made the marker durable first.
+      runUntil(world, () -> !writer.noDirectory.isOn() && newcomerTo(world).isPresent());
+      writer.noDirectory.lastFor(4000);
+      world.scheduler.runFor(50);
+    } while (newcomerTo(world).isEmpty());
     StorageMachine newcomer = newcomerTo(world).orElseThrow();
-    writer.noDirectory.lastFor(4000);
-    world.scheduler.runFor(50);
     List<StorageMachine> inBoth = new ArrayList<>(holdersOfTheNextLedger(world));
     inBoth.remove(newcomer);
     inBoth.get(0).disk.full.lastFor(5000);

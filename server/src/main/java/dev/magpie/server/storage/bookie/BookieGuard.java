@@ -1,6 +1,7 @@
 package dev.magpie.server.storage.bookie;
 
 import dev.magpie.server.storage.fleet.Bookies;
+import dev.magpie.server.storage.fleet.Bookies.Knows;
 import dev.magpie.server.storage.manifest.LedgerIds;
 import java.io.IOException;
 import java.util.BitSet;
@@ -119,24 +120,23 @@ public final class BookieGuard {
     }
   }
 
-  /** Whether this run remembers taking the entry, so that its absence from the disk is damage. */
-  public boolean hasTaken(long ledger, long entryId) {
-    Witness witness = witnessed.get(ledger);
-    if (witness == null) {
-      return false;
-    }
-    synchronized (witness) {
-      return witness.taken.get(Math.toIntExact(entryId));
-    }
-  }
-
-  /** Tells repair that a reader has asked for an entry that is not intact here. */
-  public void reportMissing(long ledger, long entryId) {
+  /**
+   * What to say of an entry that it may have had, and that the disk does not give. Repair hears of
+   * it too.
+   *
+   * @param diskShowsDamage where the entry is or may have been
+   */
+  public Knows explainAbsence(long ledger, long entryId, boolean diskShowsDamage) {
     foundWanting.merge(ledger, Math.max(0, entryId), Math::min);
-    Witness witness = witnessed.get(ledger);
-    if (witness != null && entryId >= 0 && hasTaken(ledger, entryId)) {
-      witness.damaged = true;
+    if (entryId == Bookies.LAST_ENTRY) {
+      return Knows.MAY_HAVE_LOST_IT;
     }
+    Witness witness = witnessed.get(ledger);
+    if (witness != null && hasTaken(ledger, entryId)) {
+      witness.damaged = true;
+      return Knows.DAMAGED;
+    }
+    return diskShowsDamage ? Knows.DAMAGED : Knows.MAY_HAVE_LOST_IT;
   }
 
   /** Whether an entry that this run took has been found missing. */
@@ -145,7 +145,7 @@ public final class BookieGuard {
     return witness != null && witness.damaged;
   }
 
-  /** By ledger, the first entry that was reported missing since the last call. */
+  /** By ledger, the first entry that a reader has missed since the last call. */
   Map<Long, Long> takeMissing() {
     Map<Long, Long> found = Map.copyOf(foundWanting);
     found.forEach(foundWanting::remove);
@@ -182,6 +182,16 @@ public final class BookieGuard {
   void forget(long ledger) {
     deletedUpTo.merge(LedgerIds.logNumberOf(ledger), ledger, Math::max);
     witnessed.remove(ledger);
+  }
+
+  private boolean hasTaken(long ledger, long entryId) {
+    Witness witness = witnessed.get(ledger);
+    if (witness == null) {
+      return false;
+    }
+    synchronized (witness) {
+      return witness.taken.get(Math.toIntExact(entryId));
+    }
   }
 
   private @Nullable Witness witnessOf(long ledger) {

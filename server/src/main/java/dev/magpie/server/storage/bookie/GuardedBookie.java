@@ -111,16 +111,11 @@ final class GuardedBookie implements Bookie, LocalStore {
       if (entry != null) {
         return entry;
       }
-      damaged =
-          entryId != Bookies.LAST_ENTRY
-              && (guard.hasTaken(ledger, entryId)
-                  || disk.hasSetAside()
-                  || store.hasLostSlots(ledger));
+      damaged = disk.hasSetAside() || store.hasLostSlots(ledger);
     } catch (DamagedException e) {
       damaged = true;
     }
-    guard.reportMissing(ledger, entryId);
-    if (damaged) {
+    if (guard.explainAbsence(ledger, entryId, damaged) == Bookies.Knows.DAMAGED) {
       // This reaches the client as "damaged".
       throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
     }
