@@ -98,6 +98,7 @@ Read these first:
 | [checking-and-local-clusters](checking-and-local-clusters.md) | How is a full window checked exactly? | Keep every latency in four bytes, and find ranks digit by digit. |
 | [torture](torture.md) | How is a run of billions of events recorded? | As sums of hashes for each session, group and window. |
 | [common-faults](common-faults.md) | How are faults that strike all nodes alike made and checked? | A preloaded library with an undo log, hostile senders in the record, and a second replay after each fault. |
+| [simulated-storage](simulated-storage.md) | How does the simulation reach our own storage protocol? | It runs the real code over simulated bookies, and judges by what their disks have synced. |
 | [chance-failures](chance-failures.md) | Why did tests fail by chance? | Sleeps that stood for conditions, shared ports, and the collector. |
 | [heap-shares](heap-shares.md) | How is the heap bounded, and how does a result of any size get published? | Shares of the heap, a charge for each batch, leases for replays, and chunks. |
 | [layout](layout.md) | How do the server's folders show an event's way? | Contracts apart from what fulfils them, one job to a folder, and a test for both. |

@@ -632,3 +632,45 @@ could grow tenfold as events. A replay made all the text of a batch at once, whi
 **Fix.** A range is weighed before it is folded, an export's events are counted in bytes, and text is made a row at a time.
 **Test.** `RangeMergerTest` covers the first. The other two have no test of their size.
 **Why it was missed.** Each had a bound on its input, which was taken for a bound on its memory.
+## Two disks that were lost in turn could take acknowledged entries with them
+
+**Cause.** A roll-over writes to its new ledger, and acknowledges entries, before the manifest lists that ledger. A member of the new
+ledger alone could lose its disk, find nothing to repair, and report no short segments. A second member could then lose its disk within the
+fault model. If the writer then reached ZooKeeper, recorded the ledger and died, and the third member had been behind, the log ended early.
+**Fix.** The counter remembers each log's last roll-over. Before a storage node reports on its repair, it bars any such ledger that is older than
+its run and still unrecorded, by compare-and-set on the manifest. A check by the writer would not do, since the writer can pause after it.
+To bar without the counter would cost a write to every manifest at every start.
+**Test.** `StorageScenariosTest.aLedgerThatLostCopiesBeforeItWasRecordedIsNeverRecorded` lost an entry in ten of ten seeds before the fix.
+**Why it was missed.** It takes four storage nodes and five faults in order. The Spin model has three nodes, so each is a member of both ledgers. We
+thought of it while writing down when the simulation may spoil the next disk; no random seed had met it.
+
+## An idle log could be left without a writer
+
+**Cause.** The publisher noticed that the writer of its summaries or rollups had failed only at the next append. A late takeover by an earlier tenure
+on the same node could oust that writer. The log then did not roll over when a member restarted, and that node reported short segments until the next append.
+**Fix.** `SideLog` looks at its writer every 1.5 s, and takes the log over again if it has failed.
+**Test.** `StorageScenariosTest.anIdleLogWhoseWriterWasOustedStillRollsOverAfterARestart`. One random seed in 20,000 found it.
+**Why it was missed.** The simulated log had no segments, so an idle log needed no writer there.
+
+## The scrubber found one damaged segment a second
+
+**Cause.** Each step ended at the first damage. A disk with rot in hundreds of segments stayed damaged for minutes.
+**Fix.** A step reads on, and reports every damaged segment that it meets.
+**Test.** `StorageScenariosTest.rotInManySegmentsIsFoundInOnePassOfTheScrubber`. A random seed found it.
+**Why it was missed.** The tests with real disks damage only a few segments.
+
+## A standby blamed an owner for the time that it had waited for storage
+
+**Cause.** A new owner has two seconds and the grace before it must seal. That time ran from its claim. If storage held its takeover up, it lost
+the log while it was rightly giving senders the grace again.
+**Fix.** The time runs from when the standby first hears of the new writer.
+**Test.** `StorageScenariosTest.anOwnerThatHadToWaitForStorageIsNotBlamedForGivingTheGraceAgain`. Random seeds found it.
+**Why it was missed.** A takeover of the simulated log took one round trip, and never waited for a member.
+
+## An owner whose takeovers kept failing was relieved later than one that hung
+
+**Cause.** An owner says that it is stuck when it has failed for three seconds, counted from the first failure. A takeover that waits for
+storage fails only after two seconds, so the verdict came at the third failure, and the log moved after 8.2 s.
+**Fix.** The three seconds count from the owner's last progress.
+**Test.** `OverloadScenariosTest.nodesThatOneGroupWasTooMuchForStillRelieveAStuckOwner`, unchanged, failed when it first ran on the real log store.
+**Why it was missed.** With the simulated log a slow takeover simply hung, and that was noticed after four seconds.

@@ -8,8 +8,8 @@
  *       {@code publish} again.
  *   <li>All that those see of the world, through {@link Context}: {@code cluster}, {@code log},
  *       {@code runtime} and {@code time}.
- *   <li>The world itself, which the simulation replaces: {@code metadata}, {@code storage} and
- *       {@code net}.
+ *   <li>The world itself, which the simulation replaces: {@code metadata}, {@code net}, and the
+ *       disks and sockets under {@code storage}.
  *   <li>Beside the way: {@code config}, {@code security}, {@code metrics} and {@code otlp}.
  * </ul>
  *

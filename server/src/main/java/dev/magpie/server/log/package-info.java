@@ -1,6 +1,6 @@
 /**
  * What protocol logic may expect of a replicated, fenced, append-only log. {@code storage} keeps
- * these promises with BookKeeper, and the simulation with a model.
+ * these promises with BookKeeper.
  *
  * <p>Begin with {@link LogStore}.
  */

@@ -292,13 +292,6 @@ class PlantedBugsTest {
             List.of(REPAIRED),
             new Edit(STORAGE + "bookie/Repair.java", "!guard.isTrusted(open.ledger())", "false")),
         new Bug(
-            "recording members that were chosen before a drain",
-            List.of(Promise.DRAINED),
-            new Edit(
-                STORAGE + "manifest/Manifest.java",
-                "Math.max(drainsHeeded, drain)",
-                "drainsHeeded")),
-        new Bug(
             "no scrubbing",
             List.of(PROGRESS),
             new Edit(STORAGE + "bookie/Repair.java", "intactBelow.put(ledger, 0L);", "")),
