@@ -674,3 +674,10 @@ storage fails only after two seconds, so the verdict came at the third failure, 
 **Fix.** The three seconds count from the owner's last progress.
 **Test.** `OverloadScenariosTest.nodesThatOneGroupWasTooMuchForStillRelieveAStuckOwner`, unchanged, failed when it first ran on the real log store.
 **Why it was missed.** With the simulated log a slow takeover simply hung, and that was noticed after four seconds.
+
+## Damage in an open segment waited for the segment to age
+
+**Cause.** Only closed segments are repaired. When a reader met damage in an open one, nothing made its writer move on, for up to an hour.
+**Fix.** The node stops trusting its open ledgers, as after a restart, so that writers roll over and repair can begin.
+**Test.** Seeds 264, 863 and 1289 of the simulation never ended their repair.
+**Why it was missed.** The damage was not counted as a short segment until this release, so no test waited for its repair.

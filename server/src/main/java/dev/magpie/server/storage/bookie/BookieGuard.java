@@ -162,14 +162,14 @@ public final class BookieGuard {
         && ledger > deletedUpTo.getOrDefault(LedgerIds.logNumberOf(ledger), 0L);
   }
 
-  /** Whether this run has itself taken all of the ledger's first entries. */
+  /** Whether this run has itself taken all of the ledger's first entries, and missed none since. */
   boolean hasTakenAll(long ledger, long entries) {
     Witness witness = witnessed.get(ledger);
     if (witness == null) {
       return false;
     }
     synchronized (witness) {
-      return witness.taken.nextClearBit(0) >= entries;
+      return !witness.damaged && witness.taken.nextClearBit(0) >= entries;
     }
   }
 

@@ -171,10 +171,23 @@ public final class Repair {
           surveyed = true;
           CompletableFuture<WriteOffs.Listing> writeOffs =
               runOnDisk(() -> collectGarbage(manifests))
-                  .thenCompose(deleted -> fleet.writeOffs().read())
+                  .thenCompose(deleted -> leaveDamagedSegments(manifests))
+                  .thenCompose(left -> fleet.writeOffs().read())
                   .thenCompose(listing -> endOwnWriteOff(listing).thenApply(ended -> listing));
           return then(writeOffs, listing -> mend(logs, manifests, listing));
         });
+  }
+
+  /**
+   * Only closed segments are repaired, and an open one may last an hour. Writers move on at once
+   * when this node stops trusting their ledgers, as they do after its restart.
+   */
+  private CompletableFuture<Void> leaveDamagedSegments(List<Manifest> manifests) {
+    boolean damaged =
+        manifests.stream()
+            .map(Manifest::openLedger)
+            .anyMatch(ledger -> guard.isDamaged(ledger) && guard.isTrusted(ledger));
+    return damaged ? fleet.ids().boundary().thenAccept(guard::trustFrom) : completedFuture(null);
   }
 
   /** Nobody will wait for its copies of the older ledgers, so it must take no more of them. */
