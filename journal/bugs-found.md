@@ -681,3 +681,10 @@ storage fails only after two seconds, so the verdict came at the third failure, 
 **Fix.** The node stops trusting its open ledgers, as after a restart, so that writers roll over and repair can begin.
 **Test.** Seeds 264, 863 and 1289 of the simulation never ended their repair.
 **Why it was missed.** The damage was not counted as a short segment until this release, so no test waited for its repair.
+
+## A start of all nodes followed two wrong clocks
+
+This was found in the new clock, before it was released. Two voters' clocks were six hours fast for the few seconds in which all nodes restarted.
+The third was right, and agreed with the time that all three remembered, but the start took the median and published 10,800 empty windows.
+One clock that says that the outage was brief now outweighs a majority that says that it was long. Always taking the earliest clock
+would have been simpler, but then a single slow clock would hold back every start. `ClockScenariosTest` tests it.

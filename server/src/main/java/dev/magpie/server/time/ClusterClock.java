@@ -259,9 +259,21 @@ public final class ClusterClock {
         && poll.includes(self.id())
         && (lastMs.isEmpty() || waitedMs >= LEAST_PATIENCE_MS)) {
       long clockMs = loop.nowMs() + clock.getAsLong();
-      long outageMs = clockMs - lastMs.orElse(clockMs);
-      begin(outageMs < 0 || isTooFar(outageMs) ? lastMs.getAsLong() : clockMs, false);
+      begin(lastMs.isEmpty() ? clockMs : timeAfterOutage(poll, clockMs, lastMs.getAsLong()), false);
     }
+  }
+
+  /**
+   * One clock that says that the outage was brief outweighs a majority that says that it was long.
+   * If it is the wrong one, a leap mends that later, whereas nothing undoes a start that is ahead.
+   */
+  private long timeAfterOutage(Poll poll, long clockMs, long lastMs) {
+    long nowMs = loop.nowMs();
+    OptionalLong brief = poll.medianClockNear(lastMs + AGREEMENT_MS / 2 - nowMs, AGREEMENT_MS / 2);
+    if (brief.isPresent() && clockMs > nowMs + brief.getAsLong() + AGREEMENT_MS) {
+      return nowMs + brief.getAsLong();
+    }
+    return clockMs < lastMs || isTooFar(clockMs - lastMs) ? lastMs : clockMs;
   }
 
   private void follow(Poll poll) {

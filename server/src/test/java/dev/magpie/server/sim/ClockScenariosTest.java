@@ -70,6 +70,15 @@ class ClockScenariosTest {
   }
 
   @RepeatedTest(4)
+  void aClusterThatRestartsWithTwoFastClocksFollowsTheThird() {
+    jump((int) seed % 3, 6 * HOUR_MS);
+    jump((int) (seed + 1) % 3, 6 * HOUR_MS);
+    world.hosts.forEach(Host::crash);
+    world.hosts.forEach(world::start);
+    assertCompleteFor(world, 20_000, FRESH_MS);
+  }
+
+  @RepeatedTest(4)
   void aSourceWithAWrongClockIsRedatedAndCounted() {
     world.addSource(50, jumpMs);
     world.scheduler.runFor(2000);
