@@ -54,15 +54,17 @@ class DamagedCopiesTest extends StorageFixture {
   /** An operator may give up only a node that does not call itself healthy. */
   @Test
   void nodesThatMeetDamageWhileTheyRunCountTheOpenSegmentAsShort() throws Exception {
-    cluster.start("a", "b", "c");
-    writeToThree(cluster.client(), 1).append(LAST.getBytes(ISO_8859_1)).join();
-    for (String node : List.of("a", "b", "c")) {
-      cluster.node(node).awaitRepair();
-      StorageCluster.await(() -> filesWithLastEntry(node).size() == 2);
-      rot(node);
-    }
+    writeAndRotWhileRunning().close();
     assertThatThrownBy(cluster.client().store.takeOver(LOG, 2)::join)
         .hasMessageContaining("damaged on a, b, c");
+    StorageCluster.await(() -> cluster.node("a").storage().shortSegments() > 0);
+  }
+
+  /** It knows what it has acknowledged, so it can close the segment behind the damaged entry. */
+  @Test
+  void aWriterThatIsStillAliveMovesOnFromADamagedSegment() throws Exception {
+    writeAndRotWhileRunning();
+    assertThat(cluster.client().takeOver(LOG, 2).start()).isEqualTo(1);
     StorageCluster.await(() -> cluster.node("a").storage().shortSegments() > 0);
   }
 
@@ -123,6 +125,18 @@ class DamagedCopiesTest extends StorageFixture {
       }
       cluster.stop("a", "b", "c");
     }
+  }
+
+  private LogWriter writeAndRotWhileRunning() throws Exception {
+    cluster.start("a", "b", "c");
+    LogWriter writer = writeToThree(cluster.client(), 1);
+    writer.append(LAST.getBytes(ISO_8859_1)).join();
+    for (String node : List.of("a", "b", "c")) {
+      cluster.node(node).awaitRepair();
+      StorageCluster.await(() -> filesWithLastEntry(node).size() == 2);
+      rot(node);
+    }
+    return writer;
   }
 
   private void rot(String node) throws IOException {
