@@ -29,6 +29,7 @@
   </modules>
 
   <properties>
+    <argLine/>
     <!-- The last that runs on Java 17. -->
     <google-java-format.version>1.28.0</google-java-format.version>
     <jazzer.version>0.30.0</jazzer.version>

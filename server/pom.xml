@@ -153,6 +153,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>0.5C</forkCount>
+          <!-- Each planted bug loads the server afresh, and a full cache would stop the compiler. -->
+          <argLine>${argLine} -XX:ReservedCodeCacheSize=1g</argLine>
         </configuration>
       </plugin>
     </plugins>
