@@ -15,6 +15,8 @@ from judges import answers, judge, ledger, receipted, unless
 from traffic import document, now_ms
 from wire import call
 
+HOARDERS = 48
+
 
 def quota_on(budget, others=0):
     """A source gets a third of what is free of 70% of the budget. Each of the hoarder's sessions takes 335 bytes, and another's under 500."""
@@ -33,7 +35,7 @@ def hoard(cluster):
     page = b"".join(call(url, "GET", "/metrics?only=node")[1] for url in cluster.urls())
     cluster.record["budget"] = float(re.search(rb"magpie_sessions_budget_bytes\{.*\} (\S+)", page)[1])
     beyond = quota_on(cluster.record["budget"]) + 200
-    with ThreadPoolExecutor(48) as pool:
+    with ThreadPoolExecutor(HOARDERS) as pool:
         list(pool.map(offer, itertools.repeat("hoarder"), range(beyond)))
         cluster.outage(list(cluster.nodes), SIGKILL, 0, 1)
         cluster.settle()
@@ -86,7 +88,9 @@ def quota(record):
     if hoarded:
         held = sum(bool(answers(b, 200)) for b in hoarded)
         least, most = quota_on(record["budget"], others=500), quota_on(record["budget"]) + 10  # The first names are shorter.
-        yield unless(least <= held <= most and set(record["hoard_gauges"]) == {held}, "held, and shown", held, record["hoard_gauges"])
+        # At spread 1 every group counts the session, and some may still admit one of the tries under way that others refuse.
+        shown = record["hoard_gauges"]
+        yield unless(shown and least <= held and all(held <= gauge <= min(most, held + HOARDERS) for gauge in shown), "held, and shown", held, record["hoard_gauges"])
         groups = {row[1]: row[5] // 16 for row in record["replay"] if row[1].startswith(("hoarder", "newcomer-"))}
         yield unless(Counter(groups.values())[groups["hoarder"]] > 1, "no newcomer was saved in the hoarder's group")
         for batch in record["batches"]:

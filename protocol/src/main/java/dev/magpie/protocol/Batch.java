@@ -32,6 +32,9 @@ public final class Batch implements BatchHead {
 
   public static final long NO_STAMP = Long.MIN_VALUE;
 
+  /** No cluster can have more. */
+  static final int MAX_LISTED_REGIONS = 4096;
+
   static final int VERSION = 1;
   static final int STAMPED_VERSION = 2;
 
@@ -120,6 +123,25 @@ public final class Batch implements BatchHead {
       throw tooLarge();
     }
     return new Batch(bytes, null, TokenLimits.NONE);
+  }
+
+  /**
+   * As {@link #parse}, for bytes that a sender encoded. It could list thousands of regions for a
+   * few bytes each, and they cost far more to read, so that is refused before any is read.
+   */
+  public static Batch parseFrame(byte[] bytes) {
+    ByteSource in = new ByteSource(bytes);
+    long version = in.unsigned();
+    in.skip(in.count());
+    in.skip(in.count());
+    // The sequence, what is settled, and any stamp.
+    for (int numbers = version == STAMPED_VERSION ? 3 : 2; numbers > 0; numbers--) {
+      in.unsigned();
+    }
+    if (in.unsigned() > MAX_LISTED_REGIONS) {
+      throw Refusal.invalid("regions", "are more than any cluster allows");
+    }
+    return parse(bytes);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.magpie.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.ArrayList;
@@ -92,6 +93,22 @@ class BatchTest {
     }
 
     assertThat(batches).map(BatchTest::digestOf).doesNotHaveDuplicates();
+  }
+
+  /** With 400, so that the Java client sends each region again by itself. */
+  @Test
+  void aFrameListsNoMoreRegionsThanAnyClusterHas() {
+    BatchBuilder builder = new BatchBuilder();
+    for (int i = 0; i < Batch.MAX_LISTED_REGIONS; i++) {
+      builder.add(new Event(0, "m", "r" + i, 0));
+    }
+    assertThat(Batch.parseFrame(builder.toBytes(ID, 0, 77)).size()).isEqualTo(builder.size());
+    builder.add(new Event(0, "m", "one more", 0));
+
+    for (long stampMs : List.of(77L, Batch.NO_STAMP)) {
+      assertThatThrownBy(() -> Batch.parseFrame(builder.toBytes(ID, 0, stampMs)))
+          .hasFieldOrPropertyWithValue("status", Refusal.INVALID);
+    }
   }
 
   private static int digestOf(List<Event> events) {

@@ -106,7 +106,7 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   private void save(byte[] frame) {
     Batch batch;
     try {
-      batch = connection.gate().grant().admit(Fingerprint.checkAbsent(Batch.parse(frame)));
+      batch = connection.gate().grant().admit(Fingerprint.checkAbsent(Batch.parseFrame(frame)));
     } catch (Refusal refusal) {
       long sequence = Frames.sequenceOf(frame);
       if (sequence == Frames.NO_SEQUENCE) {
