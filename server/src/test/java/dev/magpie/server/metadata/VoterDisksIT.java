@@ -71,7 +71,8 @@ class VoterDisksIT {
   @CsvSource({"SYNC_EIO, */log.*", "WRITE_ENOSPC, *"})
   void nothingIsAcknowledgedWhileLogsFail(Fault fault, String files) throws Exception {
     voters.forEach(voter -> voter.disk.fail(fault, files));
-    await("all have tried again", () -> voters.stream().allMatch(v -> v.disk.failures() > 1));
+    // The third may lose its quorum before it has anything to write. All must serve in the end.
+    await("two try again", () -> voters.stream().filter(v -> v.disk.failures() > 1).count() >= 2);
     assertThat(documents.write("refused", VALUE, Documents.ABSENT).exceptionally(no -> false).get())
         .isFalse();
     assertAllIsKept();
