@@ -688,3 +688,12 @@ This was found in the new clock, before it was released. Two voters' clocks were
 The third was right, and agreed with the time that all three remembered, but the start took the median and published 10,800 empty windows.
 One clock that says that the outage was brief now outweighs a majority that says that it was long. Always taking the earliest clock
 would have been simpler, but then a single slow clock would hold back every start. `ClockScenariosTest` tests it.
+
+## The journal acknowledged entries that it had not synced
+
+**Cause.** BookKeeper's journal takes all the groups of entries that await a sync, syncs the file of the last group, and acknowledges them in order.
+If the journal has moved to a new file in the meantime, the full file is synced only when its last group has its turn, so the groups before that one
+are acknowledged too early. A power cut or a failed sync just then loses them. Slow disks make it likely, and 0.2 had the same journal.
+**Fix.** `FailStopJournal` syncs the full file before anything goes into the next. That is one more sync for each file.
+**Test.** `FailStopJournalTest` stalls the syncs across a change of file, and cuts the power at the first acknowledgement.
+**Why it was missed.** The tests' disks failed, but were never slow, so groups from two files seldom waited together.

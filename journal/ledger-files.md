@@ -15,13 +15,14 @@ We had already patched that store several times. So we read every path on which 
 
 ## What we found in BookKeeper
 
-These come from reading the source of 4.18.0; we run 4.18.2, whose source we did not have. Only the first and the fourth were also
+These come from reading the source of 4.18.0; we run 4.18.2, whose source we did not have. Only the first and the one about `scanJournal` were also
 seen in a running cluster.
 
 | Where | What happens |
 |---|---|
 | `BufferedChannel.flush` | After a partial write, the file's position and the buffer no longer agree, and the channel stays in use. |
 | `Journal.ForceWriteRequest.closeFileIfNecessary` | A failed last sync of a full journal file is only logged, and its entries are then acknowledged. |
+| `Journal.ForceWriteThread.run` | It syncs the newest file, and acknowledges entries in the file before it too. A later review found this, and `FailStopJournalTest` shows it. |
 | `Journal.LastLogMark.rollLog` | A failed write of the mark is only logged, and old journal files are deleted all the same. The next start finds its file missing. |
 | `Journal.scanJournal` | It allocates whatever a record's length says, and nothing has a checksum. It also takes a failure to *store* an entry for a bad record, and skips the rest of that file. |
 | `JournalChannel` | The folder is not synced when a file is made. |

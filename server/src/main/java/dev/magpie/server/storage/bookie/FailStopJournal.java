@@ -17,7 +17,8 @@ import org.apache.bookkeeper.util.DiskChecker;
 
 /**
  * BookKeeper's journal, which reports every failure. As it comes, it only logs a failure of the
- * last sync of a full file, and then calls the entries in that file synced.
+ * last sync of a full file, and then calls the entries in that file synced. It may also acknowledge
+ * entries in a full file when it has synced only the next one.
  */
 final class FailStopJournal extends Journal {
   private static final int FILE_HEADER_BYTES = 512;
@@ -29,22 +30,28 @@ final class FailStopJournal extends Journal {
 
     @Override
     public long forceWrite(boolean withMetadata) throws IOException {
-      try {
-        return super.forceWrite(withMetadata);
-      } catch (IOException e) {
-        throw report(new IOException("its journal cannot be synced: " + e.getMessage(), e));
+      synchronized (syncing) {
+        try {
+          return super.forceWrite(withMetadata);
+        } catch (IOException e) {
+          throw report(new IOException("its journal cannot be synced: " + e.getMessage(), e));
+        }
       }
     }
 
     @Override
     public synchronized void close() throws IOException {
-      files.remove(this);
+      synchronized (syncing) {
+        files.remove(this);
+      }
       super.close();
     }
   }
 
   private final Consumer<IOException> onFailure;
   private final List<BufferedChannel> files = new CopyOnWriteArrayList<>();
+  // Of two syncs of one file, only one hears of a failure. It must report it before the other ends.
+  private final Object syncing = new Object();
 
   /**
    * @param queued appends never block while there are no more than this many under way
@@ -77,6 +84,7 @@ final class FailStopJournal extends Journal {
       if (file.position() != FILE_HEADER_BYTES) {
         throw report(new IOException("its journal's header was cut short"));
       }
+      syncFilesBefore(file);
       Disk.sync(getJournalDirectory().toPath());
       return file;
     };
@@ -98,6 +106,17 @@ final class FailStopJournal extends Journal {
   /** A replay reads all the files that are left, so there is no mark that could go wrong. */
   @Override
   protected void persistLastLogMark(LastLogMark mark) {}
+
+  /** The journal takes a sync of its newest file for a sync of all that it has written. */
+  private void syncFilesBefore(BufferedChannel newest) throws IOException {
+    synchronized (syncing) {
+      for (BufferedChannel full : files) {
+        if (!full.equals(newest)) {
+          full.forceWrite(false);
+        }
+      }
+    }
+  }
 
   private IOException report(IOException failure) {
     onFailure.accept(failure);

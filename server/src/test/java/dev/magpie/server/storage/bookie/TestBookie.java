@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
@@ -42,9 +43,14 @@ final class TestBookie implements AutoCloseable {
   /** Tells whether the entry was acknowledged. It may never complete if the store stops. */
   CompletableFuture<Boolean> add(long ledger, long id, int size) throws Exception {
     CompletableFuture<Boolean> synced = new CompletableFuture<>();
-    WriteCallback callback = (code, l, e, address, context) -> synced.complete(code == 0);
-    run.bookie().recoveryAddEntry(entryOf(ledger, id, size), callback, this, SELF.key(0));
+    add(ledger, id, size, synced::complete);
     return synced;
+  }
+
+  /** The answer comes on the thread that syncs the journal. */
+  void add(long ledger, long id, int size, Consumer<Boolean> answer) throws Exception {
+    WriteCallback callback = (code, l, e, address, context) -> answer.accept(code == 0);
+    run.bookie().recoveryAddEntry(entryOf(ledger, id, size), callback, this, SELF.key(0));
   }
 
   /** What it would tell a recovery. An entry that it serves must have the right bytes. */
