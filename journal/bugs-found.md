@@ -697,3 +697,12 @@ are acknowledged too early. A power cut or a failed sync just then loses them. S
 **Fix.** `FailStopJournal` syncs the full file before anything goes into the next. That is one more sync for each file.
 **Test.** `FailStopJournalTest` stalls the syncs across a change of file, and cuts the power at the first acknowledgement.
 **Why it was missed.** The tests' disks failed, but were never slow, so groups from two files seldom waited together.
+
+## A small store's journal wrote zeros over a large entry
+
+**Cause.** BookKeeper extends a journal file in steps, by writing a sector of zeros at the end of the step, and takes one step for each entry at most.
+On a disk or under a cap of less than 256 MB we had made the step shorter than the largest entry. The steps then fell behind, and the zeros landed inside an entry
+that was then acknowledged. A crash before the next checkpoint lost it, on every copy alike.
+**Fix.** The step is always as long as the largest entry. The hole that this leaves at the end of a small file is not counted as stored.
+**Test.** `LargeEntriesTest`.
+**Why it was missed.** No test of the store had an entry of more than 200 KB.

@@ -213,10 +213,16 @@ public final class Disk implements AutoCloseable {
     return channel;
   }
 
-  private static LongStream sizesIn(File file) {
+  private LongStream sizesIn(File file) {
     File[] children = file.listFiles();
     return children == null
-        ? LongStream.of(file.length())
-        : Stream.of(children).flatMapToLong(Disk::sizesIn);
+        ? LongStream.of(sizeOf(file))
+        : Stream.of(children).flatMapToLong(this::sizesIn);
+  }
+
+  /** A journal's file ends in a hole, which takes no space but may be longer than the rest. */
+  private long sizeOf(File file) {
+    long length = file.length();
+    return file.getName().endsWith(".txn") ? Math.min(length, fileMegabytes() * MB) : length;
   }
 }

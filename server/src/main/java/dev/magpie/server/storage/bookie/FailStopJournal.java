@@ -1,5 +1,6 @@
 package dev.magpie.server.storage.bookie;
 
+import dev.magpie.server.log.LogStore;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.io.File;
 import java.io.IOException;
@@ -129,7 +130,9 @@ final class FailStopJournal extends Journal {
     // Dropping its pages from the cache needs access to the insides of the JDK.
     conf.setJournalRemovePagesFromCache(false);
     conf.setMaxJournalSizeMB(fileMegabytes).setMaxBackupJournals(0);
-    conf.setProperty("journalPreAllocSizeMB", Math.min(4, fileMegabytes));
+    // For each entry it extends the file by one such step at most, with a sector of zeros. With a
+    // step that is shorter than an entry, it falls behind and writes the zeros over that entry.
+    conf.setProperty("journalPreAllocSizeMB", LogStore.MAX_ENTRY_BYTES >> 20);
     // The caller bounds the memory, since a thread that waited here for a dead journal would hang.
     conf.setJournalMaxMemorySizeMb(0).setJournalQueueSize(queued);
     return conf;

@@ -1,0 +1,24 @@
+package dev.magpie.server.storage.bookie;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.server.log.LogStore;
+import dev.magpie.server.storage.fleet.Bookies.Knows;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An entry may be several times the size of a small store's journal files. */
+class LargeEntriesTest {
+  private static final long LEDGER = 100_000;
+
+  @Test
+  void theLargestEntrySurvivesACrash(@TempDir Path folder) throws Exception {
+    try (TestBookie bookie = new TestBookie(folder)) {
+      assertThat(bookie.add(LEDGER, 0, LogStore.MAX_ENTRY_BYTES).get()).isTrue();
+    }
+    try (TestBookie bookie = new TestBookie(folder)) {
+      assertThat(bookie.ask(LEDGER, 0, LogStore.MAX_ENTRY_BYTES)).isEqualTo(Knows.HAS_IT);
+    }
+  }
+}
