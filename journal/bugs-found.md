@@ -706,3 +706,11 @@ that was then acknowledged. A crash before the next checkpoint lost it, on every
 **Fix.** The step is always as long as the largest entry. The hole that this leaves at the end of a small file is not counted as stored.
 **Test.** `LargeEntriesTest`.
 **Why it was missed.** No test of the store had an entry of more than 200 KB.
+
+## A voter took a log with half a header for damage
+
+**Cause.** A write that failed in the middle of a new log's header left a file that ZooKeeper cannot read. The voter counted its files as damaged, and
+if two voters did so at once, the cluster waited for an operator.
+**Fix.** Such a log holds no write, and is deleted like an empty one.
+**Test.** `DatabaseTest.norWasALogWhoseHeaderIsCutShort`.
+**Why it was missed.** The tests tore records, but not the header.

@@ -53,7 +53,7 @@ final class LogFile {
    * kernel's cache, and after a failed fsync no later one would write it, so we write it again.
    */
   void settle() throws IOException {
-    if (dataEnd == 0) {
+    if (dataEnd == 0 || size < FILE_HEADER_BYTES) {
       Files.delete(path);
       return;
     }

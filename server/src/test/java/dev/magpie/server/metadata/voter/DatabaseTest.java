@@ -97,6 +97,14 @@ class DatabaseTest {
   }
 
   @Test
+  void norWasALogWhoseHeaderIsCutShort() throws IOException {
+    Files.write(logFrom(21), Arrays.copyOf(Files.readAllBytes(logFrom(11)), 8));
+    reopen();
+    assertThat(database.getDataTreeLastProcessedZxid()).isEqualTo(zxidOf(20));
+    assertThat(database.hasHoles()).isFalse();
+  }
+
+  @Test
   void anEarlierOneIsDamage() throws IOException {
     loseASectorOf(19);
     assertThatIOException().isThrownBy(this::reopen);
