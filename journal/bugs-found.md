@@ -714,3 +714,12 @@ if two voters did so at once, the cluster waited for an operator.
 **Fix.** Such a log holds no write, and is deleted like an empty one.
 **Test.** `DatabaseTest.norWasALogWhoseHeaderIsCutShort`.
 **Why it was missed.** The tests tore records, but not the header.
+
+## A writer that failed between two chunks of a large result stopped the publisher's node
+
+This was found in review, before the overflow log was released.
+
+**Cause.** A side log replaces a failed writer whenever no append is under way. Between two chunks none is, so the next chunk could find no writer, and the exception ended the process.
+**Fix.** Each chunk first checks that the log is open. If it is not, the result is stored again from its start.
+**Test.** `OverflowTest`, which lets the timer come between any two tasks.
+**Why it was missed.** The gap is one turn of the loop. The simulation crashed the publisher between chunks, but never failed only its writer.

@@ -56,6 +56,11 @@ final class Overflow {
       then.accept(ref);
       return;
     }
+    // The log may have replaced a failed writer since the last chunk.
+    if (!log.isOpen()) {
+      put(json, then);
+      return;
+    }
     int end = Math.min(json.length, offset + CHUNK_BYTES);
     log.append(
         Arrays.copyOfRange(json, offset, end),
