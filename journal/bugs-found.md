@@ -723,3 +723,11 @@ This was found in review, before the overflow log was released.
 **Fix.** Each chunk first checks that the log is open. If it is not, the result is stored again from its start.
 **Test.** `OverflowTest`, which lets the timer come between any two tasks.
 **Why it was missed.** The gap is one turn of the loop. The simulation crashed the publisher between chunks, but never failed only its writer.
+
+## With a retention of "forever", a full table of sessions never had room again
+
+**Cause.** A session expired 15 minutes and the retention after its last batch, and so never if events were kept for ever. Each start of a Java client begins a session.
+Once a group's table was full, whether from restarts or from one flood, every sender that started was refused for good. With a retention of a month it was refused for a month.
+**Fix.** At most a day of the retention counts. That is safe now that an expired session leaves a tombstone.
+**Test.** `SessionsTest.aFullTableHasRoomAgainAfterADayThoughEventsAreKeptForEver`.
+**Why it was missed.** Every test that filled the table used a retention of an hour or less.

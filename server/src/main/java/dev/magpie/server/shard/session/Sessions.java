@@ -40,6 +40,9 @@ public final class Sessions {
   /** A session is kept until the time of its newest batch has passed, so that time must be near. */
   private static final long MAX_AHEAD_MS = 24 * 3_600_000;
 
+  /** However long events are kept, idle sessions must at some time make room for new ones. */
+  private static final long MAX_SHRUNK_MS = 24 * 3_600_000;
+
   /** With more, the datings could outnumber what a session's history can name. */
   private static final long MAX_BUDGET_BYTES =
       (long) Datings.BYTES_EACH * (Session.MAX_DATINGS - 8);
@@ -97,7 +100,8 @@ public final class Sessions {
     tombstones =
         new Tombstones((int) Math.min(Tombstones.MAX, budgetBytes / 16 / Tombstones.BYTES_EACH));
     shrinkAfterSeals = IDLE_MS / layout.windowMs() + 2;
-    expireAfterSeals = shrinkAfterSeals + settings.retentionMs() / layout.windowMs() + 1;
+    long shrunkMs = Math.min(settings.retentionMs(), MAX_SHRUNK_MS);
+    expireAfterSeals = shrinkAfterSeals + shrunkMs / layout.windowMs() + 1;
   }
 
   /** If it is less than the sessions and exports take, new ones are refused until enough expire. */

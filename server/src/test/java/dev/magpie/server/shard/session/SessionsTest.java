@@ -7,6 +7,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
@@ -103,6 +104,21 @@ class SessionsTest {
 
     offer(batch("s", 7, 0, 10));
     assertRefused(() -> datingOf(id("s", 6)), Refusal.TOO_OLD);
+  }
+
+  @Test
+  void aFullTableHasRoomAgainAfterADayThoughEventsAreKeptForEver() {
+    ClusterSettings keepingAll =
+        new ClusterSettings(SETTINGS.layout(), "auto", "auto", 500, 8000, Durations.FOREVER_MS);
+    sessions = new Sessions(keepingAll, 0, 100_000);
+    fill(i -> firstBatchOf("api-" + i, "s"), Reason.SESSIONS_FULL);
+
+    for (int seal = 0; seal < 25 * 60; seal++) {
+      sessions.age(++oldestOpen);
+    }
+
+    offer(batch("restarted", 0, 0, oldestOpen));
+    assertRefused(() -> datingOf(firstBatchOf("api-0", "s")), Reason.TOO_OLD);
   }
 
   /** The stamp may be right or not, and the events' times say nothing. */
