@@ -731,3 +731,13 @@ Once a group's table was full, whether from restarts or from one flood, every se
 **Fix.** At most a day of the retention counts. That is safe now that an expired session leaves a tombstone.
 **Test.** `SessionsTest.aFullTableHasRoomAgainAfterADayThoughEventsAreKeptForEver`.
 **Why it was missed.** Every test that filled the table used a retention of an hour or less.
+
+## One stray time in each batch used up a group's memory on paper
+
+This was found in review, before admission was released.
+
+**Cause.** A batch with one event from the far future spans the next window, and was charged there for the worst that it could add. Its entry was shown only to the windows that had events.
+So the next window's recorder waited for those events for ever, and measuring could not lower the charge. On a heap of 512 MB a sender of 500 merchants got 429.
+**Fix.** Every recorder is shown every entry, and decides by the same test as admission whether a batch concerns it.
+**Test.** `AdmissionTest.aStrayTimeInEachBatchLeavesNoChargeBehind`.
+**Why it was missed.** The tests of the charge demanded that it is never too low. Only the reference load, whose clocks are right, showed that it is not too high.

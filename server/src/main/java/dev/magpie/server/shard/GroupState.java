@@ -268,8 +268,11 @@ final class GroupState {
     for (long window = Math.max(recordedFrom, entry.open().oldest());
         window <= entry.reached();
         window++) {
-      recorders.computeIfAbsent(window, this::newRecorder).add(columns, entry.open());
+      recorders.computeIfAbsent(window, this::newRecorder);
     }
+    // Also those beyond what is reached. A batch that only spans a window was charged to it, and
+    // that charge cannot be lowered until its recorder has seen the batch.
+    recorders.values().forEach(recorder -> recorder.add(columns, entry.open()));
     if (recorders.values().stream().mapToLong(WindowRecorder::backlogBytes).sum()
         > maxBacklogBytes) {
       recorders.values().forEach(WindowRecorder::catchUp);

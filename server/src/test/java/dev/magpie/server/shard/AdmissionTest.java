@@ -11,6 +11,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
@@ -115,6 +116,46 @@ class AdmissionTest {
     }
   }
 
+  /** Such a batch spans the next window, in which none of its events counts. */
+  @Test
+  void aStrayTimeInEachBatchLeavesNoChargeBehind() {
+    Group group = new Group(512, 3);
+
+    for (int i = 0; i < 1000; i++) {
+      group.save(
+          List.of(
+              batchOf(
+                  SOURCES.get(0), 500, e -> new Event(e == 0 ? 3_600_000 : 0, "m" + e, "r", e))));
+    }
+
+    group.state.measure();
+    assertThat(group.state.heapBytes()).isLessThan(group.memory.allowance() / 2);
+  }
+
+  @Test
+  void aTokenThatFillsTheGroupFromManySourcesIsRefusedAndOtherTokensAreNot() {
+    Group group = new Group(512, 3);
+
+    assertThatThrownBy(
+            () -> {
+              while (sequence < 10_000) {
+                group.save(List.of(fromAnySource("greedy", this::hostile)));
+              }
+            })
+        .hasMessageContaining("its token");
+
+    for (int i = 0; i < 25; i++) {
+      group.save(List.of(fromAnySource("modest", e -> ordinary(16))));
+    }
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 10; i++) {
+                group.save(List.of(fromAnySource("greedy", this::hostile)));
+              }
+            })
+        .hasMessageContaining("its token");
+  }
+
   @Test
   void aWindowTakesOnlySoManyRegions() {
     Group group = new Group(2048, 3);
@@ -139,6 +180,11 @@ class AdmissionTest {
 
   private Event hostile(int i) {
     return new Event(nowMs, "%0120d-%d".formatted(sequence, i), "r" + dice.nextInt(1024), 1L << 32);
+  }
+
+  private Batch fromAnySource(String token, IntFunction<Event> event) {
+    return batchOf(SOURCES.get(dice.nextInt(SOURCES.size())), 50, event)
+        .sentWith(token, TokenLimits.NONE);
   }
 
   private Batch batchOf(String source, int size, IntFunction<Event> event) {
