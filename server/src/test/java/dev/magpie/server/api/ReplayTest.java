@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ReplayTest extends ServedApi {
@@ -55,6 +56,26 @@ class ReplayTest extends ServedApi {
         .isEqualTo(HEADER + "10000,z,moved on,us,4," + LAYOUT.shardOf("z", "moved on") + ",2\n");
     problem(400, get(PATH + "&group=2"));
     problem(400, get(PATH + "&format=xml"));
+  }
+
+  @Test
+  void aBatchOfMegabytesAsTextIsWrittenInSmallPieces() throws Exception {
+    String quotes = "\"".repeat(128);
+    SavedBatch wide =
+        saved(
+            quotes,
+            OpenWindows.ALL,
+            Collections.nCopies(10_000, new Event(10_000, "m", quotes, 1)));
+    backend.replays = group -> replayOf(1, wide, completedFuture(List.of()));
+
+    String chunked =
+        readToEnd(
+            connectAndSay(
+                "GET " + PATH + "&group=0 HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n"));
+
+    assertThat(chunked.length()).isGreaterThan(5_000_000);
+    assertThat(Pattern.compile("\r\n").splitAsStream(chunked).map(String::length))
+        .allMatch(length -> length < 256 << 10);
   }
 
   @Test

@@ -107,6 +107,21 @@ class TracesTest extends ServedApi {
   }
 
   @Test
+  void smallSpansThatTakeLongNamesFromTheirResourceCannotFillTheHeap() throws Exception {
+    Span.Builder small = span(1, "m").clearAttributes();
+    ResourceSpans.Builder named =
+        resource(
+            "api-1",
+            "r".repeat(128),
+            Collections.nCopies(60_000, small).toArray(Span.Builder[]::new))
+            .toBuilder();
+    named.getResourceBuilder().addAttributes(attribute("merchant.id", "m".repeat(128)));
+
+    assertThat(messageOf(post(PROTOBUF, export(named.build())), 413)).contains("fewer spans");
+    assertThat(backend.received).isEmpty();
+  }
+
+  @Test
   void aBatchThatWaitsDoesNotKeepTheRestOfItsExportInMemory() throws Exception {
     Span.Builder[] spans = Collections.nCopies(10_000, span(1, "m")).toArray(Span.Builder[]::new);
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
