@@ -741,3 +741,13 @@ So the next window's recorder waited for those events for ever, and measuring co
 **Fix.** Every recorder is shown every entry, and decides by the same test as admission whether a batch concerns it.
 **Test.** `AdmissionTest.aStrayTimeInEachBatchLeavesNoChargeBehind`.
 **Why it was missed.** The tests of the charge demanded that it is never too low. Only the reference load, whose clocks are right, showed that it is not too high.
+## A flood of large batches kept other senders waiting
+
+An outside reviewer sent batches of 50,000 redated events over 100 connections to each node, again and again. Each connection could have 256 of them
+unanswered, and each receipt took an object for every event, which no limit counted. Nothing was lost, but an ordinary sender waited for seconds.
+
+A connection may now have only 50,000 events unanswered, refused events count for a while longer, and a receipt keeps its list in two arrays.
+In one run each, with three nodes and the flood on twelve cores, the longest wait fell from 3.2 s to 1.5 s. On four cores the flood is simply more than the nodes
+can take, and the ordinary sender still waited 11 s. **Overload is not yet shared fairly among senders.** We also tried one read from each connection in turn,
+which gave 3.6 and 7.8 s on four cores. We left it out, because thousands of clients that catch up after an outage would all be in the middle of a batch at once,
+and would fill the buffer for arriving requests. `BinaryTest` tests the limit. No earlier test sent large batches on many connections.

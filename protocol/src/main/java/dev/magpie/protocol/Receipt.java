@@ -1,6 +1,9 @@
 package dev.magpie.protocol;
 
+import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** Says that all of a batch is saved: each event in its own window, unless it is listed. */
 public record Receipt(int saved, List<Redated> redated) {
@@ -8,6 +11,51 @@ public record Receipt(int saved, List<Redated> redated) {
   public record Redated(int index, long window) {}
 
   public Receipt {
-    redated = List.copyOf(redated);
+    redated = redated instanceof Packed ? redated : List.copyOf(redated);
+  }
+
+  /**
+   * Makes a receipt without an object for each event. A sender can have all of them redated, and
+   * can ask for that receipt again and again.
+   */
+  public static final class Builder {
+    private int[] indexes = new int[0];
+    private long[] windows = new long[0];
+    private int size;
+
+    public void addRedated(int index, long window) {
+      if (size == indexes.length) {
+        indexes = Arrays.copyOf(indexes, Math.max(8, 2 * size));
+        windows = Arrays.copyOf(windows, indexes.length);
+      }
+      indexes[size] = index;
+      windows[size++] = window;
+    }
+
+    public Receipt build(int saved) {
+      return new Receipt(saved, new Packed(indexes, windows, size));
+    }
+  }
+
+  private static final class Packed extends AbstractList<Redated> {
+    private final int[] indexes;
+    private final long[] windows;
+    private final int size;
+
+    Packed(int[] indexes, long[] windows, int size) {
+      this.indexes = indexes;
+      this.windows = windows;
+      this.size = size;
+    }
+
+    @Override
+    public Redated get(int place) {
+      return new Redated(indexes[Objects.checkIndex(place, size)], windows[place]);
+    }
+
+    @Override
+    public int size() {
+      return size;
+    }
   }
 }

@@ -217,16 +217,16 @@ public final class Ingest {
         redating.put(pieces.get(i).group(), dating);
       }
     }
-    List<Receipt.Redated> redated = new ArrayList<>();
+    Receipt.Builder receipt = new Receipt.Builder();
     if (!redating.isEmpty()) {
       int rowStart = layout.rowStartOf(batch.id().source());
       for (Batch.Cursor event = batch.cursor(); event.next(); ) {
         OpenWindows open = redating.get(Piece.groupOf(batch, event, rowStart, layout));
         if (open != null && !open.contains(layout.windowOf(event.timeMs()))) {
-          redated.add(new Receipt.Redated(event.index(), open.oldest()));
+          receipt.addRedated(event.index(), open.oldest());
         }
       }
     }
-    return new Receipt(batch.size(), redated);
+    return receipt.build(batch.size());
   }
 }

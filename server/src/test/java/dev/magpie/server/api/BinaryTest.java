@@ -1,6 +1,7 @@
 package dev.magpie.server.api;
 
 import static dev.magpie.server.api.MemoryBackend.OTHER_NODE;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,6 +102,22 @@ class BinaryTest extends ServedApi {
       answered.add(((Reply.Saved) read(socket)).sequence());
     }
     assertThat(answered).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void readingStopsWhileTooManyEventsAreInFlightAndForAWhileAfterTheyAreRefused() throws Exception {
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver = batch -> batch.id().sequence() == 0 ? slow : completedFuture(ONE);
+    Socket socket = say(open(), frame(batch(0, Batch.MAX_EVENTS)));
+    backend.received.take();
+    say(socket, frame(batch(1, 1)));
+    assertThat(settled(backend.received::size)).isZero();
+
+    long refusedNanos = System.nanoTime();
+    slow.completeExceptionally(Refusal.overloaded("busy"));
+    assertRefused(socket, 0, 429);
+    assertThat(((Reply.Saved) read(socket)).sequence()).isEqualTo(1);
+    assertThat(System.nanoTime() - refusedNanos).isGreaterThan(1_000_000_000L);
   }
 
   @Test

@@ -21,8 +21,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Single faults, and what they may cost: in freshness, in completeness and in moves of logs. */
+@Execution(ExecutionMode.CONCURRENT)
 class FailureScenariosTest {
   private static final int SEEDS = 20;
 

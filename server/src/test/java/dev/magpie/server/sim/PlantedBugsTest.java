@@ -18,11 +18,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Shows that the checks can fail: each bug must break a promise that it ought to break. */
 @Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
 class PlantedBugsTest {
   private static final long SEEDS = 2000;
   private static final String SERVER = "src/main/java/dev/magpie/server/";

@@ -1,6 +1,7 @@
 package dev.magpie.server.api.port;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
@@ -25,6 +26,9 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final long HINT_PAUSE_NANOS = 1_000_000_000;
 
+  /** A refused event stays outstanding for about a thousand times as long as it took to read. */
+  private static final long REFUSAL_NANOS_PER_EVENT = 30_000;
+
   private final Connection connection;
   private final Channel channel;
   private final Backend backend;
@@ -37,6 +41,9 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   private int length = Frames.OPENING_BYTES;
 
   private int inFlight;
+  // The events that are unanswered, or were refused a moment ago. They bound the work that one
+  // connection can cause, and so keep a flood from taking the event loop from the others.
+  private int eventsOutstanding;
   private boolean flushDue;
   private long nextHintNanos = System.nanoTime();
   private @Nullable Refusal farewell;
@@ -122,22 +129,36 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
     } catch (RuntimeException failure) {
       saving = CompletableFuture.failedFuture(failure);
     }
-    connection.hold(++inFlight >= Limits.MAX_IN_FLIGHT);
+    int events = batch.size();
+    inFlight++;
+    addOutstanding(events);
     saving.whenCompleteAsync(
-        (receipt, failure) -> answer(id, receipt, failure), channel.eventLoop());
+        (receipt, failure) -> answer(id, events, receipt, failure), channel.eventLoop());
   }
 
-  private void answer(BatchId id, Receipt receipt, @Nullable Throwable failure) {
+  private void answer(BatchId id, int events, Receipt receipt, @Nullable Throwable failure) {
     inFlight--;
     String hint = hintFor(id.source());
     send(
         failure == null
             ? new Reply.Saved(id.sequence(), receipt, hint)
             : new Reply.Refused(id.sequence(), Problems.refusalOf(failure), hint));
-    if (farewell == null) {
-      connection.hold(inFlight >= Limits.MAX_IN_FLIGHT);
-    } else {
+    if (farewell != null) {
       finishIfAllAnswered(farewell);
+    } else if (failure == null) {
+      addOutstanding(-events);
+    } else {
+      channel
+          .eventLoop()
+          .schedule(() -> addOutstanding(-events), events * REFUSAL_NANOS_PER_EVENT, NANOSECONDS);
+      addOutstanding(0);
+    }
+  }
+
+  private void addOutstanding(int events) {
+    eventsOutstanding += events;
+    if (farewell == null) {
+      connection.hold(inFlight >= Limits.MAX_IN_FLIGHT || eventsOutstanding >= Batch.MAX_EVENTS);
     }
   }
 
