@@ -16,6 +16,7 @@ the rare faults that these tests exist to find.
 | `OutOfFilesTest` | The journal opens its file on its own thread. If that came after the descriptors ran out, the bookie rightly stopped. | 2 of 168 runs under stress failed; the one that we read said so. | It waits for the file: none of 144. |
 | `PrometheusIT` | Not chance, but [a voter that could no longer vote](bugs-found.md#a-voter-lost-the-thread-that-sends-its-votes). | The nodes' logs, which the tests keep. | The product is mended. |
 | `api.LimitsTest` | Its stand-in for saving blocks the calling thread. If a body was parsed before the route had attached the next step, that thread was the event loop. | It hung once on a busy machine. A pause of 200 ms at that place made it hang at the first try. | Only the parsers' threads are blocked. |
+| `PowerCutIT` | Another process made a mount namespace, which kept the file system that had lost power alive. Mounting the image again joined it. | The first read after the cut gave an I/O error, while other namespaces were in use. | The image is copied before it is mounted again. |
 
 Reading found three races for ports, of which no test had failed yet. Selenium and the API's tests chose ports that a stopped node
 may own. And a probe that listened for a moment was inherited by any child that another thread was starting: in a trial with

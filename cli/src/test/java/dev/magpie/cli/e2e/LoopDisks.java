@@ -97,6 +97,9 @@ final class LoopDisks implements AutoCloseable {
       node.kill();
       // The threads of a killed process close its files a moment after it has gone.
       run("for i in $(seq 100); do umount \"$1\" && exit; sleep 0.1; done; false", folderOf(node));
+      // A mount namespace that was made meanwhile keeps the dead file system alive, and mounting
+      // the same file again would join it.
+      run("cp --sparse=always \"$1\" \"$1.new\"; mv \"$1.new\" \"$1\"", imageOf(node));
       mount(node);
     }
   }

@@ -93,7 +93,7 @@ class ReleaseIT {
       assertThat(nodes.get(3).info().arguments().orElseThrow())
           .contains("-Xmx120m", "-XX:+UseSerialGC");
       assertThat(flagsOfANodeWith("api")).contains("MaxHeapSize=" + (512 << 20));
-      assertThat(flagsOfANodeWith("shard")).contains("MaxHeapSize=" + (1 << 30));
+      assertThat(flagsOfANodeWith("shard")).contains("MaxHeapSize=" + (2L << 30));
 
       assertThat(dir.resolve("fleet/hosts")).isDirectoryRecursivelyContaining("glob:**.key");
       try (Stream<Path> shipped = Files.walk(dir.resolve("fleet/hosts"))) {

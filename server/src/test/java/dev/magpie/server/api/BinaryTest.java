@@ -109,9 +109,9 @@ class BinaryTest extends ServedApi {
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
     backend.saver = batch -> batch.id().sequence() == 0 ? slow : completedFuture(ONE);
     Socket socket = say(open(), frame(batch(0, Batch.MAX_EVENTS)));
-    backend.received.take();
+    await(() -> !backend.received.isEmpty());
     say(socket, frame(batch(1, 1)));
-    assertThat(settled(backend.received::size)).isZero();
+    assertThat(settled(backend.received::size)).isEqualTo(1);
 
     long refusedNanos = System.nanoTime();
     slow.completeExceptionally(Refusal.overloaded("busy"));

@@ -78,8 +78,11 @@ public final class Seeds {
 
   /** Nodes warn of every takeover and partial result. */
   static void silenceNodes() {
-    for (String part : new String[] {"placement", "takeover", "publish", "storage", "time"}) {
-      ((Logger) LoggerFactory.getLogger("dev.magpie.server." + part)).setLevel(Level.OFF);
+    // SLF4J starts under this lock, and hands out stand-ins to other threads meanwhile.
+    synchronized (LoggerFactory.class) {
+      for (String part : new String[] {"placement", "takeover", "publish", "storage", "time"}) {
+        ((Logger) LoggerFactory.getLogger("dev.magpie.server." + part)).setLevel(Level.OFF);
+      }
     }
   }
 
