@@ -54,7 +54,7 @@ Read these first:
 
 | Entry | Question | Decided |
 |---|---|---|
-| [takeover](takeover.md) † | Who takes a log over, and when? | A standby, after 0.6 s of silence that a witness confirms. † It now [replays before it claims](standbys.md). |
+| [takeover](takeover.md) † | Who takes a log over, and when? | A standby, after 0.6 s of silence that a witness confirms. † It now [replays before it claims](standbys.md), and the clock has [new rules](time.md). |
 | [standbys](standbys.md) | When does a standby replay? | At 0.3 s of silence, before it has the log. |
 | [late-parts](late-parts.md) † | What if an owner is slow but alive? | The publisher asks its standby for the part. † A slow node [no longer takes its logs back](overload.md). |
 | [client-failover](client-failover.md) † | When does the client leave a node? | After 600 ms without a receipt, and only once another has greeted. † It now also [sends less under overload](overload.md). |
@@ -69,6 +69,7 @@ Read these first:
 |---|---|---|
 | [baseline](baseline.md) | What did version 0.1 cost? | 4.8 server cores for the reference load. Later runs are held against it. |
 | [sockets](sockets.md) | How do greedy callers and silent peers do no harm? | Charge bytes as they arrive; two links to each node. |
+| [heap-shares](heap-shares.md) | How is the heap bounded, and how does a result of any size get published? | Shares of the heap, a charge for each batch, leases for replays, and chunks. |
 | [cost](cost.md) † | How are bytes and wake-ups saved? | Zstandard, a 20 ms beat, and sockets in rounds. † Entries are now [by columns](columns.md), on [one slower beat](beat-and-warm-up.md). |
 | [columns](columns.md) † | How is the work for each event cut? | An entry holds its events by field, and each merchant once. † Older data is now [refused](upgrading.md). |
 | [beat-and-warm-up](beat-and-warm-up.md) † | And the work for each entry, and of cold code? | One beat for the cluster, and a rehearsal at the start. † [Large clusters](wake-ups.md) beat more slowly, and [real events](overload.md) end the rehearsal. |
@@ -82,9 +83,9 @@ Read these first:
 
 | Entry | Question | Decided |
 |---|---|---|
-| [security](security.md) † | How are six ports secured? | One TLS hook for all of Netty's, and tokens in a file. † Sessions got [a quota for each source](session-quota.md), not for each token. |
+| [security](security.md) † | How are six ports secured? | One TLS hook for all of Netty's, and tokens in a file. † Sessions now have [limits for each source and each token](session-memory.md). |
 | [deployment](deployment.md) | How are many machines set up? | From one list, into a folder for each host. |
-| [time](time.md) | What may move the cluster's time? | A slow slew, or a leap after five minutes of unanimous clocks. It never goes back. This overturns "The clock" in [takeover](takeover.md). |
+| [time](time.md) | What may move the cluster's time? | A slow slew, or a leap after five minutes of unanimous clocks. It never goes back. |
 | [retention](retention.md) | What does the retention count? | Time served since a window was sealed and published, as stamped in the log. |
 | [upgrading](upgrading.md) | What can an upgrade promise? | One format number, checked in three places. No upgrade in place from 0.1. |
 | [monitoring](monitoring.md) | Which node shows the answer to Prometheus? | All do, and the scrape chooses. |
@@ -100,6 +101,5 @@ Read these first:
 | [common-faults](common-faults.md) | How are faults that strike all nodes alike made and checked? | A preloaded library with an undo log, hostile senders in the record, and a second replay after each fault. |
 | [simulated-storage](simulated-storage.md) | How does the simulation reach our own storage protocol? | It runs the real code over simulated bookies, and judges by what their disks have synced. |
 | [chance-failures](chance-failures.md) | Why did tests fail by chance? | Sleeps that stood for conditions, shared ports, and the collector. |
-| [heap-shares](heap-shares.md) | How is the heap bounded, and how does a result of any size get published? | Shares of the heap, a charge for each batch, leases for replays, and chunks. |
 | [layout](layout.md) | How do the server's folders show an event's way? | Contracts apart from what fulfils them, one job to a folder, and a test for both. |
 | [repeats](repeats.md) | Which repeated code was merged, and which was kept? | Merged within a module; kept where a checker must stand apart. |

@@ -432,7 +432,7 @@ altered the simulation's random draws. The same scenario fails on 0.2.0 in 7 of 
 
 A caller that opened a stream and pipelined more requests behind it made the node keep up to 64 KiB of direct memory, or over
 100 KB of parsed headers, for as long as the connection lasted. Nothing was charged for it. With 13,000 such connections the node ran out
-of heap, and with 17,000 it ran out of the direct memory that storage needs too. An outside reviewer found it.
+of heap, and with 17,000 it ran out of the direct memory that storage needs too.
 
 Everything that a connection keeps between two reads now counts towards one limit (`HeldBytes`), and beyond it the connections that have kept
 the most for the longest are closed. Refusing the newest would let stalling callers shut out prompt ones. Closing the oldest, which we
@@ -508,6 +508,7 @@ and `Tokens` each reload. `SecuredApiTest` tests it. No document had promised it
 
 The tests killed processes, and the kernel keeps what a killed process wrote. `PowerCutIT` loses those writes, on real file systems, and
 fails if the bookie's journal, ZooKeeper's log or a node's own files are not synced.
+
 ## Three seconds of wrong time on all clocks stopped results for hours
 
 The cluster's time jumped whenever all voters' clocks agreed, so the groups sealed hours of the future, and nothing could be published
@@ -530,6 +531,7 @@ likewise expired events, results and summaries. Age is now [time served since th
 
 Found by reading. A group seals whatever is published without it. On a node whose time was behind the publisher's, each such seal counted as a window's worth of age for
 sessions and OpenTelemetry fingerprints, many times a second. Only a seal that is exactly due counts now. `GroupStateTest` tests it. Its earlier test had only bursts of overdue seals.
+
 ## A retry that came after its session had expired was counted again
 
 **Cause.** A group forgot a session completely after 15 minutes and the retention, and the Java client retries for ever.
@@ -606,6 +608,7 @@ The simulation's random runs last under a minute.
 - **Fix:** the pace is what covers the stored bytes in an hour, and `magpie_storage_scrub_age_seconds` shows how it is doing.
 - **Test:** `ScrubberTest` runs twelve hours of the reference load on an injected clock.
 - **Why it was missed:** the only test had a store of 2 MB.
+
 ## Long latencies over many regions exhausted the heap, and again at every replay
 
 **Cause.** The first latency of 2^32 µs or more made a recorder allocate 4 KB, and there is a recorder for each shard, region and open window.
@@ -632,6 +635,7 @@ could grow tenfold as events. A replay made all the text of a batch at once, whi
 **Fix.** A range is weighed before it is folded, an export's events are counted in bytes, and text is made a row at a time.
 **Test.** `RangeMergerTest` covers the first. The other two have no test of their size.
 **Why it was missed.** Each had a bound on its input, which was taken for a bound on its memory.
+
 ## Two disks that were lost in turn could take acknowledged entries with them
 
 **Cause.** A roll-over writes to its new ledger, and acknowledges entries, before the manifest lists that ledger. A member of the new
@@ -672,7 +676,7 @@ the log while it was rightly giving senders the grace again.
 **Cause.** An owner says that it is stuck when it has failed for three seconds, counted from the first failure. A takeover that waits for
 storage fails only after two seconds, so the verdict came at the third failure, and the log moved after 8.2 s.
 **Fix.** The three seconds count from the owner's last progress.
-**Test.** `OverloadScenariosTest.nodesThatOneGroupWasTooMuchForStillRelieveAStuckOwner`, unchanged, failed when it first ran on the real log store.
+**Test.** `OverloadScenariosTest.nodesThatOneGroupWasTooMuchForStillRelieveAStuckOwner` failed when it first ran on the real log store. Its limit of 8 s is unchanged.
 **Why it was missed.** With the simulated log a slow takeover simply hung, and that was noticed after four seconds.
 
 ## Damage in an open segment waited for the segment to age

@@ -60,6 +60,9 @@ Where a row of shards spans several groups, other events can reach a group for w
 | That group is asked first | Every batch waits for two appends in a row. |
 | **Every group of the row gets a piece, even without events** | Chosen. A batch of 50 events reaches most of them anyway. A small batch now needs them all to be up. |
 
+A busy source now gives work to every group of its row. One scenario in `OverloadScenariosTest` needs a single overloaded group that moves
+eight times. With four groups in a row there were only three moves, so it now has one group in a row. Its limit on relieving a stuck owner holds in both layouts.
+
 The Kafka bridge relied on the old behaviour, because compaction can remove records between two tries. It now says so in each batch, with `may_differ`, and its plans in Kafka make sure that one number means one range of offsets.
 
 ## A wrong guess

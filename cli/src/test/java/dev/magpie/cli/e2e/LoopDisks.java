@@ -51,7 +51,8 @@ final class LoopDisks implements AutoCloseable {
         mount(node);
       } catch (IOException refused) {
         close();
-        assumeTrue(false, "cannot mount a loop device: " + refused.getMessage());
+        assumeTrue("true".equals(System.getenv("CI")), "cannot mount a loop device: " + refused.getMessage());
+        throw refused;
       }
     }
   }
