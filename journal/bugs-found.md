@@ -755,3 +755,11 @@ In one run each, with three nodes and the flood on twelve cores, the longest wai
 can take, and the ordinary sender still waited 11 s. **Overload is not yet shared fairly among senders.** We also tried one read from each connection in turn,
 which gave 3.6 and 7.8 s on four cores. We left it out, because thousands of clients that catch up after an outage would all be in the middle of a batch at once,
 and would fill the buffer for arriving requests. `BinaryTest` tests the limit. No earlier test sent large batches on many connections.
+## Repair counted a copy that was not yet synced
+
+**Cause.** A bookie serves an entry from the moment that it takes it. If a slow disk made a fetch time out, repair read those entries back at its next try and
+called the copy whole. The node then took another member's place in the manifest, or reported no short segments, while a power cut could still take the copy.
+**Fix.** Repair counts what it reads of a ledger only when the journal has synced all of it.
+**Test.** `StorageScenariosTest.aNodeTakesAMembersPlaceOnlyOnceItsCopyIsSynced` failed in two of its ten seeds before the fix. A random seed found the bug.
+**Why it was missed.** No test with real bookies slowed a disk during repair, and a test there cannot see what is synced. In the simulation it takes a slow disk
+on the very node that replaces a member, which the usual 2,000 seeds had not met.

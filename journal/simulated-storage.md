@@ -11,7 +11,7 @@ edits to the simulated log, so catching them said nothing about the product.
 
 | Option | Verdict |
 |---|---|
-| A second, small simulation of storage alone | Not built. It would be faster, but would miss what lies between storage and its callers. Three of the five bugs found lie there. |
+| A second, small simulation of storage alone | Not built. It would be faster, but would miss what lies between storage and its callers. Several of the bugs found lie there. |
 | Real BookKeeper over a simulated file system | Not built. Its threads and timers cannot be made deterministic from outside. |
 | Our code over simulated bookies, in the one simulation | Chosen. The simulated log was deleted. |
 

@@ -51,7 +51,9 @@ final class LoopDisks implements AutoCloseable {
         mount(node);
       } catch (IOException refused) {
         close();
-        assumeTrue("true".equals(System.getenv("CI")), "cannot mount a loop device: " + refused.getMessage());
+        assumeTrue(
+            "true".equals(System.getenv("CI")),
+            "cannot mount a loop device: " + refused.getMessage());
         throw refused;
       }
     }

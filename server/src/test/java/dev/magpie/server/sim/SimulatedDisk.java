@@ -166,6 +166,11 @@ final class SimulatedDisk implements LocalStore {
   }
 
   @Override
+  public boolean hasSynced(long ledger) {
+    return unsynced.stream().noneMatch(write -> write.entry().ledger() == ledger);
+  }
+
+  @Override
   public void delete(long ledger) {
     checker.deleting(host, ledger);
     ledgers.remove(ledger);

@@ -115,6 +115,21 @@ class StorageScenariosTest {
     world.logs.demandRepair(15_000);
   }
 
+  /** Its writes time out, but can be read. The checker objects if it takes the place on that. */
+  @RepeatedTest(SEEDS)
+  void aNodeTakesAMembersPlaceOnlyOnceItsCopyIsSynced() {
+    Simulation world = settled(seed, Plan.of(3, 1000, 8000), new StoragePlan(4, 1, 500, 500));
+    StorageMachine gone = world.logs.machines.get(seed % 4);
+    SimulatedDisk slow = world.logs.machines.get((seed + 1) % 4).disk;
+    slow.syncMs = 40_000;
+    slow.slow.lastFor(20_000);
+    gone.host.crash();
+    world.scheduler.runFor(60_000);
+
+    world.start(gone.host);
+    world.demandRecovery();
+  }
+
   /**
    * A node that is a member of the new ledger alone cannot see that, and reports its repair done.
    * So by the time that the writer reaches the metadata store, that ledger may have lost two

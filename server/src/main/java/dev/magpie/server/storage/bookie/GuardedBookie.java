@@ -135,6 +135,11 @@ final class GuardedBookie implements Bookie, LocalStore {
   }
 
   @Override
+  public boolean hasSynced(long ledger) {
+    return store.hasSynced(ledger);
+  }
+
+  @Override
   public Set<Long> ledgers() {
     return store.ledgers();
   }

@@ -173,6 +173,12 @@ final class LedgerStore implements AutoCloseable {
     return slot == null ? filesOf(ledger).read(entryId) : filesOf(ledger).read(entryId, slot);
   }
 
+  /** Whether the journal has synced every entry of the ledger that is served. */
+  synchronized boolean hasSynced(long ledger) {
+    TreeMap<Long, Pending> entries = pending.get(ledger);
+    return entries == null || entries.values().stream().allMatch(entry -> entry.number < synced);
+  }
+
   /** Whether the ledger's index has lost its end, and with it the sign that some entries came. */
   boolean hasLostSlots(long ledger) throws IOException {
     // Entries that are on their way to the index look the same.

@@ -10,6 +10,9 @@ public interface LocalStore {
   /** The size of the entry on this disk, or -1 if it is missing or damaged. */
   int check(long ledger, long entryId) throws IOException;
 
+  /** Whether all that can be read of the ledger would outlast a power cut. Does not block. */
+  boolean hasSynced(long ledger);
+
   void delete(long ledger) throws IOException;
 
   /**

@@ -103,7 +103,7 @@ public final class Repair {
   private final long startedMs;
   private final Scrubber scrubber;
 
-  // By ledger: its entries below this id are known to be intact here.
+  // By ledger: its entries below this id are known to be intact and synced here.
   private final Map<Long, Long> intactBelow = new HashMap<>();
   private final Map<Long, Setback> setbacks = new HashMap<>();
   private boolean surveyed;
@@ -224,7 +224,11 @@ public final class Repair {
             (ledger, entry) -> intactBelow.computeIfPresent(ledger, (id, n) -> entry < n ? 0 : n));
     for (Closed segment : mine) {
       intactBelow.computeIfAbsent(
-          segment.ledger(), id -> guard.hasTakenAll(id, segment.entries()) ? segment.entries() : 0);
+          segment.ledger(),
+          id ->
+              guard.hasTakenAll(id, segment.entries()) && disk.hasSynced(id)
+                  ? segment.entries()
+                  : 0);
     }
     // Said before the copying as well: an operator who sees 0 may touch the next disk.
     shortSegments = Math.max(shortSegments, notWhole(mine).size());
@@ -371,6 +375,10 @@ public final class Repair {
         then(
             check(segment, from),
             checked -> {
+              // An entry can be read before it is synced, as after a fetch that has timed out.
+              if (!disk.hasSynced(segment.ledger())) {
+                return LogException.failed("the disk has not synced the copy yet");
+              }
               intactBelow.put(segment.ledger(), checked.end());
               bytesThisRound += checked.bytes();
               return checked.lacksNext() ? fetch(segment, checked.end()) : completedFuture(null);
