@@ -633,7 +633,7 @@ a window was open, and JSON spells a control character in six bytes. A node's pa
 These were found by reading. A range kept every region that had ever been registered in it. A span can take its names from its resource, so an export
 could grow tenfold as events. A replay made all the text of a batch at once, which can be 20 MB.
 **Fix.** A range is weighed before it is folded, an export's events are counted in bytes, and text is made a row at a time.
-**Test.** `RangeMergerTest` covers the first. The other two have no test of their size.
+**Test.** `RangeMergerTest`, `TracesTest` and `ReplayTest`.
 **Why it was missed.** Each had a bound on its input, which was taken for a bound on its memory.
 
 ## Two disks that were lost in turn could take acknowledged entries with them
@@ -755,6 +755,7 @@ In one run each, with three nodes and the flood on twelve cores, the longest wai
 can take, and the ordinary sender still waited 11 s. **Overload is not yet shared fairly among senders.** We also tried one read from each connection in turn,
 which gave 3.6 and 7.8 s on four cores. We left it out, because thousands of clients that catch up after an outage would all be in the middle of a batch at once,
 and would fill the buffer for arriving requests. `BinaryTest` tests the limit. No earlier test sent large batches on many connections.
+
 ## Repair counted a copy that was not yet synced
 
 **Cause.** A bookie serves an entry from the moment that it takes it. If a slow disk made a fetch time out, repair read those entries back at its next try and
