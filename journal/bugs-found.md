@@ -764,3 +764,11 @@ called the copy whole. The node then took another member's place in the manifest
 **Test.** `StorageScenariosTest.aNodeTakesAMembersPlaceOnlyOnceItsCopyIsSynced` failed in two of its ten seeds before the fix. A random seed found the bug.
 **Why it was missed.** No test with real bookies slowed a disk during repair, and a test there cannot see what is synced. In the simulation it takes a slow disk
 on the very node that replaces a member, which the usual 2,000 seeds had not met.
+## Takeovers that kept failing filled the healthy disks
+
+**Cause.** Each try makes a ledger, which is two files on every member that takes its marker. A ledger above the open segment could never be
+deleted, since a slow takeover might still record it. With two disks full for days, the third would have run out of space or inodes.
+**Fix.** A node that holds many such ledgers bars the older ones in the manifest, with the number that already barred old roll-overs. Takeovers now
+heed that number too. Deleting a barred ledger does not end the node's trust in the open one, which a recovery may need.
+**Test.** `SpaceTest.takeoversThatKeepFailingLeaveFewLedgersBehind`.
+**Why it was missed.** No test lets an outage last for more than a few minutes, or counts files.

@@ -84,7 +84,5 @@ damage, and with 1.5% of writes failing it emptied all three nodes. Now no file'
 
 ## What is left
 
-- Each takeover that fails to open its ledger leaves a marker on the members that took it, until the log has a newer segment. That is
-  now two files, where it was a few rows. With two of three disks full for days, the third collects them.
 - A read opens two files for each entry. From the page cache, reading and checking took 8 µs for an entry of 1 KB and 13 to 20 µs for one
   of 20 KB. So scrubbing 20 MB a second costs about 2% of a core with entries of 20 KB, and 17% with entries of 1 KB.

@@ -293,14 +293,14 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
 
   /**
    * One compare-and-set closes the old segment, opens the new one and raises the epoch. Gives null
-   * if somebody else has continued that segment first.
+   * if somebody else has continued that segment first, or has barred the new one.
    */
   private CompletableFuture<@Nullable LogWriter> succeed(String log, long epoch, Manifest old) {
     Segment open = old.open();
     CompletableFuture<Long> end = open == null ? completedFuture(0L) : fleet.recover(open);
     BiPredicate<Manifest, List<String>> admission = fleet.admission();
     // Opening beside the recovery saves time. But a recovery that keeps failing would leave a
-    // ledger behind at each try, and none can be deleted until the log has a newer open segment.
+    // ledger behind at each try.
     CompletableFuture<LedgerWriter> opened =
         unrecovered.add(log)
             ? shared.opener().open(log, false)
@@ -316,6 +316,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
                           log,
                           now ->
                               now.openLedger() == old.openLedger()
+                                      && now.mayYetList(segment.ledger())
                                       && admission.test(now, segment.members())
                                   ? now.continuedBy(segment, epoch)
                                   : now)

@@ -217,7 +217,7 @@ final class SegmentWriter implements LogWriter {
         current.segment(),
         successor,
         manifest ->
-            ledger.ledger() >= manifest.rollOversFrom()
+            ledger.ledger() >= manifest.ledgersFrom()
                 && admission.test(manifest, ledger.members()));
   }
 

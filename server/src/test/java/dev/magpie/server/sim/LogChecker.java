@@ -281,7 +281,7 @@ final class LogChecker {
       return true;
     }
     Manifest manifest = manifestOf(ledger.log());
-    return id < manifest.openLedger()
+    return id < Math.max(manifest.openLedger(), manifest.ledgersFrom())
         && manifest.segments().stream().noneMatch(segment -> segment.ledger() == id);
   }
 

@@ -301,7 +301,10 @@ class PlantedBugsTest {
         new Bug(
             "deleting a ledger that is about to be recorded",
             List.of(DURABLE),
-            new Edit(STORAGE + "manifest/Manifest.java", "ledger < openLedger() && ", "")),
+            new Edit(
+                STORAGE + "manifest/Manifest.java",
+                "ledger < Math.max(openLedger(), ledgersFrom) && ",
+                "")),
         new Bug(
             "deleting a live ledger",
             List.of(DURABLE),

@@ -1,6 +1,9 @@
 package dev.magpie.server.storage;
 
+import static dev.magpie.server.storage.FaultyDocuments.Fate.ANSWERED;
+import static dev.magpie.server.storage.FaultyDocuments.Fate.LOST;
 import static dev.magpie.server.storage.StorageCluster.await;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -16,9 +19,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +105,47 @@ class SpaceTest extends StorageFixture {
           return NODES.stream().allMatch(n -> cluster.node(n).storage().storedBytes() < 13 * MB);
         });
     kept.check(client.store, 0);
+  }
+
+  @Test
+  void takeoversThatKeepFailingLeaveFewLedgersBehind() throws Exception {
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    written.append(writeToThree(client, 1), 10);
+
+    // This one has opened its ledger, and is about to record it when it pauses.
+    Client paused = cluster.client();
+    CompletableFuture<Boolean> recording = new CompletableFuture<>();
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    paused.documents.delays =
+        name -> name.startsWith("logs/") && recording.complete(true) ? resumed : completedFuture(0);
+    CompletableFuture<LogWriter> late = paused.store.takeOver(LOG, 2);
+    recording.join();
+    await(() -> ledgersOn("a").anyMatch(id -> id > client.manifest(LOG).openLedger()));
+    long itsLedger = ledgersOn("a").max().orElseThrow();
+
+    AtomicLong tries = new AtomicLong();
+    client.documents.writes =
+        name -> name.startsWith("logs/") && tries.incrementAndGet() > 0 ? LOST : ANSWERED;
+    while (tries.get() < 60) {
+      assertThatThrownBy(client.store.takeOver(LOG, 3)::join).hasMessageContaining("out of reach");
+    }
+    for (String node : NODES) {
+      await(() -> ledgersOn(node).count() < 40 && ledgersOn(node).allMatch(id -> id != itsLedger));
+    }
+
+    // Two members can still vouch for the open segment, and no deleted ledger gets recorded.
+    cluster.stop("c");
+    resumed.complete(true);
+    late.exceptionally(failure -> null).join();
+    assertThat(paused.manifest(LOG).openLedger()).isNotEqualTo(itsLedger);
+    written.append(paused.takeOver(LOG, 4), 10);
+    written.check(paused.store, 0);
+  }
+
+  private LongStream ledgersOn(String node) {
+    return cluster.node(node).files("entries").stream()
+        .mapToLong(file -> Long.parseLong(file.getFileName().toString().replace(".entries", "")));
   }
 
   @Test

@@ -184,6 +184,11 @@ public final class BookieGuard {
     witnessed.remove(ledger);
   }
 
+  /** The same for one that no manifest has listed or will. Older ledgers stay trusted. */
+  void forgetUnrecorded(long ledger) {
+    witnessed.remove(ledger);
+  }
+
   private boolean hasTaken(long ledger, long entryId) {
     Witness witness = witnessed.get(ledger);
     if (witness == null) {

@@ -63,6 +63,8 @@ public final class Repair {
 
   private static final int READS_A_ROUND_BY_ALL = 1000;
   private static final int MAX_SHARES = 30;
+  // So many of a log's newest ledgers are left to takeovers and roll-overs that may be under way.
+  private static final int UNRECORDED_KEPT = 16;
 
   /**
    * A closed segment.
@@ -171,7 +173,9 @@ public final class Repair {
           surveyed = true;
           CompletableFuture<WriteOffs.Listing> writeOffs =
               runOnDisk(() -> collectGarbage(manifests))
-                  .thenCompose(deleted -> leaveDamagedSegments(manifests))
+                  .thenCompose(deleted -> onDisk(disk::ledgers))
+                  .thenCompose(ledgers -> barAbandonedLedgers(logs, manifests, ledgers))
+                  .thenCompose(barred -> leaveDamagedSegments(manifests))
                   .thenCompose(left -> fleet.writeOffs().read())
                   .thenCompose(listing -> endOwnWriteOff(listing).thenApply(ended -> listing));
           return then(writeOffs, listing -> mend(logs, manifests, listing));
@@ -260,7 +264,7 @@ public final class Repair {
       manifests.add(
           all.readLatest(log)
               .thenCompose(
-                  latest -> all.update(log, manifest -> manifest.refusingRollOversBelow(below))));
+                  latest -> all.update(log, manifest -> manifest.refusingLedgersBelow(below))));
     }
     return manifests;
   }
@@ -298,9 +302,41 @@ public final class Repair {
           return log >= garbage.size() || !garbage.get(log).test(ledger);
         });
     for (long ledger : ledgers) {
-      guard.forget(ledger);
+      if (ledger < manifests.get(LedgerIds.logNumberOf(ledger)).openLedger()) {
+        guard.forget(ledger);
+      } else {
+        guard.forgetUnrecorded(ledger);
+      }
       disk.delete(ledger);
     }
+  }
+
+  /**
+   * Each takeover or roll-over that fails leaves a ledger behind, and they may fail for days. Once
+   * the manifest bars those ledgers, they are garbage.
+   */
+  private CompletableFuture<Void> barAbandonedLedgers(
+      List<String> logs, List<Manifest> manifests, Set<Long> ledgers) {
+    Map<Integer, List<Long>> unrecorded = new TreeMap<>();
+    for (long ledger : ledgers) {
+      int log = LedgerIds.logNumberOf(ledger);
+      if (log < logs.size() && manifests.get(log).mayYetList(ledger)) {
+        unrecorded.computeIfAbsent(log, unused -> new ArrayList<>()).add(ledger);
+      }
+    }
+    List<CompletableFuture<Manifest>> barred = new ArrayList<>();
+    unrecorded.forEach(
+        (log, ids) -> {
+          if (ids.size() > 2 * UNRECORDED_KEPT) {
+            ids.sort(Comparator.reverseOrder());
+            long oldestKept = ids.get(UNRECORDED_KEPT - 1);
+            barred.add(
+                store
+                    .manifests()
+                    .update(logs.get(log), manifest -> manifest.refusingLedgersBelow(oldestKept)));
+          }
+        });
+    return Futures.all(barred);
   }
 
   /** Newest first, since those are the likeliest to be missing and the first to be read. */

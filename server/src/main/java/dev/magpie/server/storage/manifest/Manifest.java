@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch of the writer that took the log last
  * @param drainsHeeded no node whose drain has this number or a lower one may become a member
- * @param rollOversFrom no roll-over may record a ledger with a lower id
+ * @param ledgersFrom no ledger with a lower id may be added to the list; it never falls
  */
-public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, long rollOversFrom) {
+public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, long ledgersFrom) {
   static final Manifest EMPTY = new Manifest(0, List.of(), 0, 0);
 
   public Manifest {
@@ -85,7 +85,12 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
    */
   public LongPredicate garbage() {
     Set<Long> listed = segments.stream().map(Segment::ledger).collect(Collectors.toSet());
-    return ledger -> ledger < openLedger() && !listed.contains(ledger);
+    return ledger -> ledger < Math.max(openLedger(), ledgersFrom) && !listed.contains(ledger);
+  }
+
+  /** Whether a takeover or a roll-over may still continue the log with this ledger. */
+  public boolean mayYetList(long ledger) {
+    return ledger > openLedger() && ledger >= ledgersFrom;
   }
 
   /** Closes the open segment where the next begins, and drops it if that leaves it empty. */
@@ -99,7 +104,7 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
       list.remove(list.size() - 1);
     }
     list.add(next);
-    return new Manifest(writersEpoch, list, drainsHeeded, rollOversFrom);
+    return new Manifest(writersEpoch, list, drainsHeeded, ledgersFrom);
   }
 
   public Manifest trimmedBefore(long index) {
@@ -107,7 +112,7 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
         epoch,
         segments.subList(Math.max(0, placeOf(index)), segments.size()),
         drainsHeeded,
-        rollOversFrom);
+        ledgersFrom);
   }
 
   /** Changes a closed segment's members, unless somebody else has changed them. */
@@ -117,7 +122,7 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
     if (place >= 0 && place < list.size() - 1) {
       list.set(place, new Segment(segment.ledger(), segment.first(), members));
     }
-    return new Manifest(epoch, list, drainsHeeded, rollOversFrom);
+    return new Manifest(epoch, list, drainsHeeded, ledgersFrom);
   }
 
   public int segmentsOn(String node) {
@@ -125,12 +130,12 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
   }
 
   public Manifest heeding(long drain) {
-    return new Manifest(epoch, segments, Math.max(drainsHeeded, drain), rollOversFrom);
+    return new Manifest(epoch, segments, Math.max(drainsHeeded, drain), ledgersFrom);
   }
 
   /** Changes nothing if no ledger below this id could still follow the open one. */
-  public Manifest refusingRollOversBelow(long ledger) {
-    return ledger <= Math.max(openLedger() + 1, rollOversFrom)
+  public Manifest refusingLedgersBelow(long ledger) {
+    return ledger <= Math.max(openLedger() + 1, ledgersFrom)
         ? this
         : new Manifest(epoch, segments, drainsHeeded, ledger);
   }
