@@ -145,6 +145,8 @@ class TerminalIT {
     Path screen = dir.resolve("screen");
     ProcessBuilder builder = terminal(shell).redirectOutput(screen.toFile());
     builder.environment().put("HOME", dir.toString());
+    // A shell that is hung up on writes its history, perhaps while the folder is being deleted.
+    builder.environment().put("HISTFILE", "/dev/null");
     Process process = builder.start();
     try {
       String setUp = "source " + script + "; magpie() { echo \"got: $*.\"; }; PS1=ready$((1+1))\n";
