@@ -772,3 +772,14 @@ deleted, since a slow takeover might still record it. With two disks full for da
 heed that number too. Deleting a barred ledger does not end the node's trust in the open one, which a recovery may need.
 **Test.** `SpaceTest.takeoversThatKeepFailingLeaveFewLedgersBehind`.
 **Why it was missed.** No test lets an outage last for more than a few minutes, or counts files.
+
+## A large part could not go round a cut link, and was awaited from a dead node
+
+Both were found in review, before parts were sent in slices in any release.
+
+**Cause.** A node that relays a request asked the owner for an ordinary reply only, and said nothing if the part was too large for one. Nor does a standby send large parts.
+So while one link was cut, every window with such a part was partial. And while the root fetched a large part, it asked nobody else for those groups, even
+after their logs had moved. If the owner died just then, the result came 10.5 s after its window.
+**Fix.** A relay that stands for one owner reports the size, and passes the large part on when the root asks for it. The root gives a large fetch up when one of its groups has a new owner.
+**Test.** `MemoryScenariosTest.aLargePartGoesRoundACutLink` and `aLargePartIsNotAwaitedFromANodeThatHasLostItsLog`.
+**Why it was missed.** The random runs have every fault but only small parts, and the scenarios with large parts crashed only the publisher.

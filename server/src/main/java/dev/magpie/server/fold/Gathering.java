@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the parts of one window for the root of the merge trees. It asks again for whatever is
@@ -87,7 +88,7 @@ public final class Gathering {
   private final List<String> arrivals = new ArrayList<>();
   // Those whose replies were too large. While one is fetched it stays at the head.
   private final Deque<Errand> large = new ArrayDeque<>();
-  private boolean fetchingLarge;
+  private @Nullable CompletableFuture<Optional<WindowPart>> largeFetch;
   private boolean next;
   private boolean condensing;
   private ShardSet covered = ShardSet.of();
@@ -212,19 +213,31 @@ public final class Gathering {
     NodeFold.errandsFor(roundabout, view).forEach(errand -> send(detour(errand, view)));
     if (large.isEmpty()) {
       hedge.pursue(missing.keySet());
-    } else if (next && !fetchingLarge && !condensing) {
-      fetchLarge(large.getFirst());
+    } else if (largeFetch == null) {
+      if (next && !condensing) {
+        fetchLarge(large.getFirst());
+      }
+    } else if (hasNewOwner(large.getFirst(), view)) {
+      // The old one may be dead, and would be awaited until the request times out.
+      largeFetch.complete(Optional.empty());
     }
   }
 
+  private boolean hasNewOwner(Errand errand, ClusterView view) {
+    return errand.groups().stream()
+        .filter(missing::containsKey)
+        .anyMatch(group -> searchOf(group).epoch != view.epochOf(Context.groupLog(group)));
+  }
+
   private void fetchLarge(Errand errand) {
-    fetchingLarge = true;
-    loop.after(
+    largeFetch =
         NodeFold.fetch(context, errand, window, waitMs, NodeFold.ANY_SIZE, TIMEOUT_MS)
             .thenApplyAsync(NodeFold.Fetched::decode, context.compute())
-            .exceptionally(failure -> Optional.empty()),
+            .exceptionally(failure -> Optional.empty());
+    loop.after(
+        largeFetch,
         part -> {
-          fetchingLarge = false;
+          largeFetch = null;
           large.removeFirst();
           if (!errand.groups().stream().allMatch(group -> searchOf(group).wasLarge)) {
             // They have not been asked for while they waited, so that time is not held against

@@ -49,6 +49,9 @@ public final class NodeFold {
   /** Stands for any size. Only the root asks so, and only one node at a time. */
   static final int ANY_SIZE = Integer.MAX_VALUE;
 
+  /** For a large fold on a detour. The root waits longer. */
+  private static final long LARGE_TIMEOUT_MS = 5000;
+
   private static final long SLICES_KEPT_MS = 30_000;
 
   /** Asks for as many of these groups as are ready within the wait, unless their fold is larger. */
@@ -184,19 +187,23 @@ public final class NodeFold {
     }
     // Leaves time for the replies to come back before this node's own wait is over.
     long relayWaitMs = Math.max(request.waitMs() / 2, request.waitMs() - REPLY_MS);
-    if (request.waitMs() >= MIN_RELAY_WAIT_MS) {
-      for (Errand errand : errandsFor(elsewhere, context.directory().view())) {
-        if (!errand.node().id().equals(context.self())) {
-          relayed.add(
-              fetch(
-                  context,
-                  errand,
-                  request.window(),
-                  relayWaitMs,
-                  Gathering.maxBytes(context, 1),
-                  request.waitMs()));
-        }
-      }
+    List<Errand> errands =
+        request.waitMs() < MIN_RELAY_WAIT_MS
+            ? List.of()
+            : errandsFor(elsewhere, context.directory().view()).stream()
+                .filter(errand -> !errand.node().id().equals(context.self()))
+                .toList();
+    if (request.maxBytes() == ANY_SIZE && own.isEmpty() && errands.size() == 1) {
+      // A detour for one large fold, which is passed on as it is.
+      return fetch(
+              context, errands.get(0), request.window(), relayWaitMs, ANY_SIZE, LARGE_TIMEOUT_MS)
+          .exceptionally(failure -> new Fetched(null, 0, 0, List.of()))
+          .thenApplyAsync(whole -> fit(whole, ANY_SIZE), context.compute());
+    }
+    for (Errand errand : errands) {
+      int maxBytes = Gathering.maxBytes(context, 1);
+      relayed.add(
+          fetch(context, errand, request.window(), relayWaitMs, maxBytes, request.waitMs()));
     }
     return foldWithin(request.waitMs(), request.maxBytes(), own, relayed);
   }
@@ -267,7 +274,10 @@ public final class NodeFold {
         Stream.concat(ready(own.values()), ready(relayed).flatMap(reply -> reply.decode().stream()))
             .toList();
     if (ready.isEmpty()) {
-      return new Fetched(null, 0, 0, deferred);
+      // On a detour, the root must learn that the one fold behind it was too large.
+      boolean detour = own.isEmpty() && relayed.size() == 1;
+      return new Fetched(
+          null, 0, detour ? ready(relayed).mapToInt(Fetched::bytes).sum() : 0, deferred);
     }
     WindowPart folded =
         ready.size() == 1

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -203,6 +204,61 @@ class MemoryScenariosTest {
         world.model.published().get((int) (window - world.model.firstWindow)).result();
     assertThat(result.complete()).isTrue();
     assertThat(result.fold().rootBytes()).isGreaterThan(8 * MB);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aLargePartGoesRoundACutLink(long seed) {
+    Simulation world = withLargeParts(seed);
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+    Host owner = world.hosts.get((publisher.index + 1) % 3);
+
+    world.network.link(publisher, owner).cut.lastFor(30_000);
+    world.network.link(owner, publisher).cut.lastFor(30_000);
+
+    Scenario.assertCompleteFor(world, 20_000, Scenario.FRESH_MS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aLargePartIsNotAwaitedFromANodeThatHasLostItsLog(long seed) {
+    Simulation world = withLargeParts(seed);
+    Host owner = world.hosts.get((world.ownerOf(Context.RESULTS_LOG).index + 1) % 3);
+
+    requireNonNull(owner.life)
+        .handlers
+        .replaceAll(
+            (type, handler) ->
+                request -> {
+                  if (!request.toString().contains("maxBytes=" + Integer.MAX_VALUE)) {
+                    return handler.apply(request);
+                  }
+                  owner.crash();
+                  return new CompletableFuture<>();
+                });
+
+    Scenario.assertCompleteFor(world, 20_000, Scenario.FRESH_MS);
+    assertThat(owner.life).isNull();
+  }
+
+  /** In the open window, no group's part fits an ordinary reply. Each node has a group. */
+  private Simulation withLargeParts(long seed) {
+    Layout layout = new Layout(10_000, 3, 1, 3);
+    Plan plan =
+        new Plan(3, 3, new ClusterSettings(layout, "auto", "auto", 500, 8000, 60_000), 600_000);
+    Simulation world = cluster(seed, plan, node -> 120 * MB);
+    world.scheduler.runFor(11_000 - world.scheduler.timeOfDayMs() % 10_000);
+    Source source = new Source(world, "wide", "t", 0);
+    for (int batch = 0; batch < 6; batch++) {
+      long nowMs = world.scheduler.timeOfDayMs();
+      source.send(
+          IntStream.range(8000 * batch, 8000 * (batch + 1))
+              .mapToObj(i -> new Event(nowMs, "m" + i % 97, "%0128d".formatted(i / 12), 1L << 32))
+              .toList());
+      world.scheduler.runFor(300);
+    }
+    assertThat(source.isAnsweredUpTo(world.scheduler.nowMs())).isTrue();
+    return world;
   }
 
   private Simulation cluster(long seed, Plan plan, IntFunction<Integer> heapBytes) {
