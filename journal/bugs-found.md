@@ -783,3 +783,13 @@ after their logs had moved. If the owner died just then, the result came 10.5 s 
 **Fix.** A relay that stands for one owner reports the size, and passes the large part on when the root asks for it. The root gives a large fetch up when one of its groups has a new owner.
 **Test.** `MemoryScenariosTest.aLargePartGoesRoundACutLink` and `aLargePartIsNotAwaitedFromANodeThatHasLostItsLog`.
 **Why it was missed.** The random runs have every fault but only small parts, and the scenarios with large parts crashed only the publisher.
+
+## After a power cut, many clients could not get back in
+
+On five 4-core VMs at the reference load with TLS, all groups served again 24 s after a power cut of all nodes. But 42% of the clients stayed out for
+another minute, and dropped events that had no receipt. Netty accepts one connection in each round of its event loop. On a busy node the kernel's queue filled with
+4,097 callers, each of which had given up by the time it was accepted, and each still cost a TLS handshake.
+
+A listener now accepts up to 256 connections in a round. Raising Netty's `MAX_MESSAGES_PER_READ` alone, which we tried first, changed nothing.
+`EventLoopsTest` tests it: 100 waiting callers took 100 rounds before. Version 0.2.0 has the same code. The local tests have too few clients to fill the queue,
+and the earlier runs on real machines blamed slow recoveries on cold code alone.

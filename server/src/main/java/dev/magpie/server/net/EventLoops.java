@@ -12,6 +12,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -31,6 +33,7 @@ public final class EventLoops implements AutoCloseable {
   public static final AttributeKey<Boolean> TO_NODE = AttributeKey.valueOf("to-node");
 
   private static final int MAX_THREADS = 8;
+  private static final int ACCEPTS_PER_ROUND = 256;
   private static final boolean EPOLL = Epoll.isAvailable();
 
   private final EventLoopGroup group;
@@ -67,6 +70,7 @@ public final class EventLoops implements AutoCloseable {
             .group(group)
             .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, acceptingMany())
             .childHandler(initializer(setUp))
             .bind(address)
             .awaitUninterruptibly();
@@ -76,6 +80,16 @@ public final class EventLoops implements AutoCloseable {
           "cannot listen on " + where + ": " + bound.cause().getMessage(), bound.cause());
     }
     return bound.channel();
+  }
+
+  /**
+   * By default Netty accepts one connection in each round of its loop. A busy node would then reach
+   * each caller in the queue only after that caller had given up and queued again.
+   */
+  private static RecvByteBufAllocator acceptingMany() {
+    return new ServerChannelRecvByteBufAllocator()
+        .respectMaybeMoreData(false)
+        .maxMessagesPerRead(ACCEPTS_PER_ROUND);
   }
 
   static Bootstrap dialer(EventLoop loop, Consumer<Channel> setUp) {
