@@ -793,3 +793,11 @@ another minute, and dropped events that had no receipt. Netty accepts one connec
 A listener now accepts up to 256 connections in a round. Raising Netty's `MAX_MESSAGES_PER_READ` alone, which we tried first, changed nothing.
 `EventLoopsTest` tests it: 100 waiting callers took 100 rounds before. Version 0.2.0 has the same code. The local tests have too few clients to fill the queue,
 and the earlier runs on real machines blamed slow recoveries on cold code alone.
+## A start brought deleted ledgers back, at four syncs each
+
+**Cause.** A start replayed every record in the journal's files, also those that a checkpoint had long covered. Each ledger among them cost four syncs and
+held a descriptor until the end, even if it had been deleted. 5,000 such ledgers took 8 s. While takeovers fail, one journal file can collect about 60,000,
+and a node with fewer descriptors than that could not have opened its store again.
+**Fix.** The replay first reads the headers to find the last checkpoint, and then takes only the records after it.
+**Test.** `JournalReplayTest`.
+**Why it was missed.** The tests of the store had three ledgers at most, and deleted none.

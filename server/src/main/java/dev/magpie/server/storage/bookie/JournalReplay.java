@@ -14,15 +14,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Moves every intact entry of an earlier run's journal into the ledgers' files, and finds out
- * whether one that may have been acknowledged is missing. It changes nothing in the journal, so it
- * can fail at any point and be run again.
+ * Moves the intact entries that an earlier run's last checkpoint did not cover from its journal
+ * into the ledgers' files, and finds out whether one that may have been acknowledged is missing. It
+ * changes nothing in the journal, so it can fail at any point and be run again.
  *
  * <p>A power cut or a failed write tears a journal's end, maybe on every machine at once, and that
  * is not damage. It leaves sectors unwritten, which read as zeros. So a missing record is damage if
@@ -52,6 +53,7 @@ final class JournalReplay implements Closeable {
   private long checkpointed;
   private long synced;
   private boolean unreadable;
+  private boolean keeping;
 
   private JournalReplay(long tag, Path ledgers) {
     this.tag = tag;
@@ -62,9 +64,11 @@ final class JournalReplay implements Closeable {
   static Outcome replay(Path journal, long tag, Path ledgers) throws IOException {
     try (JournalReplay replay = new JournalReplay(tag, ledgers);
         Stream<Path> files = Files.list(journal)) {
-      for (Path file : files.sorted().toList()) {
-        replay.scan(file);
-      }
+      List<Path> inOrder = files.sorted().toList();
+      replay.scan(inOrder);
+      // Only now is it known which records the last checkpoint covered.
+      replay.keeping = true;
+      replay.scan(inOrder);
       for (LedgerFiles.Appender appender : replay.appenders.values()) {
         appender.commit();
       }
@@ -85,6 +89,13 @@ final class JournalReplay implements Closeable {
   public void close() throws IOException {
     for (LedgerFiles.Appender appender : appenders.values()) {
       appender.close();
+    }
+  }
+
+  private void scan(List<Path> files) throws IOException {
+    next = 0;
+    for (Path file : files) {
+      scan(file);
     }
   }
 
@@ -116,6 +127,9 @@ final class JournalReplay implements Closeable {
     next = record.number() + 1;
     synced = Math.max(synced, record.synced());
     checkpointed = Math.max(checkpointed, record.checkpointed());
+    if (!keeping || record.number() < checkpointed) {
+      return HEADER_BYTES + record.entryBytes();
+    }
     ByteBuf entry = Unpooled.wrappedBuffer(read(file, at + HEADER_BYTES, record.entryBytes()));
     if (record.entryBytes() == 0) {
       found.add(record.number());
