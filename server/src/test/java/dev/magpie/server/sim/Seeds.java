@@ -77,6 +77,7 @@ public final class Seeds {
   }
 
   /** Nodes warn of every takeover and partial result. */
+  @SuppressWarnings("LockOnNonEnclosingClassLiteral")
   static void silenceNodes() {
     // SLF4J starts under this lock, and hands out stand-ins to other threads meanwhile.
     synchronized (LoggerFactory.class) {
