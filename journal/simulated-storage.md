@@ -46,6 +46,8 @@ every node about half of the time, and `StorageScenariosTest` holds that layout 
 - "The cluster is well" came too early in two cases: while a claim that a flaky metadata store had held back was still on its way, and while
   a node that had been slow still asked to be relieved. The run now waits for both before it demands that logs stay put.
 - The real store trims whole segments and seldom stops a read early, so only 40 of the first 1,000 seeds read a trimmed entry, against 279.
+  In random runs `WatchedLogStore` now shortens reads and hides trimmed entries, as the simulated log did, and 310 of 2,000 seeds read one.
+  The named scenarios still lack that. With it they pass, except that `CrowdScenariosTest` counts 101 partners again; that excess is not yet explained.
 - Fewer seeds count an unconfirmed entry as dropped: 38 against 311. An entry now counts only if some disk had synced it.
 - We planted "a manifest that ignores drains", and 2,000 seeds did not catch it. Only 52 of them finish a drain, so `DrainTest` remains the check of that race.
 

@@ -61,4 +61,6 @@ three bugs to see that it notices:
 | ZooKeeper's `forceSync` is off | 2 of 2 | the metadata store held no cluster |
 | Our own files are renamed without a sync | 1 of 1 | a node had lost its identity |
 
+The first was planted once more after the store had been [replaced](ledger-files.md). That run failed too, because every copy of several segments was lost.
+
 It cannot show a missing sync of a folder, since ext4 commits all names with any fsync. Those syncs rest on reading.

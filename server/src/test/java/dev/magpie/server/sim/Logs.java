@@ -30,11 +30,21 @@ import java.util.function.Supplier;
 
 /** The storage of one run: gives each process a production log store, and runs the bookies. */
 final class Logs {
+  /** The entries of a log that count as trimmed, though their segment may still be there. */
+  static final class Trim {
+    long below;
+    // What firstIndex gives, which lags.
+    long knownBelow;
+  }
+
   /** No request reaches any bookie. */
   final Spell down;
 
   /** Some requests fail at once, before or after they take effect, and some writers fail. */
   final Spell flaky;
+
+  /** Reads often stop early, and trims take single entries. Named scenarios leave this off. */
+  boolean awkward;
 
   final LogChecker checker;
   final List<StorageMachine> machines;
@@ -44,6 +54,7 @@ final class Logs {
   private final StoragePlan plan;
   private final SimulatedDocuments documents;
   private final Map<String, StorageMachine> byName = new HashMap<>();
+  private final Map<String, Trim> trims = new HashMap<>();
   // Dedicated storage nodes run no core, so the cores are not told of them.
   private final ClusterView dedicatedNodes;
 
@@ -68,6 +79,10 @@ final class Logs {
 
   StorageMachine nodeNamed(String id) {
     return Objects.requireNonNull(byName.get(id));
+  }
+
+  Trim trimOf(String log) {
+    return trims.computeIfAbsent(log, unused -> new Trim());
   }
 
   boolean flakes() {

@@ -105,6 +105,7 @@ final class Simulation {
       world.addSource(scheduler.between(100, 800), scheduler.chance(0.5) ? errorMs : -errorMs);
     }
     world.sources.get(0).reuseNumbers();
+    world.logs.awkward = true;
     // It takes flat traffic to leave the top merchants in doubt, and that is costly to run.
     if (seed % 20 == 3) {
       for (int i = 0; i < 3; i++) {
@@ -255,8 +256,10 @@ final class Simulation {
                 && sources.stream().allMatch(source -> source.isAnsweredUpTo(healedMs))
                 && allShow(window));
     // A flaky metadata store may hold a claim for two seconds, and so past the end of the fault.
-    await("no claim is on its way", RECOVERY_MS, () -> !metadata.hasClaimsOnTheirWay());
-    await("the logs are spread evenly", REBALANCING_MS, this::isAtRest);
+    await(
+        "the logs are spread evenly",
+        REBALANCING_MS,
+        () -> isAtRest() && !metadata.hasClaimsOnTheirWay());
     scheduler.runFor(CLAIM_MS);
     await("a last claim is evened out", REBALANCING_MS, this::isAtRest);
 

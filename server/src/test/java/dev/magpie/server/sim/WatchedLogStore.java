@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stands between a node and its production {@link LedgerLogStore}, and shows the checker all that
  * passes. While the logs are flaky, it also fails calls and writers as {@link LogStore} allows: the
- * real store outlasts most short faults, and its callers would seldom see a failure.
+ * real store outlasts most short faults, and its callers would seldom see a failure. For the same
+ * reason, in random runs, reads often stop early and trims take single entries and not only whole
+ * segments.
  */
 final class WatchedLogStore implements LogStore {
   private final Scheduler scheduler;
@@ -71,18 +73,26 @@ final class WatchedLogStore implements LogStore {
         0 <= from && from < to && to <= checker.committedIn(log),
         Promise.NO_SURPRISE,
         () -> log + " has no [" + from + ", " + to + ")");
-    return flaky(store.read(log, from, to))
+    long end =
+        !logs.awkward || scheduler.chance(0.5) || to <= from ? to : scheduler.between(from + 1, to);
+    return flaky(store.read(log, from, end))
+        .thenCompose(
+            entries ->
+                from < logs.trimOf(log).below
+                    ? LogException.<List<byte[]>>failed("trimmed")
+                    : CompletableFuture.completedFuture(entries))
         .whenComplete(
             (entries, failure) -> {
               if (failure == null) {
                 scheduler.check(
-                    !entries.isEmpty() && entries.size() <= to - from,
+                    !entries.isEmpty() && entries.size() <= end - from,
                     Promise.NO_SURPRISE,
-                    () -> "a read of " + (to - from) + " entries gives " + entries.size());
+                    () -> "a read of " + (end - from) + " entries gives " + entries.size());
                 for (int i = 0; i < entries.size(); i++) {
                   checker.checkUnchanged(log, from + i, entries.get(i));
                 }
-              } else if (from < checker.manifestOf(log).firstIndex()) {
+              } else if (from
+                  < Math.max(logs.trimOf(log).below, checker.manifestOf(log).firstIndex())) {
                 scheduler.reach(Rare.READ_OF_A_TRIMMED_ENTRY);
               }
             });
@@ -95,13 +105,23 @@ final class WatchedLogStore implements LogStore {
 
   @Override
   public CompletableFuture<Long> firstIndex(String log) {
-    return flaky(store.firstIndex(log));
+    return flaky(store.firstIndex(log))
+        .thenApply(first -> Math.max(first, logs.trimOf(log).knownBelow));
   }
 
   @Override
   public CompletableFuture<Void> trim(String log, long before) {
     checker.trimming(log, before);
-    return flaky(store.trim(log, before));
+    return flaky(store.trim(log, before).thenRun(() -> hide(logs.trimOf(log), before)));
+  }
+
+  private void hide(Logs.Trim trim, long before) {
+    if (logs.awkward && before > trim.below) {
+      long reached = scheduler.chance(0.7) ? before : scheduler.between(trim.below, before);
+      trim.below = reached;
+      scheduler.after(
+          scheduler.upTo(500), () -> trim.knownBelow = Math.max(trim.knownBelow, reached));
+    }
   }
 
   private <T> CompletableFuture<T> flaky(CompletableFuture<T> call) {
