@@ -43,7 +43,7 @@ class Ranked:
 
 def tally(url, window, group):
     connection = connect(url, 60)
-    connection.request("GET", f"/v1/replay?from={window}&to={window}&group={group}", headers=bearer("read"))
+    connection.request("GET", f"/v1/replay?from={window}&to={window}&group={group}", headers=bearer("replay"))
     answer, merchants, latencies = connection.getresponse(), Counter(), defaultdict(Counter)
     assert answer.status == 200, answer.read()
     rows = csv.reader(io.TextIOWrapper(answer, "utf-8", newline=""), strict=True)
