@@ -200,7 +200,7 @@ DOCTORS = [
     ("narrow", "a wide count", top(lambda m: m.update(lower=0))),
     ("narrow", "a wide percentile", tail(lambda p: p.update(upper_us=p["upper_us"] * 2 + 1))),
     ("immutable", "one more space", lambda r: with_read(r, "window", 200, first_result(r) + b" ")),
-    ("in-order", "a stream skips", lambda r: {"streams": [r["streams"][0][:1] + r["streams"][0][2:]]}),
+    ("in-order", "a stream skips", lambda r: {"streams": [next(s[:1] + s[2:] for s in r["streams"] if len(s) > 2)]}),
     ("in-order", "a window is missing", lambda r: {"results": dict(list(r["results"].items())[::2])}),
     ("never-back", "a late 404", lambda r: with_read(r, "window", 404, b"{}")),
     ("never-back", "an old latest", lambda r: with_read(r, "latest", 200, first_result(r))),

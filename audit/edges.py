@@ -175,7 +175,7 @@ def small_nodes(cluster, record, magpie):
 
 
 def formats(cluster, record, magpie, old):
-    """The cluster is of 0.1. A node of this release must join it neither empty nor from one of its folders."""
+    """The cluster is of an older release. A node of this release must join it neither empty nor from one of its folders."""
     def contents():
         return {f: hashlib.sha256(f.read_bytes()).digest() for f in cluster.data("n1").rglob("*") if f.is_file()}
 
@@ -184,31 +184,31 @@ def formats(cluster, record, magpie, old):
         return done.returncode in (1, 2), "format" in done.stderr
 
     checks = record["surface"]
-    checks["a cluster of 0.1 starts"] = (run(old, "cluster", "start", "--dir", cluster.dir, "--base-port", free_ports(18)).returncode, 0)
+    checks["an older cluster starts"] = (run(old, "cluster", "start", "--dir", cluster.dir, "--base-port", free_ports(18)).returncode, 0)
     cluster.refresh()
     checks["a new node is refused by it"] = (refusal(joiner(cluster, "new")), (True, True))
     cluster.send(["n1"], SIGTERM)
     before = contents()
-    checks["a folder of 0.1 is refused"] = (refusal(cluster.dir / "n1/node.toml"), (True, True))
+    checks["an older folder is refused"] = (refusal(cluster.dir / "n1/node.toml"), (True, True))
     checks["and left unchanged"] = (contents() == before, True)
 
 
 def old_callers(cluster, record, old, template):
-    """The cluster is of this release. A client of 0.1 must work, and a node of 0.1 must not join."""
+    """The cluster is of this release. An older release's client must work, and its node must not join."""
     checks, config = record["surface"], joiner(cluster, "old")
     known = set(re.findall(r"(?m)^(\w+) =", template.read_text())) | {"id"}
     config.write_text(re.sub(r"(?m)^(\w+) = .*\n", lambda line: line[0] * (line[1] in known), config.read_text()).replace("[otlp]", ""))
     refused = run(old, "node", "--config", config)
-    print("A node of 0.1 says:", refused.stderr[-300:], file=sys.stderr)
-    checks["a node of 0.1 exits"] = (refused.returncode in (1, 2), True)
+    print("An older node says:", refused.stderr[-300:], file=sys.stderr)
+    checks["an older node exits"] = (refused.returncode in (1, 2), True)
     checks["and is no member"] = ("old" in {n["id"] for n in cluster.status("n1")["nodes"]}, False)
-    checks["a client of 0.1 works"] = (run(old, "load", "--url", cluster.urls()[0], "--rate", "1k", "--sources", "20", "--duration", "3s").returncode, 0)
+    checks["an older client works"] = (run(old, "load", "--url", cluster.urls()[0], "--rate", "1k", "--sources", "20", "--duration", "3s").returncode, 0)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("archive", type=Path, help="from scripts/release, with its .sha256 beside it")
-    parser.add_argument("old", type=Path, help="./magpie in a checkout of v0.1.0")
+    parser.add_argument("old", type=Path, help="./magpie in a checkout of the release before")
     options, root = parser.parse_args(), Path(tempfile.mkdtemp(prefix="magpie-edges-"))
     record = {"window_ms": 1000, "past": [], "peaks": {}, "surface": {}}
     clusters.MAGPIE = magpie = unpack(options.archive, root, record["surface"])

@@ -5,6 +5,7 @@ import os
 import random
 import socket
 import ssl
+from pathlib import Path
 
 TOKENS, TRUST = {}, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 
@@ -68,8 +69,10 @@ def knock(port, *certificate):
 
 
 def free_ports(count):
+    """Below those of outgoing connections, one of which could else take a node's port while it is down."""
+    outgoing = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
     while True:
-        base = random.SystemRandom().randrange(10_000, 32_000)
+        base = random.SystemRandom().randrange(10_000, max(outgoing, 11_000) - count)
         try:
             for port in range(base, base + count):
                 socket.create_server(("127.0.0.1", port)).close()
