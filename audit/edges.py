@@ -196,11 +196,11 @@ def formats(cluster, record, magpie, old):
 def old_callers(cluster, record, old, template):
     """The cluster is of this release. An older release's client must work, and its node must not join."""
     checks, config = record["surface"], joiner(cluster, "old")
-    known = set(re.findall(r"(?m)^(\w+) =", template.read_text())) | {"id"}
-    config.write_text(re.sub(r"(?m)^(\w+) = .*\n", lambda line: line[0] * (line[1] in known), config.read_text()).replace("[otlp]", ""))
+    known = set(re.findall(r"(?m)^(\w+ =|\[\w+])", template.read_text())) | {"id ="}
+    config.write_text(re.sub(r"(?m)^(\w+ =|\[\w+]).*\n", lambda line: line[0] * (line[1] in known), config.read_text()))
     refused = run(old, "node", "--config", config)
     print("An older node says:", refused.stderr[-300:], file=sys.stderr)
-    checks["an older node exits"] = (refused.returncode in (1, 2), True)
+    checks["an older node exits, and not for its configuration"] = ((refused.returncode in (1, 2), "unknown key" in refused.stderr), (True, False))
     checks["and is no member"] = ("old" in {n["id"] for n in cluster.status("n1")["nodes"]}, False)
     checks["an older client works"] = (run(old, "load", "--url", cluster.urls()[0], "--rate", "1k", "--sources", "20", "--duration", "3s").returncode, 0)
 

@@ -156,9 +156,13 @@ def collect(cluster, load, record, folder):
     if TOKENS:
         knock_on_inner_ports(cluster, record, folder)
     span = ("--url", urls[-1], "--from", first, "--to", last)
-    commands = [(("replay", *span), 0), (("verify", *span), 0), (("verify", "--rollup", *span), 0),
+    blank = [w for w, body in record["results"].items() if len(json.loads(body)["missing_shards"]) == 256]
+    commands = [(("replay", *span), 0), (("verify", *span), int(bool(blank))), (("verify", "--rollup", *span), 0),
                 (("status", "--url", urls[0]), 0),
                 (("verify", "--url", urls[0], "--from", last + 10**6, "--to", last + 10**6), 1), (("replay",), 2)]
+    if blank:  # `verify` must not pass a result that lacks every shard, but it must pass all that lie between them.
+        commands += [(("verify", "--url", urls[-1], "--from", before + 1, "--to", after - 1), 0)
+                     for before, after in zip([first - 1, *blank], [*blank, last + 1]) if after - before > 1]
     if record["client"]:
         commands.append((("fold", folder / "client.csv", "--window", "20s", "--spread", record["spread"]), 0))
     with ThreadPoolExecutor(3) as pool:
