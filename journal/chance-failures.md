@@ -31,3 +31,9 @@ five threads, 63 of 3,013 reserved ranges were then "in use". The probe now only
 ## What is left
 
 `FailoverIT`, `LogWritingTest`, `ElasticIT` and `TortureIT` hold a failover to a time, and should fail on a machine that stalls for seconds.
+
+## A seed that blamed a node for the simulation's own fault
+
+One of 100,000 new seeds (20369506) said that a node did not learn the time within five seconds of the last fault. The node had been paused in the middle of
+a clean restart. It exited just as the faults were declared over, and the simulation itself then kept it down for 5.3 s. The faults now count as over only
+once no node is still stopping. No limit was changed.

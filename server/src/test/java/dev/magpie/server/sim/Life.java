@@ -18,6 +18,7 @@ final class Life {
   final Host host;
   final Map<Class<?>, Function<Peers.Request<?>, CompletableFuture<?>>> handlers = new HashMap<>();
   @Nullable Core core;
+  boolean stopping;
   // Once it knows the time.
   @Nullable ClusterClock clock;
 

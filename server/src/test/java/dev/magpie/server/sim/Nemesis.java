@@ -77,8 +77,10 @@ final class Nemesis {
     }
     world.logs.checker.onSecondCopy = (log, writer) -> {};
     storage.end();
-    while (anyFault.isOn()) {
-      dice.runFor(anyFault.leftMs());
+    // A node that was paused as it stopped has yet to exit, and then to stay away for its time.
+    while (anyFault.isOn()
+        || world.hosts.stream().anyMatch(host -> host.life != null && host.life.stopping)) {
+      dice.runFor(Math.max(1, anyFault.leftMs()));
     }
     world.metadata.endGuidance();
     world.clocks.settle();

@@ -224,6 +224,7 @@ final class Simulation {
     if (life == null || core == null || keeper == null) {
       return;
     }
+    life.stopping = true;
     Runnable exit =
         () -> {
           host.crash();
