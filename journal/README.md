@@ -101,5 +101,6 @@ Read these first:
 | [common-faults](common-faults.md) | How are faults that strike all nodes alike made and checked? | A preloaded library with an undo log, hostile senders in the record, and a second replay after each fault. |
 | [simulated-storage](simulated-storage.md) | How does the simulation reach our own storage protocol? | It runs the real code over simulated bookies, and judges by what their disks have synced. |
 | [chance-failures](chance-failures.md) | Why did tests fail by chance? | Sleeps that stood for conditions, shared ports, and the collector. |
+| [sorting-the-tests](sorting-the-tests.md) | Which tests belong in the quick run? | All but those tagged slow, with two seeds each, and one real cluster. |
 | [layout](layout.md) | How do the server's folders show an event's way? | Contracts apart from what fulfils them, one job to a folder, and a test for both. |
 | [repeats](repeats.md) | Which repeated code was merged, and which was kept? | Merged within a module; kept where a checker must stand apart. |
