@@ -82,8 +82,8 @@ class VoterDisksIT {
   @Test
   void disksThatFailNowAndThenAreNeverTakenForDamaged() throws Exception {
     for (Fault fault : List.of(Fault.TORN_WRITE, Fault.SYNC_EIO)) {
-      voters.forEach(voter -> voter.disk.failOneIn(8, fault, FaultyDisk.EVERYWHERE));
-      await("many have failed", () -> voters.stream().mapToLong(v -> v.disk.failures()).sum() > 4);
+      voters.forEach(voter -> voter.disk.failOneIn(12, fault, FaultyDisk.EVERYWHERE));
+      await("many have failed", () -> voters.stream().mapToLong(v -> v.disk.failures()).sum() > 9);
     }
     assertAllIsKept();
   }
