@@ -83,7 +83,11 @@ class VoterDisksIT {
   void disksThatFailNowAndThenAreNeverTakenForDamaged() throws Exception {
     for (Fault fault : List.of(Fault.TORN_WRITE, Fault.SYNC_EIO)) {
       voters.forEach(voter -> voter.disk.failOneIn(12, fault, FaultyDisk.EVERYWHERE));
-      await("many have failed", () -> voters.stream().mapToLong(v -> v.disk.failures()).sum() > 9);
+      // The faults come by chance, so each of the ten is awaited by itself.
+      for (int failures = 1; failures <= 10; failures++) {
+        int due = failures;
+        await("a call fails", () -> voters.stream().mapToLong(v -> v.disk.failures()).sum() >= due);
+      }
     }
     assertAllIsKept();
   }

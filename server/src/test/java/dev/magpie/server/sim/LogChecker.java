@@ -191,7 +191,9 @@ final class LogChecker {
     log.manifest = now;
     check(now.epoch() >= old.epoch(), () -> "the epoch of " + name + " falls");
     check(now.ledgersFrom() >= old.ledgersFrom(), () -> name + " lifts its bar on ledgers");
-    check(now.openLedger() == old.openLedger() || now.openLedger() >= old.ledgersFrom(), () -> name + " lists a ledger that it had barred");
+    check(
+        now.openLedger() == old.openLedger() || now.openLedger() >= old.ledgersFrom(),
+        () -> name + " lists a ledger that it had barred");
     check(
         now.firstIndex() <= log.mayTrimBefore,
         () -> name + " loses the entries below " + now.firstIndex());
