@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
@@ -41,6 +42,7 @@ class FailureScenariosTest {
   }
 
   @RepeatedTest(SEEDS_IF_SLOW)
+  @Tag("slow")
   void withoutFaultsNoLogMovesAndEveryResultIsPrompt() {
     Simulation world = settled(seed, Plan.of(nodes, 10_000, 8000));
     long claims = world.metadata.claims();
@@ -126,6 +128,7 @@ class FailureScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
+  @Tag("slow")
   void aSlowNodeGivesUpItsLogsAndSeldomTriesAgain() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, 8000));
     world.addSource(5, 0);
@@ -144,6 +147,7 @@ class FailureScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
+  @Tag("slow")
   void unreachableShardsAreListedByTheDeadline() {
     long windowMs = List.of(200L, 1000L, 10_000L).get(seed / 3 % 3);
     Simulation world = settled(seed, Plan.of(nodes, windowMs, 8000));
@@ -161,6 +165,7 @@ class FailureScenariosTest {
   }
 
   @RepeatedTest(SEEDS_IF_SLOW)
+  @Tag("slow")
   void withPartialAfterNeverUnreachableShardsDelayTheResult() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, FOREVER_MS));
     strandShards(world, 60_000);
@@ -185,6 +190,7 @@ class FailureScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
+  @Tag("slow")
   void inABacklogOnlyTheUnreachableShardsAreMissing() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, 8000));
     // Minutes of unanswered batches take long to simulate, and this is a backlog of windows.
