@@ -105,10 +105,17 @@ final class GroupOwner {
   /** Fails if the batch is too old to tell, or if a later owner may have saved it. */
   CompletableFuture<Boolean> hasSaved(BatchId id, BatchLabel label) {
     return whenServing(
-        group ->
-            group.state.sessions().hasSaved(id, label)
+        group -> {
+          try {
+            return group.state.sessions().hasSaved(id, label)
                 ? CompletableFuture.completedFuture(true)
-                : confirmOwnership().thenApply(confirmed -> false));
+                : confirmOwnership().thenApply(confirmed -> false);
+          } catch (Refusal refusal) {
+            // A deposed owner may refuse on the strength of an entry that never becomes durable.
+            return confirmOwnership()
+                .thenCompose(confirmed -> CompletableFuture.failedFuture(refusal));
+          }
+        });
   }
 
   private CompletableFuture<Void> confirmOwnership() {

@@ -12,6 +12,9 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.node.Core;
+import dev.magpie.server.runtime.Retry;
+import dev.magpie.server.shard.Groups;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -66,6 +69,31 @@ class RetryScenariosTest {
     world.scheduler.runFor(FRESH_MS);
     assertThat(batches).allMatch(batch -> answerTo(batch) == SAVED);
     assertCompleteFor(world, 20_000, FRESH_MS);
+  }
+
+  /** An ingest node asks this when a retry names a region that has been retired. */
+  @Test
+  void aDeposedOwnerDoesNotRefuseARetryForOtherEventsThatItCannotSave() {
+    int group = layout.groupOf(layout.shardOf("api", SHOP));
+    Batch batch = batch(0, 1);
+    owner.paused.lastFor(FRESH_MS);
+    owner.noDirectory.lastFor(2 * FRESH_MS);
+    owner.logDelayMs = FRESH_MS;
+    owner.slowLogs.lastFor(2 * FRESH_MS);
+    world.cutFromPeers(owner, 2 * FRESH_MS);
+    assertThat(answerTo(batch)).isEqualTo(SAVED);
+
+    Core deposed = requireNonNull(owner.core());
+    deposed.groups().save(group, Batch.of(batch.id(), List.of(new Event(0, SHOP, "eu", 2))));
+    world.scheduler.runFor(40);
+    Groups.SavedQuery query = new Groups.SavedQuery(group, batch.id(), batch.label());
+    CompletableFuture<Throwable> failure =
+        deposed
+            .context()
+            .askOwner(Context.groupLog(group), query, FRESH_MS)
+            .handle((saved, thrown) -> thrown);
+    world.scheduler.runFor(2 * FRESH_MS);
+    assertThat(Retry.asRefusal(requireNonNull(failure.getNow(null))).retryable()).isTrue();
   }
 
   private Batch batch(long sequence, int size) {
