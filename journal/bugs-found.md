@@ -804,7 +804,7 @@ and a node with fewer descriptors than that could not have opened its store agai
 
 ## A deposed owner refused a true retry
 
-This came with the digests, and was found before their release by one seed in 200,000 (31099445). A paused owner woke up without knowing that it had been replaced,
+This came with the digests, and was found before their release by one seed in 300,000 (31099445). A paused owner woke up without knowing that it had been replaced,
 and took other events under a number that its successor had already saved. That entry could never become durable. But when an ingest node asked whether the
 true batch was saved, which it does if the batch names a retired region, the owner answered 409 from memory. Nothing was lost or counted twice.
 

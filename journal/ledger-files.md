@@ -86,3 +86,18 @@ damage, and with 1.5% of writes failing it emptied all three nodes. Now no file'
 
 - A read opens two files for each entry. From the page cache, reading and checking took 8 µs for an entry of 1 KB and 13 to 20 µs for one
   of 20 KB. So scrubbing 20 MB a second costs about 2% of a core with entries of 20 KB, and 17% with entries of 1 KB.
+
+## What the new store and the new bounds cost together
+
+We ran `./magpie bench --nodes 5 --rate 3M --sources 6000 --warmup 50s --duration 50s` on one 32-core machine, alternating between 0.2.0 and `670b9b7`,
+with a batch every 100 ms and a new seed for each run. Every answer was checked. Each run measured only five windows.
+
+| | 0.2.0, three runs | `670b9b7`, three runs |
+|---|---|---|
+| Server cores | 5.05, 4.64, 4.85 | 4.78, 4.35, 4.26 |
+| Worst freshness, ms | 671, 659, 830 | 650, 645, 630 |
+| Receipts at p99, ms | 54, 45, 69 | 42, 42, 42 |
+| A node's peak resident memory, MB | 1,085, 934, 1,033 | 1,100, 1,177, 1,206 |
+| Stored bytes an event, all copies | 20.3, 20.2, 20.3 | 20.9, 20.7, 21.0 |
+
+We claim no gain in CPU: the ranges overlap, and the old version's runs met a busier host. Memory rose by 14%, and stored bytes by 3%.
