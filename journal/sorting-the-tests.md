@@ -22,3 +22,6 @@ The quick run also leaves out the format check and Error Prone. It keeps one rea
 ## What it costs
 
 The quick run has no power cut, no full disk and no real ZooKeeper election but the one in `SmokeIT`. A change to storage or to the voters needs `scripts/test --full`.
+
+On two cores of a busy machine, the first version took 3:25. It grew to 6:10 when the simulation began to run the real storage code, and took 3:54
+once the five longest failure scenarios were left to the full run. Each figure is one run, from a fresh clone with Maven's cache filled.
