@@ -752,7 +752,8 @@ unanswered, and each receipt took an object for every event, which no limit coun
 
 A connection may now have only 50,000 events unanswered, refused events count for a while longer, and a receipt keeps its list in two arrays.
 In one run each, with three nodes and the flood on twelve cores, the longest wait fell from 3.2 s to 1.5 s. On four cores the flood is simply more than the nodes
-can take, and the ordinary sender still waited 11 s. **Overload is not yet shared fairly among senders.** We also tried one read from each connection in turn,
+can take, and the ordinary sender still waited 11 s, or 3.2 s in one run after [listeners began to accept faster](#after-a-power-cut-many-clients-could-not-get-back-in).
+**Overload is not yet shared fairly among senders.** We also tried one read from each connection in turn,
 which gave 3.6 and 7.8 s on four cores. We left it out, because thousands of clients that catch up after an outage would all be in the middle of a batch at once,
 and would fill the buffer for arriving requests. `BinaryTest` tests the limit. No earlier test sent large batches on many connections.
 
