@@ -810,3 +810,14 @@ and took other events under a number that its successor had already saved. That 
 true batch was saved, which it does if the batch names a retired region, the owner answered 409 from memory. Nothing was lost or counted twice.
 
 The owner already proved that it still owns the log before it answered "not saved". It now does so before a refusal too. `RetryScenariosTest` tests it.
+
+## Very late retries counted twice
+
+**Cause.** A group forgot an OpenTelemetry export after six minutes, and kept nothing of it. It also ignored the time of a batch without a stamp if that time was
+absurd, so once the session's tombstone was gone nothing was left of that batch either.
+
+**Fix.** Whatever a group forgets leaves a bound on its source's times, and nothing is forgotten before its time has passed ([the options](otlp-retries.md#retries-that-are-older-than-the-table)).
+
+**Tests.** `SessionsTest.anExportIsNeverTakenTwiceAndItsSourceGoesOn` and `aBatchWithNoStampIsNeverTakenTwiceWhateverItsTimes`.
+
+**Why the checks missed it.** They did not. Both cases were known, documented as limits, and asserted as such by the tests.

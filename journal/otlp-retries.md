@@ -46,8 +46,20 @@ A seal waits for its checkpoint, so at the design load each result waits for 1.4
 That delay was not measured. Writing only the newest run, and reading the last 38 checkpoints at a takeover,
 would move the cost from every window to every failure.
 
-An export older than the table could be refused by its spans' times, and then nothing would ever count twice.
-But a server whose clock is seven minutes slow would lose all its spans, where Magpie's rule is to redate.
+## Retries that are older than the table
+
+At first they counted again. Refusing every export by its spans' times would have stopped that, but a server whose clock is seven minutes slow
+would have lost all its spans, where Magpie's rule is to redate. That was the wrong choice between the two, and the choice was not needed.
+
+A forgotten export now leaves a bound on the times of *its own source* (`ForgottenTimes`), so a slow clock is held only to itself. Expired sessions do the same.
+These options were weighed on paper:
+
+| Where the bound is kept | Why not |
+|---|---|
+| One for the group | It refuses slow clocks, and a Collector's backlog after a long cut. |
+| In a fixed table, by a hash of the source | With 375 sources in 1,024 slots, a third share a slot and behave as above. |
+| For each source, future times included | One export dated in the year 2100 shuts its source out for good, and such a bound can never be merged with another. |
+| **For each source, and nothing is forgotten before its time has passed** | Chosen. What is dated ahead costs memory for longer, so it has a small share, beyond which it is refused. |
 
 ## Reading
 

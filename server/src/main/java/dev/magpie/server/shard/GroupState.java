@@ -144,7 +144,7 @@ final class GroupState {
   }
 
   private Sessions newSessions() {
-    return new Sessions(context.settings(), context.firstWindow(), sessionBudget());
+    return new Sessions(context.settings(), sessionBudget());
   }
 
   private long sessionBudget() {

@@ -1,6 +1,7 @@
 package dev.magpie.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterSettings;
@@ -56,7 +57,8 @@ class GroupStateTest {
     for (int more = 0; more < 2; more++, nowMs += windowMs) {
       state.sealBelow(layout.windowOf(nowMs), 0, true);
     }
-    assertThat(state.sessions().datingOf(export.id(), export.label())).isNull();
+    assertThatThrownBy(() -> state.sessions().datingOf(export.id(), export.label()))
+        .hasMessageContaining("too old");
   }
 
   /** The others have leapt and publish without this group, whose node has not heard of the leap. */

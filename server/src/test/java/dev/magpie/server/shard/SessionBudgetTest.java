@@ -45,7 +45,7 @@ class SessionBudgetTest {
     Layout layout = Layout.of(10_000, 256, spread);
     ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 3_600_000);
     long budget = GroupMemory.sessionBudget(LAUNCHERS, layout, () -> nodes);
-    Sessions sessions = new Sessions(settings, 0, budget);
+    Sessions sessions = new Sessions(settings, budget);
     OpenWindows open = new OpenWindows(0, 1);
     for (int source = 0; source < sources; source++) {
       String name = "api-" + source;

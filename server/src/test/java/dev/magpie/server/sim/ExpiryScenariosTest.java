@@ -41,7 +41,9 @@ class ExpiryScenariosTest {
         new Edit(
             SESSION + "Sessions.java", "tombstones.add(key.source, key.session, session);", ""),
         new Edit(
-            SESSION + "Tombstones.java", "oldest.next().newestMs + 1", "oldest.next().highest"),
+            SESSION + "Tombstones.java",
+            "oldest.source, oldest.newestMs",
+            "oldest.source, oldest.highest"),
         new Edit(SESSION + "Sessions.java", "tombstones.writeTo(checkpoint);", ""),
         new Edit(SESSION + "Sessions.java", "session.knownFromMs());", "0);"));
   }

@@ -56,7 +56,7 @@ public record Traces(Backend backend, Parsers parsers) {
         .exceptionally(
             failure -> {
               Refusal refusal = Problems.refusalOf(failure);
-              if (refusal.status() != Refusal.INVALID) {
+              if (refusal.status() != Refusal.INVALID && refusal.status() != Refusal.TOO_OLD) {
                 throw refusal;
               }
               export.reject(batch.size(), refusal.detail());

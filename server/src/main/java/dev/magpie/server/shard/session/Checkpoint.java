@@ -16,7 +16,9 @@ final class Checkpoint {
     SESSION,
     FINGERPRINTS,
     TOMBSTONE,
-    FORGOTTEN_BELOW
+    FORGOTTEN_SESSIONS,
+    FORGOTTEN_EXPORTS,
+    EARLY_EXPORT
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

@@ -60,7 +60,7 @@ final class Session {
     return knownFromMs;
   }
 
-  /** No batch that it saved was made after this time, of those whose time was believable. */
+  /** No batch that it saved was made after this time. */
   long newestMs() {
     return newestMs;
   }

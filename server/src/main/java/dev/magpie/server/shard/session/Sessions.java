@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch is taken as new only if the group can prove that it never saved it. What it forgets
  * always leaves a bound behind, on sequences or on the times at which batches were made, and a
  * batch below a bound is refused as too old. The proof needs no clock to be right: it only needs
- * every try of a batch to carry the same time.
+ * every try of a batch to carry the same time. Nothing is forgotten before its time has passed, so
+ * no sender can move such a bound up to the batches of others. Batches that are dated ahead are
+ * therefore taken only while there is room to remember them for so long.
  *
  * <p>Everything here, with one copy of its checkpoint, stays within a budget of heap bytes. New
  * sessions and exports are refused when their share is used up. A session that exists is never
@@ -39,6 +41,9 @@ public final class Sessions {
 
   /** A session is kept until the time of its newest batch has passed, so that time must be near. */
   private static final long MAX_AHEAD_MS = 24 * 3_600_000;
+
+  /** An export that is dated less far ahead is well in the past when it is forgotten. */
+  private static final long EARLY_EXPORT_MS = 60_000;
 
   /** However long events are kept, idle sessions must at some time make room for new ones. */
   private static final long MAX_SHRUNK_MS = 24 * 3_600_000;
@@ -54,6 +59,8 @@ public final class Sessions {
   // Dynamic thresholds: each may hold this multiple of what is free, and so always leaves some.
   private static final double SOURCE_PER_FREE = 1.0 / 3;
   private static final double TOKEN_PER_FREE = 4;
+
+  private static final long UNCOUNTED = -1;
 
   // Objects with compressed pointers. A map's entry is the larger kind that colliding names get.
   private static final int MAP_ENTRY_BYTES = 56 + 11;
@@ -78,7 +85,6 @@ public final class Sessions {
   }
 
   private final Layout layout;
-  private final long clusterBeganMs;
   // Age is counted in seals, so neither an outage nor a leap of the clock makes a session old.
   private final long shrinkAfterSeals;
   private final long expireAfterSeals;
@@ -91,14 +97,14 @@ public final class Sessions {
   // The sums over all accounts.
   private long sessionBytes;
   private long historyBytes;
+  // Those whose time is far ahead. They are counted when first needed after a seal.
+  private long lastingSessions = UNCOUNTED;
 
-  public Sessions(ClusterSettings settings, long firstWindow, long budgetBytes) {
+  public Sessions(ClusterSettings settings, long budgetBytes) {
     this.layout = settings.layout();
-    this.clusterBeganMs = layout.startOf(firstWindow);
     setBudget(budgetBytes);
     fingerprints = new Fingerprints(layout.windowMs(), budgetBytes);
-    tombstones =
-        new Tombstones((int) Math.min(Tombstones.MAX, budgetBytes / 16 / Tombstones.BYTES_EACH));
+    tombstones = new Tombstones(budgetBytes);
     shrinkAfterSeals = IDLE_MS / layout.windowMs() + 2;
     long shrunkMs = Math.min(settings.retentionMs(), MAX_SHRUNK_MS);
     expireAfterSeals = shrinkAfterSeals + shrunkMs / layout.windowMs() + 1;
@@ -118,12 +124,19 @@ public final class Sessions {
   public @Nullable OpenWindows datingOf(BatchId id, BatchLabel label) {
     byte[] fingerprint = Fingerprint.of(id);
     if (fingerprint != null) {
-      return fingerprints.contains(fingerprint) ? OpenWindows.ALL : null;
+      if (fingerprints.contains(fingerprint)) {
+        return OpenWindows.ALL;
+      }
+      checkNotForgotten(id, label, 0, fingerprints.forgottenBelowMs(id.source()));
+      return null;
     }
     Session session = sessions.get(new Key(id));
     if (session == null) {
       checkNotForgotten(
-          id, label, tombstones.floorOf(id.source(), id.session()), tombstones.forgottenBelowMs());
+          id,
+          label,
+          tombstones.floorOf(id.source(), id.session()),
+          tombstones.forgottenBelowMs(id.source()));
       return null;
     }
     int place = session.find(id.sequence());
@@ -148,19 +161,19 @@ public final class Sessions {
     return dating != null && !dating.equals(OpenWindows.WITHDRAWN);
   }
 
-  private void checkNotForgotten(BatchId id, BatchLabel label, long floor, long knownFromMs) {
+  private static void checkNotForgotten(
+      BatchId id, BatchLabel label, long floor, long knownFromMs) {
     if (id.sequence() < floor) {
       throw tooOld(id, "sequence");
     }
-    // Events from before the cluster began come from a clock that is broken, and would be refused
-    // for ever if they were taken at their word.
-    if (label.madeMs() < knownFromMs && (label.stamped() || label.madeMs() >= clusterBeganMs)) {
+    if (Math.max(0, label.madeMs()) < knownFromMs) {
       throw tooOld(id, fieldWithTime(id, label));
     }
   }
 
   private static Refusal tooOld(BatchId id, String field) {
-    String detail = "sequence " + id.sequence() + " is too old to tell if it is saved";
+    String batch = Fingerprint.of(id) != null ? "the export" : "sequence " + id.sequence();
+    String detail = batch + " is too old to tell if it is saved";
     return new Refusal(Refusal.TOO_OLD, field, detail, Reason.TOO_OLD);
   }
 
@@ -173,19 +186,39 @@ public final class Sessions {
     BatchId id = batch.id();
     BatchLabel label = batch.label();
     if (Fingerprint.of(id) != null) {
+      if (isFarAhead(label.madeMs(), open)
+          || (isEarly(label, open) && !fingerprints.hasRoomForEarly())) {
+        throw tooFarAhead(id, label);
+      }
       checkShare(label.token(), freeFor(fingerprints.bytes()), "exports", Reason.EXPORTS_FULL);
       return;
     }
-    if (label.stamped() && isFarAhead(label, open)) {
-      String field = fieldWithTime(id, label);
-      throw new Refusal(Refusal.TOO_OLD, field, field + " is a time more than a day ahead");
+    Session session = sessions.get(new Key(id));
+    if (isFarAhead(label.madeMs(), open) && (label.stamped() || !mayLast(session, open))) {
+      throw tooFarAhead(id, label);
     }
-    if (!sessions.containsKey(new Key(id))) {
+    if (session == null) {
       if (id.isTimed() && id.sequence() < horizonMs(open.oldest())) {
         throw tooOld(id, "sequence");
       }
       checkRoomForSession(id.source(), label.token(), batch.limits());
     }
+  }
+
+  private static Refusal tooFarAhead(BatchId id, BatchLabel label) {
+    String field = fieldWithTime(id, label);
+    String detail = "the time in " + field + " is too far ahead for a retry to be recognised";
+    return new Refusal(Refusal.TOO_OLD, field, detail);
+  }
+
+  /** Whether the session can be kept for good. Such sessions get a few percent of the budget. */
+  private boolean mayLast(@Nullable Session session, OpenWindows open) {
+    if (lastingSessions == UNCOUNTED) {
+      lastingSessions =
+          sessions.values().stream().filter(each -> isFarAhead(each.newestMs(), open)).count();
+    }
+    return lastingSessions < budgetBytes / 64 / SESSION_BYTES
+        || (session != null && isFarAhead(session.newestMs(), open));
   }
 
   private void checkRoomForSession(String sourceName, String token, TokenLimits limits) {
@@ -235,8 +268,12 @@ public final class Sessions {
             SHARE_OF_BOTH * budgetBytes - sessionBytes - fingerprints.bytes());
   }
 
-  private boolean isFarAhead(BatchLabel label, OpenWindows open) {
-    return label.madeMs() > layout.endOf(open.newest()) + MAX_AHEAD_MS;
+  private boolean isFarAhead(long timeMs, OpenWindows open) {
+    return timeMs > layout.endOf(open.newest()) + MAX_AHEAD_MS;
+  }
+
+  private boolean isEarly(BatchLabel export, OpenWindows open) {
+    return export.madeMs() > layout.endOf(open.newest()) + EARLY_EXPORT_MS;
   }
 
   /**
@@ -252,19 +289,33 @@ public final class Sessions {
     byte[] fingerprint = Fingerprint.of(batch.id());
     OpenWindows dating = OpenWindows.ALL;
     if (fingerprint != null) {
-      fingerprints.add(fingerprint, accountOf(batch.label().token()));
+      addExport(fingerprint, batch, open);
     } else {
       dating = datingFor(batch, open);
       Session session = sessionOf(batch);
       long bytesBefore = session.historyBytes();
       session.add(batch, datings.numberOf(dating));
       chargeHistory(session, bytesBefore);
-      if (!isFarAhead(batch.label(), open)) {
-        session.noteTime(batch.label().madeMs());
+      long madeMs = batch.label().madeMs();
+      if (lastingSessions != UNCOUNTED
+          && isFarAhead(madeMs, open)
+          && !isFarAhead(session.newestMs(), open)) {
+        lastingSessions++;
       }
+      session.noteTime(madeMs);
     }
     shortenHistoriesToFit();
     return dating;
+  }
+
+  private void addExport(byte[] fingerprint, BatchHead batch, OpenWindows open) {
+    BatchLabel label = batch.label();
+    long source = ForgottenTimes.hashOf(batch.id().source());
+    if (isEarly(label, open)) {
+      fingerprints.addEarly(fingerprint, source, label.madeMs(), accountOf(label.token()));
+    } else {
+      fingerprints.add(fingerprint, source, label.madeMs(), accountOf(label.token()));
+    }
   }
 
   private OpenWindows datingFor(BatchHead batch, OpenWindows open) {
@@ -282,7 +333,7 @@ public final class Sessions {
           new Session(
               sourceOf(batch.label().token(), id.source()),
               tombstones.floorOf(id.source(), id.session()),
-              tombstones.forgottenBelowMs());
+              tombstones.forgottenBelowMs(id.source()));
       remember(id.session(), session);
     }
     return session;
@@ -327,7 +378,8 @@ public final class Sessions {
 
   /** To be called at each seal, before its checkpoint. */
   public void age(long oldestOpen) {
-    fingerprints.age();
+    fingerprints.age(layout.startOf(oldestOpen));
+    lastingSessions = UNCOUNTED;
     for (Iterator<Map.Entry<Key, Session>> all = sessions.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Key, Session> named = all.next();
       Key key = named.getKey();
@@ -371,7 +423,9 @@ public final class Sessions {
     for (ByteSource in = new ByteSource(part); in.hasMore(); ) {
       switch (Checkpoint.nextIn(in)) {
         case DATING -> datings.load(in);
-        case FORGOTTEN_BELOW -> tombstones.loadForgottenBelow(in);
+        case FORGOTTEN_SESSIONS -> tombstones.loadForgotten(in);
+        case FORGOTTEN_EXPORTS -> fingerprints.loadForgotten(in);
+        case EARLY_EXPORT -> fingerprints.loadEarly(in, this::accountOf);
         case TOMBSTONE -> tombstones.load(in);
         case FINGERPRINTS -> fingerprints.load(in, this::accountOf);
         case ACCOUNT -> accountOf(in.text()).depth = (int) in.unsigned();
@@ -405,7 +459,8 @@ public final class Sessions {
         + historyBytes
         + datings.bytes()
         + tombstones.bytes()
-        + fingerprints.bytes();
+        + fingerprints.bytes()
+        + fingerprints.forgottenBytes();
   }
 
   private Account accountOf(String token) {

@@ -9,30 +9,31 @@ import java.util.Map;
 
 /**
  * What is left of the sessions that have expired: enough to refuse their retries for ever. The
- * latest ones leave a tombstone with their highest sequence. All earlier ones leave one time
- * between them, before which all their batches were made. Not thread-safe.
+ * latest ones leave a tombstone with their highest sequence. Earlier ones leave only a bound on the
+ * times of their batches. Not thread-safe.
  */
 final class Tombstones {
   /** About ten restarts of the reference load's senders, in 80 KB of each checkpoint. */
   static final int MAX = 4096;
 
   /** The map's entry with its key and value, and the item in a checkpoint. */
-  static final int BYTES_EACH = 72 + 24 + 32 + 32;
+  private static final int BYTES_EACH = 72 + 24 + 40 + 42;
 
-  private record Tombstone(long highest, long newestMs) {}
+  private record Tombstone(long source, long highest, long newestMs) {}
 
-  private final int capacity;
+  private final long capacity;
   // By a hash of the session's names, oldest first.
   private final Map<Long, Tombstone> latest = new LinkedHashMap<>();
-  private long forgottenBelowMs;
+  private final ForgottenTimes forgotten;
 
-  Tombstones(int capacity) {
-    this.capacity = capacity;
+  Tombstones(long budgetBytes) {
+    this.capacity = Math.min(MAX, budgetBytes / 16 / BYTES_EACH);
+    this.forgotten = new ForgottenTimes(budgetBytes / 32);
   }
 
-  /** Every batch of an expired session that has no tombstone was made before this time. */
-  long forgottenBelowMs() {
-    return forgottenBelowMs;
+  /** The batches of the source's expired sessions that have no tombstone were made before this. */
+  long forgottenBelowMs(String source) {
+    return forgotten.boundOf(source);
   }
 
   /** The sequences below this one may have been used by an expired session of this name. */
@@ -46,36 +47,38 @@ final class Tombstones {
     Tombstone earlier = latest.remove(hash);
     // A session that begins again starts above its tombstone, but its times may be older.
     long newestMs = Math.max(session.newestMs(), earlier == null ? 0 : earlier.newestMs);
-    put(hash, new Tombstone(session.highest(), newestMs));
+    put(hash, new Tombstone(ForgottenTimes.hashOf(source), session.highest(), newestMs));
   }
 
   long bytes() {
-    return (long) BYTES_EACH * latest.size();
+    return (long) BYTES_EACH * latest.size() + forgotten.bytes();
   }
 
   void writeTo(Checkpoint checkpoint) {
-    checkpoint.begin(Checkpoint.Item.FORGOTTEN_BELOW).unsigned(forgottenBelowMs);
+    forgotten.writeTo(checkpoint.begin(Checkpoint.Item.FORGOTTEN_SESSIONS));
     latest.forEach(
         (hash, tombstone) -> {
           ByteSink out = checkpoint.begin(Checkpoint.Item.TOMBSTONE);
-          out.signed(hash).signed(tombstone.highest).unsigned(tombstone.newestMs);
+          out.signed(hash).signed(tombstone.source);
+          out.signed(tombstone.highest).unsigned(tombstone.newestMs);
         });
   }
 
-  void loadForgottenBelow(ByteSource in) {
-    forgottenBelowMs = Math.max(forgottenBelowMs, in.unsigned());
+  void loadForgotten(ByteSource in) {
+    forgotten.load(in);
   }
 
   void load(ByteSource in) {
-    put(in.signed(), new Tombstone(in.signed(), in.unsigned()));
+    put(in.signed(), new Tombstone(in.signed(), in.signed(), in.unsigned()));
   }
 
   private void put(long hash, Tombstone tombstone) {
     latest.put(hash, tombstone);
     if (latest.size() > capacity) {
-      Iterator<Tombstone> oldest = latest.values().iterator();
-      forgottenBelowMs = Math.max(forgottenBelowMs, oldest.next().newestMs + 1);
-      oldest.remove();
+      Iterator<Tombstone> byAge = latest.values().iterator();
+      Tombstone oldest = byAge.next();
+      forgotten.add(oldest.source, oldest.newestMs);
+      byAge.remove();
     }
   }
 

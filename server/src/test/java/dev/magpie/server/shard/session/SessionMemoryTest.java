@@ -28,7 +28,7 @@ class SessionMemoryTest {
   private static final ClusterSettings SETTINGS =
       new ClusterSettings(Layout.of(WINDOW_MS, 16, 16), "auto", "auto", 500, 8000, WINDOW_MS);
 
-  private final Sessions sessions = new Sessions(SETTINGS, 0, BUDGET_BYTES);
+  private final Sessions sessions = new Sessions(SETTINGS, BUDGET_BYTES);
   private long window = 30_000_000;
 
   @BeforeAll
@@ -81,7 +81,7 @@ class SessionMemoryTest {
     long counted = sessions.heapBytes();
     long retained = GraphLayout.parseInstance(sessions).totalSize();
     List<byte[]> checkpoint = sessions.checkpoint();
-    Sessions loaded = new Sessions(SETTINGS, 0, BUDGET_BYTES);
+    Sessions loaded = new Sessions(SETTINGS, BUDGET_BYTES);
     checkpoint.forEach(loaded::load);
     long real =
         Math.max(retained, GraphLayout.parseInstance(loaded).totalSize())

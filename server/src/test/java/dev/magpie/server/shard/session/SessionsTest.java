@@ -42,7 +42,7 @@ class SessionsTest {
   private static final Event ON_TIME = new Event(10 * WINDOW_MS, "m", "r", 1);
 
   private long budgetBytes = BUDGET_BYTES;
-  private Sessions sessions = new Sessions(SETTINGS, 0, budgetBytes);
+  private Sessions sessions = new Sessions(SETTINGS, budgetBytes);
   private long oldestOpen = OPEN.oldest();
 
   @Test
@@ -110,7 +110,7 @@ class SessionsTest {
   void aFullTableHasRoomAgainAfterADayThoughEventsAreKeptForEver() {
     ClusterSettings keepingAll =
         new ClusterSettings(SETTINGS.layout(), "auto", "auto", 500, 8000, Durations.FOREVER_MS);
-    sessions = new Sessions(keepingAll, 0, 100_000);
+    sessions = new Sessions(keepingAll, 100_000);
     fill(i -> firstBatchOf("api-" + i, "s"), Reason.SESSIONS_FULL);
 
     for (int seal = 0; seal < 25 * 60; seal++) {
@@ -152,7 +152,74 @@ class SessionsTest {
     assertRefused(() -> offer(first), Reason.TOO_OLD);
     offer(batch("s", 1, 0, oldestOpen));
     assertRefused(() -> offer(first), Reason.TOO_OLD);
-    offer(batch("from before the cluster began", 0, 0, -1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 0, 2000, 100_000_000})
+  void aBatchWithNoStampIsNeverTakenTwiceWhateverItsTimes(long window) {
+    Batch first = batch("s", 0, 0, window);
+    offer(first);
+    for (int round = 0; round < 30; round++) {
+      pushOutTombstones();
+      assertRefused(() -> offer(first), Reason.TOO_OLD);
+    }
+  }
+
+  @Test
+  void aSourceWithASlowClockIsHeldOnlyToItsOwnTimes() {
+    offer(batch("s", 0, 0, 1));
+    for (int round = 0; round < 3; round++) {
+      for (int i = 0; i < Tombstones.MAX; i++) {
+        offer(batch(new BatchId("other-" + i % 375, oldestOpen + "-" + i, 0), 0, oldestOpen));
+      }
+      age(80);
+    }
+
+    assertRefused(() -> offer(batch("s", 0, 0, 1)), Reason.TOO_OLD);
+    offer(batch("restarted", 0, 0, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-10, 0, 3, 300})
+  void anExportIsNeverTakenTwiceAndItsSourceGoesOn(long skewMinutes) {
+    Random random = new Random(13);
+    Batch first = export(random, "api-1", oldestOpen + skewMinutes);
+    offer(first);
+    for (int minute = 0; minute < 400; minute++) {
+      age(1);
+      offer(export(random, "api-1", oldestOpen + skewMinutes));
+      offer(export(random, "api-2", oldestOpen));
+      try {
+        assertThat(datingOf(first)).as("after %d minutes", minute).isNotNull();
+      } catch (Refusal refusal) {
+        assertThat(refusal.reason()).isEqualTo(Reason.TOO_OLD);
+        assertThat(minute).isGreaterThanOrEqualTo(6);
+      }
+    }
+
+    assertRefused(() -> offer(first), Reason.TOO_OLD);
+    offer(export(random, "api-1", oldestOpen));
+    offer(export(random, "with a backlog", 0));
+  }
+
+  @Test
+  void exportsFromTheFutureAreRefusedBeforeTheyCrowdOutOthers() {
+    Random random = new Random(14);
+    assertRefused(() -> offer(export(random, "liar", 2000)), Refusal.TOO_OLD);
+    assertRefused(
+        () -> {
+          for (int i = 0; ; i++) {
+            offer(export(random, "liar-" + i, 1000));
+          }
+        },
+        Refusal.TOO_OLD);
+
+    assertThat(sessions.usage().fullness()).isLessThan(0.1);
+    for (int minute = 0; minute < 1100; minute++) {
+      pass(1);
+      offer(export(random, "honest", oldestOpen - 1));
+    }
+    offer(export(random, "liar", oldestOpen + 1000));
   }
 
   @Test
@@ -166,7 +233,15 @@ class SessionsTest {
   @Test
   void sessionsWithTimesFromTheFutureCannotHaveRecentBatchesRefused() {
     for (int i = 0; i < 2 * Tombstones.MAX; i++) {
-      offer(batch(new BatchId("liar-" + i, "s", 0), 0, 10 + i * 7L % 5000));
+      Batch lie = batch(new BatchId("liar-" + i, "s", 0), 0, 10 + i * 7L % 5000);
+      try {
+        offer(lie);
+      } catch (Refusal refusal) {
+        assertThat(lie.label().madeMs())
+            .as("only what is a day ahead")
+            .isGreaterThan(1440 * WINDOW_MS);
+        assertThat(i).as("and only once many are").isGreaterThan(1000);
+      }
     }
     for (int hour = 0; hour < 30; hour++) {
       pass(60);
@@ -224,7 +299,7 @@ class SessionsTest {
             "056170692d310173050301c0fc150000b563a6ca0000056170692d310173060600029b7e4c18c0a23300056170692d310173070501c0a23300009b7e4c180000 0172 01016d 0001 0000 0000 0101");
     assertThat(hexOf(sessions.checkpoint()))
         .isEqualTo(
-            "0014160500010080080200056170692d310173020006c0cf24000303b563a6ca02019b7e4c1801019b7e4c1800");
+            "001416050000060000010080080200056170692d310173020006c0cf24000303b563a6ca02019b7e4c1801019b7e4c1800");
   }
 
   @Test
@@ -405,7 +480,7 @@ class SessionsTest {
     assertThat(Stream.generate(() -> export(random)).limit(3000))
         .allMatch(batch -> datingOf(batch) == null);
     age(1);
-    assertThat(early).allMatch(batch -> datingOf(batch) == null);
+    early.forEach(batch -> assertRefused(() -> datingOf(batch), Reason.TOO_OLD));
     assertThat(datingOf(late)).isNotNull();
     assertThat(datingOf(id("s", 6))).isNotNull();
   }
@@ -437,9 +512,14 @@ class SessionsTest {
   }
 
   private static Batch export(Random random) {
+    return export(random, "api-1", 0);
+  }
+
+  private static Batch export(Random random, String source, long window) {
     byte[] digest = new byte[Fingerprint.BYTES];
     random.nextBytes(digest);
-    return Batch.of(Fingerprint.toId("api-1", digest), List.of(new Event(0, "m", "r", 1)));
+    return Batch.of(
+        Fingerprint.toId(source, digest), List.of(new Event(window * WINDOW_MS, "m", "r", 1)));
   }
 
   private void offer(Batch batch) {
@@ -511,7 +591,7 @@ class SessionsTest {
   }
 
   private void reload() {
-    Sessions loaded = new Sessions(SETTINGS, 0, budgetBytes);
+    Sessions loaded = new Sessions(SETTINGS, budgetBytes);
     sessions.checkpoint().forEach(loaded::load);
     sessions = loaded;
   }
