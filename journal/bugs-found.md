@@ -821,3 +821,11 @@ absurd, so once the session's tombstone was gone nothing was left of that batch 
 **Tests.** `SessionsTest.anExportIsNeverTakenTwiceAndItsSourceGoesOn` and `aBatchWithNoStampIsNeverTakenTwiceWhateverItsTimes`.
 
 **Why the checks missed it.** They did not. Both cases were known, documented as limits, and asserted as such by the tests.
+## Every node that was read called the publisher
+
+**Cause.** Before a node answers `latest`, it has the publisher prove that it still is the publisher. News of results went through a tree of relays, but this question
+went straight to the publisher, whose connections therefore grew with the number of nodes that had readers. No answer was wrong. Version 0.2.0 does the same.
+**Fix.** A node asks its relay, which adds the question to its own next round of confirmation. Each round begins after the question arrived, so the proof is still newer than the reader's request.
+If the relay fails, the node asks through another node and directly in turn, as before.
+**Test.** `CrowdScenariosTest.whenEveryNodeIsReadFewAskThePublisherAndNoneIsBehind`. It also fails if a relay answers from what it already knows.
+**Why it was missed.** The test of the busiest node had a few readers that picked nodes at random, and with its seed they picked few enough.

@@ -47,10 +47,10 @@ every node about half of the time, and `StorageScenariosTest` holds that layout 
   a node that had been slow still asked to be relieved. The run now waits for both before it demands that logs stay put.
 - The real store trims whole segments and seldom stops a read early, so only 40 of the first 1,000 seeds read a trimmed entry, against 279.
   In random runs `WatchedLogStore` now shortens reads and hides trimmed entries, as the simulated log did, and 310 of 2,000 seeds read one.
-  The named scenarios still lack that. With it they pass, except that `CrowdScenariosTest` counts 101 partners again.
+  When the named scenarios got that too, they passed, except that `CrowdScenariosTest` counted 101 partners again.
   We counted them by kind of request. 61 were nodes that a reader had asked for the latest result, each of which asks the publisher directly to confirm it.
-  So the publisher's links grow with the number of nodes that are being read, as they did in 0.2, and the test passes or fails by which nodes its readers happen to pick.
-  No answer is affected. The cure is to send those confirmations through the tree of relays, and it is not built yet.
+  So the publisher's links grew with the number of nodes that were being read, and the test passed or failed by which nodes its readers happened to pick.
+  Those confirmations now go through the tree of relays ([the bug](bugs-found.md#every-node-that-was-read-called-the-publisher)), and all runs have short reads.
 - Fewer seeds count an unconfirmed entry as dropped: 38 against 311. An entry now counts only if some disk had synced it.
 - We planted "a manifest that ignores drains", and 2,000 seeds did not catch it. Only 52 of them finish a drain, so `DrainTest` remains the check of that race.
 

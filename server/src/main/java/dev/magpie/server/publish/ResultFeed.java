@@ -42,6 +42,13 @@ public final class ResultFeed {
    */
   record Confirm(boolean passOn) implements Peers.Request<Latest> {}
 
+  /**
+   * Asks a relay for its {@link #confirmedLatest}. The relay's round begins after this arrives, and
+   * so does each round above it, so the publisher's proof is newer than the reader's question.
+   * Relays ask only upwards in an order that no view changes, so none waits for itself.
+   */
+  record ConfirmAbove() implements Peers.Request<Latest> {}
+
   /** The result itself comes along if it is news and at hand. */
   record Latest(long window, byte @Nullable [] json, Expired expired) {}
 
@@ -71,7 +78,7 @@ public final class ResultFeed {
   // Readers share the connections to storage with appends, and must leave them room.
   private final Throttle reads;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
-  private final SharedQuestion<Long> confirmations;
+  private final SharedQuestion<Latest> confirmations;
   // As the publisher: each proof costs the metadata store a vote.
   private final SharedQuestion<Latest> proofs;
   private volatile long learnedMs = Long.MIN_VALUE;
@@ -98,6 +105,7 @@ public final class ResultFeed {
     context
         .peers()
         .serve(Confirm.class, confirm -> confirm.passOn() ? askPublisher() : proofs.ask());
+    context.peers().serve(ConfirmAbove.class, request -> confirmations.ask());
     loop.repeat(TICK_MS, this::follow);
   }
 
@@ -142,7 +150,7 @@ public final class ResultFeed {
    * "the next window has not ended yet" would rest on a clock, which may have stood still.
    */
   public CompletableFuture<Long> confirmedLatest() {
-    return confirmations.ask();
+    return confirmations.ask().thenApply(Latest::window);
   }
 
   public CompletableFuture<Void> whenPublished(long window) {
@@ -323,7 +331,7 @@ public final class ResultFeed {
     return context.timeMs() > sealMs + OVERDUE_MS;
   }
 
-  private CompletableFuture<Long> confirm() {
+  private CompletableFuture<Latest> confirm() {
     AtomicInteger failures = new AtomicInteger();
     return Retry.within(PATIENCE_MS, loop, () -> confirmOnce(failures.getAndIncrement()))
         .handle(
@@ -333,13 +341,18 @@ public final class ResultFeed {
                     "cannot tell which result is the latest: " + Retry.reasonOf(failure));
               }
               learn(reply.window(), null, reply.expired());
-              return latest();
+              return latestWithoutResult();
             });
   }
 
+  /** First up the tree. If that fails, through a helper and straight to the publisher in turn. */
   private CompletableFuture<Latest> confirmOnce(int failures) {
-    Member helper =
-        failures % 2 == 0 ? null : relays.helper(context.directory().view(), failures / 2);
+    ClusterView view = context.directory().view();
+    Member relay = failures == 0 ? relays.parent(view, loop.nowMs()) : null;
+    if (relay != null && !relay.equals(view.ownerOf(Context.RESULTS_LOG))) {
+      return context.peers().ask(relay.peerAddress(), new ConfirmAbove(), CONFIRM_TIMEOUT_MS);
+    }
+    Member helper = failures % 2 == 0 ? null : relays.helper(view, failures / 2);
     return helper == null
         ? askPublisher()
         : context.peers().ask(helper.peerAddress(), new Confirm(true), CONFIRM_TIMEOUT_MS);
@@ -365,8 +378,12 @@ public final class ResultFeed {
               if (!current) {
                 throw deposed;
               }
-              Expired gone = expired();
-              return new Latest(latest(), null, gone);
+              return latestWithoutResult();
             });
+  }
+
+  private Latest latestWithoutResult() {
+    Expired gone = expired();
+    return new Latest(latest(), null, gone);
   }
 }

@@ -10,8 +10,11 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Crowd;
+import dev.magpie.server.publish.ResultFeed;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +38,31 @@ class CrowdScenariosTest {
     Busiest large = busiestOf(256);
     assertThat(large.requests).isLessThanOrEqualTo(small.requests * 5 / 4);
     assertThat(large.partners).isLessThanOrEqualTo(MOST_PARTNERS);
+  }
+
+  @Test
+  void whenEveryNodeIsReadFewAskThePublisherAndNoneIsBehind() {
+    Simulation world = settled(5, planOf(200, new Layout(2000, 4, 4, 4)));
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+    world.hosts.forEach(host -> world.network.link(host, publisher).requests = 0);
+    assertAllConfirm(world, world.hosts, world.model.latest());
+    assertThat(
+            world.hosts.stream().filter(h -> world.network.link(h, publisher).requests > 0).count())
+        .isLessThanOrEqualTo(MOST_PARTNERS / 2);
+
+    // Half of the relays miss the next result, and must not vouch for the one that they have.
+    List<Host> inTouch = new ArrayList<>();
+    for (Host host : world.hosts) {
+      if (host.index % 2 != publisher.index % 2 && world.logsServedBy(host) == 0) {
+        world.network.link(publisher, host).cut.lastFor(10_000);
+      } else {
+        inTouch.add(host);
+      }
+    }
+    long next = world.model.latest() + 1;
+    ResultFeed feed = Objects.requireNonNull(publisher.core()).feed();
+    world.await("the next result", 2 * FRESH_MS, () -> feed.latest() >= next);
+    assertAllConfirm(world, inTouch, next);
   }
 
   @Test
@@ -88,6 +116,16 @@ class CrowdScenariosTest {
     claims = world.metadata.claims();
     assertCompleteFor(world, 60_000, PROMPT_MS);
     assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  private static void assertAllConfirm(Simulation world, List<Host> hosts, long window) {
+    List<CompletableFuture<Long>> answers =
+        hosts.stream()
+            .map(host -> Objects.requireNonNull(host.core()).feed().confirmedLatest())
+            .toList();
+    world.await(
+        "all have answered", FRESH_MS, () -> answers.stream().allMatch(CompletableFuture::isDone));
+    assertThat(answers).allMatch(answer -> answer.join() >= window);
   }
 
   /** A log for every second node, so that the folds grow with the cluster too. */

@@ -43,9 +43,6 @@ final class Logs {
   /** Some requests fail at once, before or after they take effect, and some writers fail. */
   final Spell flaky;
 
-  /** Reads often stop early, and trims take single entries. Named scenarios leave this off. */
-  boolean awkward;
-
   final LogChecker checker;
   final List<StorageMachine> machines;
 

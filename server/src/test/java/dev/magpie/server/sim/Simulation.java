@@ -105,7 +105,6 @@ final class Simulation {
       world.addSource(scheduler.between(100, 800), scheduler.chance(0.5) ? errorMs : -errorMs);
     }
     world.sources.get(0).reuseNumbers();
-    world.logs.awkward = true;
     // It takes flat traffic to leave the top merchants in doubt, and that is costly to run.
     if (seed % 20 == 3) {
       for (int i = 0; i < 3; i++) {

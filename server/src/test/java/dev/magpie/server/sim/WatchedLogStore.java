@@ -73,8 +73,7 @@ final class WatchedLogStore implements LogStore {
         0 <= from && from < to && to <= checker.committedIn(log),
         Promise.NO_SURPRISE,
         () -> log + " has no [" + from + ", " + to + ")");
-    long end =
-        !logs.awkward || scheduler.chance(0.5) || to <= from ? to : scheduler.between(from + 1, to);
+    long end = scheduler.chance(0.5) || to <= from ? to : scheduler.between(from + 1, to);
     return flaky(store.read(log, from, end))
         .thenCompose(
             entries ->
@@ -116,7 +115,7 @@ final class WatchedLogStore implements LogStore {
   }
 
   private void hide(Logs.Trim trim, long before) {
-    if (logs.awkward && before > trim.below) {
+    if (before > trim.below) {
       long reached = scheduler.chance(0.7) ? before : scheduler.between(trim.below, before);
       trim.below = reached;
       scheduler.after(
