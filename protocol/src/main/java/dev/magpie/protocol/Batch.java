@@ -14,14 +14,17 @@ import org.jspecify.annotations.Nullable;
  * nodes and lie in the log, so an event never becomes an object on its way.
  *
  * <pre>
- * batch = 1 source session sequence settledBelow       regionCount region* eventCount event*
- *       | 2 source session sequence settledBelow stamp regionCount region* eventCount event*
+ * batch = 1 source session sequence settledBelow                 events
+ *       | 2 source session sequence settledBelow stamp           events
+ *       | 3 source session sequence settledBelow stamp watermark events
+ * events = regionCount region* eventCount event*
  * event = merchant regionIndex timeStep latency
  * </pre>
  *
  * Numbers and names are written by {@link ByteSink}. A time step is signed, and counts from the
  * event before, or from zero. A stamp, signed too, is the sender's idea of the cluster's time when
- * it made the batch. With it a group can refuse a retry from a session that it has forgotten.
+ * it made the batch. With it a group can refuse a retry from a session that it has forgotten. The
+ * watermark is signed as well; {@link BatchLabel} says what it means.
  */
 public final class Batch implements BatchHead {
   public static final int MAX_BYTES = 2 << 20;
@@ -31,12 +34,14 @@ public final class Batch implements BatchHead {
   public static final String STAMP = "stamp";
 
   public static final long NO_STAMP = Long.MIN_VALUE;
+  public static final long NO_WATERMARK = Long.MIN_VALUE;
 
   /** No cluster can have more. */
   static final int MAX_LISTED_REGIONS = 4096;
 
   static final int VERSION = 1;
   static final int STAMPED_VERSION = 2;
+  static final int WATERMARKED_VERSION = 3;
 
   // Saved digests depend on this function, and on digestWith.
   private static final Hasher64 HASH = Hashing.komihash5_0();
@@ -63,7 +68,7 @@ public final class Batch implements BatchHead {
     this.limits = limits;
     ByteSource in = new ByteSource(bytes);
     long version = in.unsigned();
-    if (version != VERSION && version != STAMPED_VERSION) {
+    if (version < VERSION || version > WATERMARKED_VERSION) {
       throw ByteSource.malformed("unknown batch version");
     }
     id = new BatchId(in.name("source"), in.name("session"), in.unsigned());
@@ -71,7 +76,8 @@ public final class Batch implements BatchHead {
     if (settledBelow < 0 || settledBelow > id.sequence()) {
       throw Refusal.invalid("settled_below", "must lie in [0, sequence]");
     }
-    long stampMs = version == STAMPED_VERSION ? in.signed() : NO_STAMP;
+    long stampMs = version >= STAMPED_VERSION ? in.signed() : NO_STAMP;
+    long watermarkMs = version >= WATERMARKED_VERSION ? in.signed() : NO_WATERMARK;
     int regionCount = in.count();
     if (regionCount > MAX_EVENTS) {
       throw tooLarge();
@@ -89,7 +95,7 @@ public final class Batch implements BatchHead {
     Survey survey = checkEvents(given == null);
     earliestMs = survey.earliestMs;
     latestMs = survey.latestMs;
-    label = given != null ? given : labelOf(id, stampMs, survey);
+    label = given != null ? given : labelOf(id, stampMs, watermarkMs, survey);
   }
 
   private Batch(Batch same, BatchLabel label, TokenLimits limits) {
@@ -105,7 +111,7 @@ public final class Batch implements BatchHead {
     this.limits = limits;
   }
 
-  private static BatchLabel labelOf(BatchId id, long stampMs, Survey survey) {
+  private static BatchLabel labelOf(BatchId id, long stampMs, long watermarkMs, Survey survey) {
     long statedMs = id.isTimed() ? id.sequence() : stampMs;
     boolean stamped = statedMs != NO_STAMP;
     return new BatchLabel(
@@ -114,7 +120,8 @@ public final class Batch implements BatchHead {
         stamped ? statedMs : survey.latestMs,
         stamped,
         false,
-        BatchLabel.NO_TOKEN);
+        BatchLabel.NO_TOKEN,
+        watermarkMs);
   }
 
   /** Checks every byte, or throws a {@link Refusal}. The array must not change afterwards. */
@@ -134,8 +141,8 @@ public final class Batch implements BatchHead {
     long version = in.unsigned();
     in.skip(in.count());
     in.skip(in.count());
-    // The sequence, what is settled, and any stamp.
-    for (int numbers = version == STAMPED_VERSION ? 3 : 2; numbers > 0; numbers--) {
+    // The sequence, what is settled, and one more number with each version.
+    for (long numbers = 1 + Math.min(version, WATERMARKED_VERSION); numbers > 0; numbers--) {
       in.unsigned();
     }
     if (in.unsigned() > MAX_LISTED_REGIONS) {
@@ -165,6 +172,11 @@ public final class Batch implements BatchHead {
   /** The same batch, from a sender whose tries under one number need not have the same events. */
   public Batch allowedToDiffer() {
     return new Batch(this, label.allowedToDiffer(), limits);
+  }
+
+  /** The same batch, from a sender that gave its watermark beside the events. */
+  public Batch withWatermark(long timeMs) {
+    return new Batch(this, label.withWatermark(timeMs), limits);
   }
 
   public static Refusal tooLarge() {

@@ -78,14 +78,24 @@ public final class BatchBuilder {
 
   /** A stamp is only for a node whose greeting gave the cluster's time. */
   public byte[] toBytes(BatchId id, long settledBelow, long stampMs) {
+    return toBytes(id, settledBelow, stampMs, Batch.NO_WATERMARK);
+  }
+
+  /** A node that takes no stamps takes no watermarks either, so it is then left out. */
+  public byte[] toBytes(BatchId id, long settledBelow, long stampMs, long watermarkMs) {
     boolean stamped = stampMs != Batch.NO_STAMP;
+    boolean marked = stamped && watermarkMs != Batch.NO_WATERMARK;
     ByteSink out = new ByteSink(events.size() + 256);
-    out.unsigned(stamped ? Batch.STAMPED_VERSION : Batch.VERSION)
+    out.unsigned(
+            marked ? Batch.WATERMARKED_VERSION : stamped ? Batch.STAMPED_VERSION : Batch.VERSION)
         .text(id.source())
         .text(id.session());
     out.unsigned(id.sequence()).unsigned(settledBelow);
     if (stamped) {
       out.signed(stampMs);
+    }
+    if (marked) {
+      out.signed(watermarkMs);
     }
     out.unsigned(regions.size());
     regions.forEach(out::text);

@@ -12,33 +12,57 @@ package dev.magpie.protocol;
  * @param stamped whether the sender gave that time on purpose, as a stamp or a timed sequence
  * @param withdrawal whether the sender asks that the batch is never saved
  * @param token the name of the token that it came with, or {@link #NO_TOKEN}
+ * @param watermarkMs no later batch of the session is expected to hold an event dated before this
+ *     time; or {@link Batch#NO_WATERMARK}. It is only a hint, so tries of one batch may differ in
+ *     it
  */
 public record BatchLabel(
-    int digest, boolean mayDiffer, long madeMs, boolean stamped, boolean withdrawal, String token) {
+    int digest,
+    boolean mayDiffer,
+    long madeMs,
+    boolean stamped,
+    boolean withdrawal,
+    String token,
+    long watermarkMs) {
   /** Stands for every sender of a cluster that is not secured. */
   public static final String NO_TOKEN = "";
 
   private static final int STAMPED = 1;
   private static final int WITHDRAWAL = 2;
   private static final int MAY_DIFFER = 4;
+  private static final int WATERMARKED = 8;
 
   public BatchLabel allowedToDiffer() {
-    return new BatchLabel(digest, true, madeMs, stamped, withdrawal, token);
+    return new BatchLabel(digest, true, madeMs, stamped, withdrawal, token, watermarkMs);
   }
 
   public BatchLabel withToken(String name) {
-    return new BatchLabel(digest, mayDiffer, madeMs, stamped, withdrawal, name);
+    return new BatchLabel(digest, mayDiffer, madeMs, stamped, withdrawal, name, watermarkMs);
   }
 
   public BatchLabel asWithdrawal() {
-    return new BatchLabel(digest, mayDiffer, madeMs, stamped, true, token);
+    return new BatchLabel(digest, mayDiffer, madeMs, stamped, true, token, Batch.NO_WATERMARK);
   }
 
-  /** The time is written as a step from {@code nearMs}, which the reader must give too. */
+  public BatchLabel withWatermark(long timeMs) {
+    return new BatchLabel(digest, mayDiffer, madeMs, stamped, withdrawal, token, timeMs);
+  }
+
+  public boolean hasWatermark() {
+    return watermarkMs != Batch.NO_WATERMARK;
+  }
+
+  /** The times are written as steps from {@code nearMs}, which the reader must give too. */
   public void writeTo(ByteSink out, long nearMs) {
     out.unsigned(
-        (stamped ? STAMPED : 0) | (withdrawal ? WITHDRAWAL : 0) | (mayDiffer ? MAY_DIFFER : 0));
+        (stamped ? STAMPED : 0)
+            | (withdrawal ? WITHDRAWAL : 0)
+            | (mayDiffer ? MAY_DIFFER : 0)
+            | (hasWatermark() ? WATERMARKED : 0));
     out.fixed(digest).signed(madeMs - nearMs).text(token);
+    if (hasWatermark()) {
+      out.signed(watermarkMs - nearMs);
+    }
   }
 
   public static BatchLabel readFrom(ByteSource in, long nearMs) {
@@ -49,6 +73,7 @@ public record BatchLabel(
         nearMs + in.signed(),
         (flags & STAMPED) != 0,
         (flags & WITHDRAWAL) != 0,
-        in.text());
+        in.text(),
+        (flags & WATERMARKED) != 0 ? nearMs + in.signed() : Batch.NO_WATERMARK);
   }
 }

@@ -72,7 +72,7 @@ public final class Frames {
     try {
       ByteSource in = new ByteSource(batch);
       long version = in.unsigned();
-      if (version != Batch.VERSION && version != Batch.STAMPED_VERSION) {
+      if (version < Batch.VERSION || version > Batch.WATERMARKED_VERSION) {
         return NO_SEQUENCE;
       }
       in.skip(in.count());

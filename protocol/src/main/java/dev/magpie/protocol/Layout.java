@@ -60,7 +60,20 @@ public record Layout(long windowMs, int shards, int spread, int groups) {
 
   /** The first shard of the source's row. Add a {@link #columnOf column} to get a shard. */
   public int rowStartOf(String source) {
-    return bucket(HASH.hashBytesToLong(source.getBytes(UTF_8)), spread) * columns();
+    return rowStartOf(hashOf(source));
+  }
+
+  public int rowStartOf(long sourceHash) {
+    return bucket(sourceHash, spread) * columns();
+  }
+
+  public static long hashOf(String source) {
+    return HASH.hashBytesToLong(source.getBytes(UTF_8));
+  }
+
+  /** Whether the row that begins at this shard lies in several groups. */
+  public boolean spansGroups(int rowStart) {
+    return groupOf(rowStart) != groupOf(rowStart + columns() - 1);
   }
 
   public int columnOf(byte[] merchant, int offset, int length) {

@@ -2,6 +2,7 @@ package dev.magpie.protocol;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A window's published answer. All of it speaks of the shards that are not missing. */
 public record WindowResult(
@@ -12,6 +13,7 @@ public record WindowResult(
     List<Integer> missingShards,
     long events,
     long redatedEvents,
+    @Nullable Sources sources,
     List<Merchant> topMerchants,
     long unlistedUpper,
     List<Region> regions,
@@ -21,6 +23,14 @@ public record WindowResult(
   public static final String PARTIAL = "partial";
   public static final int TOP = 100;
   public static final List<Double> QUANTILES = List.of(0.5, 0.99, 0.999);
+
+  /**
+   * Counts sources, however many sessions each has. The results of version 0.2 lack it.
+   *
+   * @param reporting how many sources have events in the window
+   * @param behind how many were still awaited when it closed
+   */
+  public record Sources(long reporting, long behind) {}
 
   /** {@code certain} proves that fewer than 100 other merchants have a larger true count. */
   public record Merchant(String merchant, long count, long lower, long upper, boolean certain) {}

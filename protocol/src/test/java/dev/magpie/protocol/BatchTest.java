@@ -69,7 +69,9 @@ class BatchTest {
     other.text("n").unsigned(0).signed(-1).unsigned(6);
     BatchLabel label = Batch.parse(other.toBytes()).label();
 
-    assertThat(label).isEqualTo(new BatchLabel(digestOf(events), false, 77, true, false, ""));
+    assertThat(label)
+        .isEqualTo(
+            new BatchLabel(digestOf(events), false, 77, true, false, "", Batch.NO_WATERMARK));
     assertThat(label.digest()).as("logs hold it, so it must not change").isEqualTo(1747330866);
   }
 

@@ -28,6 +28,7 @@ class ResultViewTest {
             List.of(0, 1, 2, 9, 254, 255),
             2000,
             3,
+            null,
             top,
             8,
             List.of(new Region("eu", 2000, percentiles)),

@@ -65,11 +65,13 @@ public final class FileFold {
       for (EventCsv.Row row = rows.next(); row != null; row = rows.next()) {
         readEvents++;
         Event event = row.event();
-        int shard = layout.shardOf(row.source(), event.merchant());
+        String source = row.source();
+        int shard = layout.shardOf(source, event.merchant());
         sorter.add(
             layout.windowOf(event.timeMs()),
             out -> {
               out.writeVarint(shard);
+              out.writeString(source);
               out.writeString(event.merchant());
               out.writeString(event.region());
               out.writeVarint(event.latencyUs());
@@ -86,6 +88,7 @@ public final class FileFold {
     WindowFold fold = advanceTo(window);
     while (events.remaining() > 0) {
       ShardRecorder shard = fold.shard((int) events.readVarint());
+      fold.noteSource(events.readString());
       byte[] merchant = events.readBytes((int) events.readVarint());
       shard.add(
           merchant, 0, merchant.length, shard.region(events.readString()), events.readVarint());
@@ -112,6 +115,6 @@ public final class FileFold {
   }
 
   private WindowResult resultOf(WindowFold fold) {
-    return Results.of(layout, fold.root(), 0);
+    return Results.of(layout, fold.root(), fold.sources());
   }
 }

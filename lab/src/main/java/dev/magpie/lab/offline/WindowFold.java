@@ -5,7 +5,9 @@ import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.Stage;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** All the shards of one window, folded as by a cluster with a node for each group. */
@@ -14,6 +16,7 @@ final class WindowFold {
   private final FoldSettings settings;
   private final long window;
   private final List<ShardRecorder> shards;
+  private final Set<String> sources = new HashSet<>();
 
   WindowFold(Layout layout, FoldSettings settings, long window) {
     this.layout = layout;
@@ -29,6 +32,14 @@ final class WindowFold {
 
   ShardRecorder shard(int shard) {
     return shards.get(shard);
+  }
+
+  void noteSource(String source) {
+    sources.add(source);
+  }
+
+  int sources() {
+    return sources.size();
   }
 
   Contribution root() {

@@ -8,9 +8,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The truth about one window: each merchant's count and every latency. Not thread-safe: give each
@@ -21,6 +24,8 @@ public final class ExactTally {
 
   private final NameCounts merchants = new NameCounts();
   private final Map<String, Latencies> regions = new HashMap<>();
+  private final Set<String> sources = new HashSet<>();
+  private @Nullable Batch lastBatch;
   private long events;
   private long redatedEvents;
 
@@ -35,6 +40,10 @@ public final class ExactTally {
 
   /** Counts the event on which a cursor of this batch stands. */
   public void add(Batch batch, Batch.Cursor event, boolean redated) {
+    if (!batch.equals(lastBatch)) {
+      lastBatch = batch;
+      addSource(batch.id().source());
+    }
     add(
         batch.bytes(),
         event.merchantOffset(),
@@ -49,10 +58,16 @@ public final class ExactTally {
     add(merchant, 0, merchant.length, event.region(), event.latencyUs(), redated);
   }
 
+  /** Notes that some of the counted events came from this source. */
+  public void addSource(String source) {
+    sources.add(source);
+  }
+
   /** Adds all of another tally, which stays as it is, and returns this one. */
   public ExactTally addAll(ExactTally other) {
     other.merchants.forEach(merchants::add);
     other.regions.forEach((region, latencies) -> latenciesOf(region).addAll(latencies));
+    sources.addAll(other.sources);
     events += other.events;
     redatedEvents += other.redatedEvents;
     return this;
@@ -64,6 +79,11 @@ public final class ExactTally {
 
   public long redatedEvents() {
     return redatedEvents;
+  }
+
+  /** Zero if the events were counted without their sources. */
+  public int sources() {
+    return sources.size();
   }
 
   public int merchants() {

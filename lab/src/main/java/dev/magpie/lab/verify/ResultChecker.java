@@ -30,7 +30,16 @@ public final class ResultChecker {
   /** {@code truth} must hold the window's events from just the shards that the result includes. */
   public static Verdict check(Layout layout, WindowResult result, ExactTally truth) {
     return checkClaims(layout, result.window(), result.window(), result.complete(), result, truth)
-        .with(checkShards(layout, result));
+        .with(checkShards(layout, result))
+        .with(checkSources(result, truth));
+  }
+
+  /** Who was behind leaves no trace in the events. A result of version 0.2 counts no sources. */
+  private static List<String> checkSources(WindowResult result, ExactTally truth) {
+    WindowResult.Sources sources = result.sources();
+    return sources == null || truth.sources() == 0 || sources.reporting() == truth.sources()
+        ? List.of()
+        : List.of("sources.reporting is " + sources.reporting() + ", not " + truth.sources());
   }
 
   /** What a result and a rollup both claim, for these windows. */

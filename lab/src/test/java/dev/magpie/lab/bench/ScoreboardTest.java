@@ -30,6 +30,7 @@ class ScoreboardTest {
             List.of(missing),
             1000,
             1,
+            null,
             List.of(),
             0,
             List.of(),

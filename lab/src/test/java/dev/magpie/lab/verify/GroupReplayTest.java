@@ -55,7 +55,8 @@ class GroupReplayTest {
     return new GroupReplay(
         LAYOUT,
         0,
-        new WindowResult(7, 7000, 8000, "", List.of(missing), 0, 0, List.of(), 0, List.of(), fold));
+        new WindowResult(
+            7, 7000, 8000, "", List.of(missing), 0, 0, null, List.of(), 0, List.of(), fold));
   }
 
   private static SavedBatch saved(long sequence, OpenWindows open, Event... events) {

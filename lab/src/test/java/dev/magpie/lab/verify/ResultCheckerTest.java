@@ -52,6 +52,7 @@ class ResultCheckerTest {
                 List.of(),
                 7260,
                 3,
+                null,
                 top.subList(0, 100),
                 20,
                 regions,
@@ -66,7 +67,8 @@ class ResultCheckerTest {
   @Test
   void anEmptyWindowHolds() {
     WindowResult empty =
-        new WindowResult(7, 7000, 8000, "complete", List.of(), 0, 0, List.of(), 0, List.of(), FOLD);
+        new WindowResult(
+            7, 7000, 8000, "complete", List.of(), 0, 0, null, List.of(), 0, List.of(), FOLD);
     assertThat(ResultChecker.check(LAYOUT, empty, new ExactTally()).violations()).isEmpty();
   }
 

@@ -365,7 +365,6 @@ public final class Gathering {
 
   private boolean takeTooMuch() {
     long limit = Math.max(MIN_CONDENSED_BYTES, context.heap().publishing() / 4);
-    return parts.size() > 1
-        && parts.stream().mapToLong(part -> part.summaries().heapBytes()).sum() > limit;
+    return parts.size() > 1 && parts.stream().mapToLong(WindowPart::heapBytes).sum() > limit;
   }
 }

@@ -9,7 +9,6 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.shard.Groups;
 import dev.magpie.server.shard.WindowPart;
-import dev.magpie.summary.Contribution;
 import dev.magpie.summary.Stage;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
@@ -72,14 +71,13 @@ public final class NodeFold {
    * @param bytes the size of the whole fold
    * @param deferred groups that have no memory for this window until an older one is published
    */
-  record Fetched(byte @Nullable [] summaries, long redated, int bytes, List<Integer> deferred) {
+  record Fetched(byte @Nullable [] summaries, int bytes, List<Integer> deferred) {
     Fetched with(byte @Nullable [] other) {
-      return new Fetched(other, redated, bytes, deferred);
+      return new Fetched(other, bytes, deferred);
     }
 
     Optional<WindowPart> decode() {
-      return Optional.ofNullable(summaries)
-          .map(bytes -> new WindowPart(Contribution.fromBytes(bytes), redated, bytes.length));
+      return Optional.ofNullable(summaries).map(WindowPart::fromBytes);
     }
   }
 
@@ -197,7 +195,7 @@ public final class NodeFold {
       // A detour for one large fold, which is passed on as it is.
       return fetch(
               context, errands.get(0), request.window(), relayWaitMs, ANY_SIZE, LARGE_TIMEOUT_MS)
-          .exceptionally(failure -> new Fetched(null, 0, 0, List.of()))
+          .exceptionally(failure -> new Fetched(null, 0, List.of()))
           .thenApplyAsync(whole -> fit(whole, ANY_SIZE), context.compute());
     }
     for (Errand errand : errands) {
@@ -277,13 +275,13 @@ public final class NodeFold {
       // On a detour, the root must learn that the one fold behind it was too large.
       boolean detour = own.isEmpty() && relayed.size() == 1;
       return new Fetched(
-          null, 0, detour ? ready(relayed).mapToInt(Fetched::bytes).sum() : 0, deferred);
+          null, detour ? ready(relayed).mapToInt(Fetched::bytes).sum() : 0, deferred);
     }
     WindowPart folded =
         ready.size() == 1
             ? ready.get(0)
             : WindowPart.fold(ready, context.foldSettings(), Stage.NODE);
-    byte[] bytes = folded.summaries().toBytes();
-    return new Fetched(bytes, folded.redated(), bytes.length, deferred);
+    byte[] bytes = folded.toBytes();
+    return new Fetched(bytes, bytes.length, deferred);
   }
 }

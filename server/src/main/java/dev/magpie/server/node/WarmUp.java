@@ -55,7 +55,7 @@ final class WarmUp {
     long beganNanos = System.nanoTime();
     try {
       WindowPart root = Rehearsal.run(() -> realEvents.getAsLong() > ENOUGH_REAL_EVENTS);
-      Json.toBytes(Results.of(Rehearsal.LAYOUT, root.summaries(), root.redated()));
+      Json.toBytes(Results.of(Rehearsal.LAYOUT, root.summaries(), root.counts(), false, 0));
     } finally {
       underWay = false;
     }

@@ -225,9 +225,9 @@ public final class Publisher {
           RangeSummary.withoutShards(settings, window));
     }
     WindowPart root = WindowPart.fold(parts, settings, Stage.ROOT);
-    long redated = root.redated();
+    long redated = root.counts().redated();
     long bytes = parts.stream().mapToLong(WindowPart::sentBytes).sum();
-    WindowResult first = Results.of(layout, root.summaries(), redated, false, bytes);
+    WindowResult first = Results.of(layout, root.summaries(), root.counts(), false, bytes);
     List<WindowResult.Merchant> top = first.topMerchants();
     if (!context.settings().secondRound()
         || !first.complete()
@@ -240,7 +240,7 @@ public final class Publisher {
               Contribution best = second.map(Narrowed::root).orElse(root.summaries());
               long allBytes = bytes + second.map(Narrowed::bytes).orElse(0L);
               return store(
-                  Results.of(layout, best, redated, second.isPresent(), allBytes),
+                  Results.of(layout, best, root.counts(), second.isPresent(), allBytes),
                   RangeSummary.of(best, redated));
             },
             context.compute());

@@ -2,6 +2,7 @@ package dev.magpie.server.publish;
 
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.shard.WindowCounts;
 import dev.magpie.summary.Answer;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
@@ -22,13 +23,14 @@ public final class Results {
 
   private Results() {}
 
-  /** The missing shards come from the root's own set, so they cannot disagree with its counts. */
-  public static WindowResult of(Layout layout, Contribution root, long redated) {
-    return of(layout, root, redated, false, 0);
+  /** For events that were folded without a cluster, so that none is late. */
+  public static WindowResult of(Layout layout, Contribution root, long sources) {
+    return of(layout, root, WindowCounts.ofSources(sources), false, 0);
   }
 
-  static WindowResult of(
-      Layout layout, Contribution root, long redated, boolean secondRound, long rootBytes) {
+  /** The missing shards come from the root's own set, so they cannot disagree with its counts. */
+  public static WindowResult of(
+      Layout layout, Contribution root, WindowCounts counts, boolean secondRound, long rootBytes) {
     Answer answer = root.answer(WindowResult.TOP, QUANTILES);
     WindowResult.Fold fold =
         new WindowResult.Fold(
@@ -36,7 +38,7 @@ public final class Results {
             treeOf(answer.latencyTree(), root.latencyLevels()),
             secondRound,
             rootBytes);
-    return of(layout, root.window(), root.shards(), answer, redated, fold);
+    return of(layout, root.window(), root.shards(), answer, counts, fold);
   }
 
   public static List<WindowResult.Merchant> merchantsOf(List<KeyCount> top) {
@@ -60,7 +62,7 @@ public final class Results {
         window,
         ShardSet.of(),
         new Answer(0, List.of(), 0, List.of(), counters, latency),
-        0,
+        WindowCounts.NONE,
         new WindowResult.Fold(treeOf(counters, List.of()), treeOf(latency, List.of())));
   }
 
@@ -69,7 +71,7 @@ public final class Results {
       long window,
       ShardSet shards,
       Answer answer,
-      long redated,
+      WindowCounts counts,
       WindowResult.Fold fold) {
     List<Integer> missing = shards.missing(layout.shards());
     return new WindowResult(
@@ -79,7 +81,8 @@ public final class Results {
         missing.isEmpty() ? WindowResult.COMPLETE : WindowResult.PARTIAL,
         missing,
         answer.events(),
-        redated,
+        counts.redated(),
+        counts.sources(),
         merchantsOf(answer.top()),
         answer.unlistedUpper(),
         answer.regions().stream().map(Results::regionOf).toList(),

@@ -190,9 +190,7 @@ final class GroupState {
     for (Batch batch : batches) {
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
-    GroupEntry entry =
-        new GroupEntry(
-            GroupEntry.Kind.BATCHES, open, reached, checkpoint, stamp, Columns.encode(batches));
+    GroupEntry entry = newEntry(GroupEntry.Kind.BATCHES, open, 0, Columns.encode(batches));
     bytesSinceCheckpoint += entry.itemBytes();
     return entry;
   }
@@ -218,7 +216,7 @@ final class GroupState {
     Deque<GroupEntry> entries = new ArrayDeque<>();
     bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
     if (!isCheckpointDue(hasRoom)) {
-      entries.add(new GroupEntry(seal, open, reached, checkpoint, stamp, List.of()));
+      entries.add(newEntry(seal, open, 0, List.of()));
       return entries;
     }
     List<byte[]> parts = sessions.checkpoint();
@@ -230,9 +228,14 @@ final class GroupState {
       }
       GroupEntry.Kind kind =
           last ? GroupEntry.Kind.CHECKPOINT_END : GroupEntry.Kind.CHECKPOINT_PART;
-      entries.add(new GroupEntry(kind, open, reached, checkpoint, stamp, List.of(part)));
+      entries.add(newEntry(kind, open, 0, List.of(part)));
     }
     return entries;
+  }
+
+  private GroupEntry newEntry(
+      GroupEntry.Kind kind, OpenWindows open, long behind, List<byte[]> items) {
+    return new GroupEntry(kind, open, reached, checkpoint, stamp, context.timeMs(), behind, items);
   }
 
   /**

@@ -94,7 +94,14 @@ public final class Rehearsal {
       }
       GroupEntry entry =
           new GroupEntry(
-              GroupEntry.Kind.BATCHES, OPEN, WINDOW + 1, 0, Stamp.NONE, Columns.encode(batches));
+              GroupEntry.Kind.BATCHES,
+              OPEN,
+              WINDOW + 1,
+              0,
+              Stamp.NONE,
+              0,
+              0,
+              Columns.encode(batches));
       recorder.add(GroupEntry.parse(entry.toBytes()).columns(), OPEN);
       if (needless.getAsBoolean()) {
         break;
@@ -108,7 +115,7 @@ public final class Rehearsal {
   }
 
   private static WindowPart sent(WindowPart part) {
-    return new WindowPart(Contribution.fromBytes(part.summaries().toBytes()), part.redated());
+    return WindowPart.fromBytes(part.toBytes());
   }
 
   private Batch batchOf(BatchId id) {

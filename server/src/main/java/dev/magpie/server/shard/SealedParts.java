@@ -227,7 +227,7 @@ final class SealedParts {
         work,
         made -> {
           if (part.complete(made)) {
-            keep(window, made.summaries().heapBytes());
+            keep(window, made.heapBytes());
           }
         },
         part::completeExceptionally);

@@ -58,6 +58,7 @@ final class WindowCharge {
   private long keyBytes;
   private long recorders;
   private long latencyBytes;
+  private long sources;
   private long bytes;
 
   WindowCharge(int shards) {
@@ -99,6 +100,7 @@ final class WindowCharge {
         + regionCount * (REGION_BYTES + 4L * shards)
         + Math.min(keyBytes + growth.keyBytes(), MAX_TABLE_BYTES * shards + maxListBytes)
         + Math.min(recorders + growth.recorders(), regionCount * shards) * RECORDER_BYTES
+        + (sources + Long.signum(growth.events())) * SourceRoll.BYTES_EACH
         + latencyBytes
         + growth.events() * LatencyRecorder.MAX_BYTES_PER_VALUE
         + Math.min(
@@ -113,7 +115,14 @@ final class WindowCharge {
     events += growth.events();
     keyBytes += growth.keyBytes();
     recorders += growth.recorders();
+    sources += Long.signum(growth.events());
     latencyBytes += growth.events() * LatencyRecorder.MAX_BYTES_PER_VALUE;
+    bytes = bytesWith(Growth.NONE, 0);
+  }
+
+  /** A growth is taken to be of one source. This is for one that has more. */
+  void addSources(int more) {
+    sources += more;
     bytes = bytesWith(Growth.NONE, 0);
   }
 
@@ -122,7 +131,7 @@ final class WindowCharge {
    *
    * @param coming the events that were charged for, and are still on their way to the log
    */
-  void measure(ShardRecorder[] recorded, Set<String> usedRegions, long coming) {
+  void measure(ShardRecorder[] recorded, Set<String> usedRegions, int seenSources, long coming) {
     long seenEvents = coming;
     long seenKeyBytes = bytesForKeys(coming, coming * Names.MAX_BYTES);
     long seenRecorders = coming;
@@ -139,6 +148,7 @@ final class WindowCharge {
       regions.retainAll(usedRegions);
     }
     events = Math.min(events, seenEvents);
+    sources = Math.min(sources, seenSources + coming);
     keyBytes = Math.min(keyBytes, seenKeyBytes + Math.min(listBytes, maxListBytes));
     recorders = Math.min(recorders, seenRecorders);
     latencyBytes = Math.min(latencyBytes, seenLatencyBytes);

@@ -1,25 +1,49 @@
 package dev.magpie.server.shard;
 
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.Stage;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * What some shards add to a window: their summaries, and how many of the events were redated.
+ * What some shards add to a window: their summaries, and some exact counts.
  *
- * @param sentBytes the size of the summaries that this node was sent for it
+ * @param sentBytes the size of the parts that this node was sent for it
  */
-public record WindowPart(Contribution summaries, long redated, long sentBytes) {
-  public WindowPart(Contribution summaries, long redated) {
-    this(summaries, redated, 0);
+public record WindowPart(Contribution summaries, WindowCounts counts, long sentBytes) {
+  public WindowPart(Contribution summaries, WindowCounts counts) {
+    this(summaries, counts, 0);
   }
 
   /** Refuses parts that share a shard. */
   public static WindowPart fold(List<WindowPart> parts, FoldSettings settings, Stage stage) {
     return new WindowPart(
         Contribution.fold(parts.stream().map(WindowPart::summaries).toList(), settings, stage),
-        parts.stream().mapToLong(WindowPart::redated).sum(),
+        WindowCounts.sum(parts.stream().map(WindowPart::counts).toList()),
         parts.stream().mapToLong(WindowPart::sentBytes).sum());
+  }
+
+  public long heapBytes() {
+    return summaries.heapBytes() + counts.heapBytes();
+  }
+
+  /** The counts, and then the summaries. */
+  public byte[] toBytes() {
+    ByteSink head = new ByteSink(32);
+    counts.writeTo(head);
+    byte[] body = summaries.toBytes();
+    byte[] bytes = Arrays.copyOf(head.toBytes(), head.size() + body.length);
+    System.arraycopy(body, 0, bytes, head.size(), body.length);
+    return bytes;
+  }
+
+  public static WindowPart fromBytes(byte[] bytes) {
+    ByteSource in = new ByteSource(bytes);
+    WindowCounts counts = WindowCounts.readFrom(in);
+    byte[] body = Arrays.copyOfRange(bytes, in.skip(0), bytes.length);
+    return new WindowPart(Contribution.fromBytes(body), counts, bytes.length);
   }
 }

@@ -47,6 +47,7 @@ final class WindowRecorder {
   private final Map<String, Handles> regions = new HashMap<>();
   private final List<Waiting> backlog = new ArrayList<>();
   private final WindowCharge charge;
+  private final SourceRoll sources;
   private long backlogEvents;
   private long backlogBytes;
   // The size of the batches that were charged for, and have not yet come back from the log.
@@ -63,6 +64,7 @@ final class WindowRecorder {
     Arrays.setAll(shards, i -> new ShardRecorder(foldSettings, firstShard + i));
     this.counts = Arrays.stream(shards).map(CountQueue::new).toArray(CountQueue[]::new);
     this.charge = new WindowCharge(shards.length);
+    this.sources = new SourceRoll(layout);
   }
 
   /** The latest window in which any of the batch's events counts. */
@@ -81,6 +83,10 @@ final class WindowRecorder {
   /** Covers the seal too, but not {@link #backlogBytes}. */
   WindowCharge charge() {
     return charge;
+  }
+
+  SourceRoll sources() {
+    return sources;
   }
 
   /** What the batch adds to this window, by a look at each of its events. */
@@ -126,6 +132,7 @@ final class WindowRecorder {
       // An entry of another tenure, which nobody here has charged for.
       Growth growth = Growth.atWorst(events, events * Names.MAX_BYTES, columns.regions());
       charge.add(growth, charge.countNew(columns.regions()));
+      charge.addSources(columns.heads().size());
     }
     measured = false;
     backlog.add(new Waiting(columns, open));
@@ -151,7 +158,7 @@ final class WindowRecorder {
   void measure() {
     if (!measured) {
       flush();
-      charge.measure(shards, regions.keySet(), coming);
+      charge.measure(shards, regions.keySet(), sources.size(), coming);
       measured = true;
     }
   }
@@ -168,6 +175,7 @@ final class WindowRecorder {
     Columns.Cursor event = columns.cursor();
     for (Columns.Head head : columns.heads()) {
       int rowStart = layout.rowStartOf(head.id().source()) - firstShard;
+      boolean counts = false;
       for (event.enter(head); event.next(); ) {
         if (event.timeMs < startMs || event.timeMs >= endMs) {
           if (open.place(layout.windowOf(event.timeMs)) != window) {
@@ -176,6 +184,10 @@ final class WindowRecorder {
           redated++;
         }
         tally.add(rowStart, event);
+        counts = true;
+      }
+      if (counts) {
+        sources.add(head.id());
       }
     }
     tally.finish();
@@ -281,6 +293,7 @@ final class WindowRecorder {
   private WindowPart fold(Consumer<String> whenFolded) {
     flush();
     return new WindowPart(
-        Contribution.seal(List.of(shards), foldSettings, window, whenFolded), redated);
+        Contribution.seal(List.of(shards), foldSettings, window, whenFolded),
+        sources.counts(redated));
   }
 }

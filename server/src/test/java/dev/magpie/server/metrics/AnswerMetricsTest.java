@@ -78,6 +78,7 @@ class AnswerMetricsTest {
         window == 5 ? List.of(3) : List.of(),
         100,
         0,
+        null,
         List.of(
             new Merchant("a", 50, 50, 50, true),
             new Merchant("b", 20, 20, 22, true),

@@ -9,6 +9,6 @@ class RehearsalTest {
   void foldsEveryShardAndMeetsLateEvents() {
     WindowPart root = Rehearsal.run(() -> false);
     assertThat(root.summaries().shards().missing(Rehearsal.LAYOUT.shards())).isEmpty();
-    assertThat(root.redated()).isPositive();
+    assertThat(root.counts().redated()).isPositive();
   }
 }

@@ -22,7 +22,7 @@ class ReplaysTest {
   void entriesThatAreSmallOnlyAsColumnsBecomeBatchesOneByOne() {
     GroupEntry checkpoint =
         new GroupEntry(
-            GroupEntry.Kind.CHECKPOINT_END, OpenWindows.ALL, 0, 0, Stamp.NONE, List.of());
+            GroupEntry.Kind.CHECKPOINT_END, OpenWindows.ALL, 0, 0, Stamp.NONE, 0, 0, List.of());
     List<GroupEntry> entries = IntStream.range(0, 20).mapToObj(ReplaysTest::ofOneLongName).toList();
     Queue<List<GroupEntry>> reads =
         new ArrayDeque<>(List.of(List.of(checkpoint), entries, List.of()));
@@ -41,6 +41,13 @@ class ReplaysTest {
     List<Event> events = Collections.nCopies(10_000, new Event(0, "m".repeat(128), "r", 1));
     Batch batch = Batch.of(new BatchId("s", "t", sequence), events);
     return new GroupEntry(
-        GroupEntry.Kind.BATCHES, OpenWindows.ALL, 0, 0, Stamp.NONE, Columns.encode(List.of(batch)));
+        GroupEntry.Kind.BATCHES,
+        OpenWindows.ALL,
+        0,
+        0,
+        Stamp.NONE,
+        0,
+        0,
+        Columns.encode(List.of(batch)));
   }
 }

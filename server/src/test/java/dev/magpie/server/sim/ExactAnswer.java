@@ -24,6 +24,13 @@ final class ExactAnswer {
             && result.topMerchants().size() == Math.min(WindowResult.TOP, counts.size()),
         Promise.COUNTED_ONCE,
         () -> events.size() + " events, " + redated + " redated, but " + result);
+    if (result instanceof WindowResult one) {
+      long sources = events.stream().map(saved -> saved.id().source()).distinct().count();
+      judge.check(
+          one.sources() != null && one.sources().reporting() == sources,
+          Promise.COUNTED_ONCE,
+          () -> sources + " sources have events, but " + one.sources());
+    }
     checkMerchants(judge, result, counts);
     checkRegions(judge, result.regions(), events);
   }

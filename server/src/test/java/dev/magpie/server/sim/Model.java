@@ -255,6 +255,8 @@ final class Model {
     in.signed(); // These two only help the server to find its way.
     in.signed();
     skipStamp(in);
+    in.signed(); // The owner's time.
+    in.unsigned(); // The sources that were behind.
     serviceOf(groupLogs.get(number)).wrote(oldest);
     scheduler.check(
         oldest >= group.sealedBelow

@@ -192,6 +192,7 @@ final class SmallRun {
             missing,
             events.size(),
             events.stream().filter(event -> LAYOUT.windowOf(event.timeMs()) != window).count(),
+            null,
             top,
             0,
             List.of(new WindowResult.Region("eu", events.size(), percentiles)),

@@ -38,7 +38,7 @@ final class BatchJson {
           .build();
 
   private static final List<String> BATCH_KEYS =
-      List.of("source", "session", "sequence", "events", "may_differ");
+      List.of("source", "session", "sequence", "events", "may_differ", "watermark_ms");
   private static final int REQUIRED_BATCH_KEYS = 4;
   private static final List<String> EVENT_KEYS =
       List.of("time_ms", "merchant", "region", "latency_us");
@@ -98,19 +98,23 @@ final class BatchJson {
     String session = "";
     long sequence = 0;
     boolean mayDiffer = false;
+    long watermarkMs = Batch.NO_WATERMARK;
     while (keys.next()) {
       switch (json.currentName()) {
         case "source" -> source = text();
         case "session" -> session = text();
         case "sequence" -> sequence = number();
         case "may_differ" -> mayDiffer = flag();
+        case "watermark_ms" -> watermarkMs = number();
         default -> readEvents();
       }
     }
     if (json.nextToken() != null) {
       throw invalid("holds more than one JSON value");
     }
-    Batch batch = Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0));
+    Batch batch =
+        Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0))
+            .withWatermark(watermarkMs);
     return Fingerprint.checkAbsent(mayDiffer ? batch.allowedToDiffer() : batch);
   }
 

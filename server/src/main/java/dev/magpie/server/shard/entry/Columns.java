@@ -42,7 +42,7 @@ public final class Columns {
   private static final int LATENCIES = 6;
 
   /** The most that a label takes beside its token's name. */
-  private static final int LABEL_BYTES = 16;
+  private static final int LABEL_BYTES = 26;
 
   public record Head(
       BatchId id, long settledBelow, BatchLabel label, int size, long earliestMs, long latestMs)

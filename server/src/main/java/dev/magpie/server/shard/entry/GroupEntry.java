@@ -18,10 +18,19 @@ import java.util.List;
  * @param reached no event up to here lies in a later window; at least {@code open.oldest()}
  * @param checkpoint where the latest checkpoint begins that is whole by the end of this entry
  * @param stamp decides when the events expire
+ * @param timeMs the cluster's time when the entry was made
+ * @param behind if this is the entry that seals some windows, how many sources were still awaited
  * @param items the {@link Columns} of some batches, or one part of a checkpoint
  */
 public record GroupEntry(
-    Kind kind, OpenWindows open, long reached, long checkpoint, Stamp stamp, List<byte[]> items) {
+    Kind kind,
+    OpenWindows open,
+    long reached,
+    long checkpoint,
+    Stamp stamp,
+    long timeMs,
+    long behind,
+    List<byte[]> items) {
   /** The order is part of the format. */
   public enum Kind {
     BATCHES,
@@ -48,6 +57,7 @@ public record GroupEntry(
     ByteSink out = new ByteSink(128 + sizeOf(stored)).unsigned(VERSION).unsigned(kind.ordinal());
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
     stamp.writeTo(out);
+    out.signed(timeMs).unsigned(behind);
     for (int i = 0; i < items.size(); i++) {
       out.unsigned(items.get(i).length).sized(stored.get(i));
     }
@@ -68,7 +78,15 @@ public record GroupEntry(
       items.add(unpack(in));
     }
 
-    return new GroupEntry(head.kind, head.open, head.reached, head.checkpoint, head.stamp, items);
+    return new GroupEntry(
+        head.kind,
+        head.open,
+        head.reached,
+        head.checkpoint,
+        head.stamp,
+        head.timeMs,
+        head.behind,
+        items);
   }
 
   private static byte[] unpack(ByteSource in) {
@@ -89,7 +107,15 @@ public record GroupEntry(
     }
     Kind kind = Kind.values()[(int) in.unsigned()];
     OpenWindows open = new OpenWindows(in.signed(), in.signed());
-    return new GroupEntry(kind, open, in.signed(), in.signed(), Stamp.readFrom(in), List.of());
+    return new GroupEntry(
+        kind,
+        open,
+        in.signed(),
+        in.signed(),
+        Stamp.readFrom(in),
+        in.signed(),
+        in.unsigned(),
+        List.of());
   }
 
   public int itemBytes() {

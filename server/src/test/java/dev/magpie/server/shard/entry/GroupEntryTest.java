@@ -26,20 +26,20 @@ class GroupEntryTest {
     byte[] noise = new byte[3 << 20];
     new Random(1).nextBytes(noise);
     GroupEntry entry = entryOf(noise);
-    assertThat(entry.toBytes()).hasSize(noise.length + 16);
+    assertThat(entry.toBytes()).hasSize(noise.length + 18);
     assertSame(GroupEntry.parse(entry.toBytes()), entry);
   }
 
   @Test
   void theStoredFormStaysAsItIs() {
-    byte[] stored = {4, 2, 14, 16, 16, 6, 9, 10, 2, 2, 42, 43};
+    byte[] stored = {4, 2, 14, 16, 16, 6, 9, 10, 22, 2, 2, 2, 42, 43};
     assertSame(GroupEntry.parse(stored), entryOf(new byte[] {42, 43}));
     assertThat(entryOf(new byte[] {42, 43}).toBytes()).isEqualTo(stored);
   }
 
   @Test
   void theHeadIsReadWithoutTheItems() {
-    assertSame(GroupEntry.parseHead(Arrays.copyOf(entryOf(NAMES).toBytes(), 8)), entryOf());
+    assertSame(GroupEntry.parseHead(Arrays.copyOf(entryOf(NAMES).toBytes(), 10)), entryOf());
   }
 
   @Test
@@ -59,6 +59,8 @@ class GroupEntryTest {
         8,
         3,
         new Stamp(9, 5),
+        11,
+        2,
         List.of(items));
   }
 
