@@ -1,12 +1,14 @@
-"""One server's or loader's share of a plan. Started again after a power cut, it rejoins the run."""
+"""One server's, loader's or reader's share of a plan. Started again after a power cut, it rejoins the run."""
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import plan as plans
 import sides
@@ -14,6 +16,7 @@ import sides
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 # Loaders start only this long before the load, so that the servers are listening.
 CONNECT_S = 10
+SLICES_PER_S = 10
 
 
 def follow(plan, role, index, data, out):
@@ -31,18 +34,18 @@ class Machine:
         self.folder.mkdir(parents=True, exist_ok=True)
         self.out.mkdir(parents=True, exist_ok=True)
         self.side = sides.of(plan, run, self.folder)
+        self.checks = plan["reader_checks"]
         self.commands = {}
         self.processes = {}
         self.log_sizes = {}
         self.down_until = 0
 
     def work(self):
-        threading.Thread(target=self.start_all, daemon=True).start()
+        threading.Thread(target=self.start_all, daemon=self.role != "reader").start()
         try:
             with open(self.out / "meter.jsonl", "a", buffering=1) as meter:
                 while time.time() < self.run.end:
-                    plans.sleep_until(int(time.time()) + 1)
-                    print(json.dumps(self.sample()), file=meter)
+                    print(json.dumps(self.next_sample()), file=meter)
                     self.revive()
         finally:
             self.down_until = float("inf")
@@ -50,11 +53,15 @@ class Machine:
         shutil.rmtree(self.folder, ignore_errors=True)
 
     def start_all(self):
-        if self.role == "loader":
+        if self.role != "server":
             plans.sleep_until(self.run.load_from - CONNECT_S)
         for name, command in getattr(self.side, self.role)(self.index):
             self.commands[name] = command
             self.start(name)
+        if self.role == "reader" and self.checks and self.commands:
+            # It is not among the processes that are stopped, since it may finish after the run.
+            with open(self.out / "check.out", "w") as out:
+                subprocess.run(["nice", *sides.check(self.run, self.out / "reader.out")], stdout=out)
         for fault in self.run.faults:
             mine = (self.role, self.index) == ("server", fault["server"])
             if mine and fault["kind"] in plans.LOCAL_FAULTS and time.time() < fault["at"]:
@@ -88,17 +95,25 @@ class Machine:
         for process in self.processes.values():
             process.wait()
 
-    def sample(self):
-        processes = {}
-        for name, process in list(self.processes.items()):
-            if process.poll() is None:
-                processes[name] = usage(process.pid)
-        return {"time": time.time(), "processes": processes, "stored": self.stored(), "busy": busy_seconds()}
+    def running(self):
+        return {name: process.pid for name, process in list(self.processes.items()) if process.poll() is None}
+
+    def next_sample(self):
+        """Waits for the next whole second. CPU time is also read in between, to show the burst at a window's close."""
+        second, slices = int(time.time()), []
+        for part in range(1, SLICES_PER_S + 1):
+            plans.sleep_until(second + part / SLICES_PER_S)
+            slices.append(round(sum(map(cpu_seconds, self.running().values())), 4))
+        processes = {name: usage(pid) for name, pid in self.running().items()}
+        sample = {"time": time.time(), "processes": processes, "slices": slices, **machine_seconds()}
+        if self.run.measure_from <= second + 1 <= self.run.measure_to and (second + 1) % plans.WINDOW_S == 0:
+            sample["threads"] = {name: thread_seconds(pid) for name, pid in self.running().items()}
+        return {**sample, "stored": self.stored()}
 
     def stored(self):
-        """All that was ever written to Kafka's segments or BookKeeper's entry logs, which both end in .log."""
+        """All that was ever written to Kafka's segments or to Magpie's ledgers. Journals are not kept, so they do not count."""
         for folder, _, names in os.walk(self.folder / "data"):
-            for path in (os.path.join(folder, name) for name in names if name.endswith(".log")):
+            for path in (os.path.join(folder, name) for name in names if name.endswith((".log", ".entries", ".index"))):
                 try:
                     self.log_sizes[path] = os.path.getsize(path)
                 except FileNotFoundError:
@@ -116,8 +131,28 @@ def usage(pid):
     }
 
 
-def busy_seconds():
+def cpu_seconds(pid):
+    """Linux numbers each process's CPU clock so. It is exact, where /proc counts ticks."""
+    try:
+        return time.clock_gettime(~pid << 3 | 2)
+    except OSError:
+        return 0
+
+
+def thread_seconds(pid):
+    """By the thread's name without its numbers, and then its id."""
+    seconds = {}
+    for task in Path(f"/proc/{pid}/task").glob("*"):
+        try:
+            name = re.sub(r"[-#: ]*\d+", "", (task / "comm").read_text().strip()).rstrip("-")
+            seconds[f"{name}/{task.name}"] = int((task / "schedstat").read_text().split()[0]) / 1e9
+        except OSError:
+            pass
+    return seconds
+
+
+def machine_seconds():
     """The whole machine's, with the kernel's own threads and every other program."""
     with open("/proc/stat") as stat:
-        user, nice, system, _, _, irq, soft_irq = map(int, stat.readline().split()[1:8])
-    return (user + nice + system + irq + soft_irq) / TICKS_PER_S
+        user, nice, system, _, _, irq, soft_irq, stolen = map(int, stat.readline().split()[1:9])
+    return {"busy": (user + nice + system + irq + soft_irq) / TICKS_PER_S, "stolen": stolen / TICKS_PER_S}

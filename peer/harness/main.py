@@ -38,12 +38,13 @@ def add_plan_options(parser):
     option("--loaders", type=words, default=["127.0.0.1"] * 3, help="hosts")
     option("--port", type=int, default=9200, help="the first of 800")
     option("--delay", type=int, default=1, help="seconds before the first run")
-    built = f"magpie={sides.PEER.parent}/cli/target/lib"
-    option("--magpie", action="append", default=[built], metavar="NAME=JARS", help="a variant from a folder of jars")
+    option("--secrets", help="for variants with tls=yes: a folder from `magpie secrets`, for nodes n0, n1 and so on")
+    built = f"magpie={sides.PEER.parent}"
+    option("--magpie", action="append", default=[built], metavar="NAME=FOLDER", help="a variant from another built checkout")
 
 
 def print_plan(args):
-    plan = plans.make(args)
+    plan = plans.make(args, reader_checks=True)
     print(json.dumps(plan, indent=1))
     print("ends at", time.ctime(plan["runs"][-1]["end"]), file=sys.stderr)
 
@@ -64,13 +65,13 @@ def printer_of(render):
 
 
 def run_here(args):
-    plan = plans.make(args)
+    plan = plans.make(args, reader_checks=False)
     out = Path(tempfile.mkdtemp(prefix="peer-", dir=args.dir))
     (out / "plan.json").write_text(json.dumps(plan))
     print(f"until {time.ctime(plan['runs'][-1]['end'])}; logs and records go to {out}", file=sys.stderr)
     with tempfile.TemporaryDirectory(dir=out) as data:
         follow = [sys.executable, __file__, "follow", out / "plan.json", "--data", data, "--out", out]
-        roles = [(role, i) for role in ("server", "loader") for i in range(len(plan[role + "s"]))]
+        roles = [(role, i) for role in ("server", "loader") for i in range(len(plan[role + "s"]))] + [("reader", 0)]
         machines = [subprocess.Popen([*follow, role, str(i)]) for role, i in roles]
         try:
             failed = [process.wait() for process in machines]
@@ -100,14 +101,14 @@ def main():
     add_plan_options(command("plan", print_plan, "prints a plan for several machines"))
     sub = command("follow", follow_plan, "does one machine's share of a plan")
     sub.add_argument("plan", type=Path)
-    sub.add_argument("role", choices=("server", "loader"))
+    sub.add_argument("role", choices=("server", "loader", "reader"))
     sub.add_argument("index", type=int)
     sub.add_argument("--data", type=Path, required=True)
     sub.add_argument("--out", type=Path, required=True)
     sub = command("check", print_records, "checks the machines' output, and prints a record for each run")
     sub.add_argument("plan", type=Path)
     sub.add_argument("outs", type=Path, nargs="+")
-    for name, render in (("tables", tables.everything), ("plot", plot.svg)):
+    for name, render in (("tables", tables.everything), ("details", tables.details), ("plot", plot.svg)):
         command(name, printer_of(render), f"prints the {name} of records").add_argument("records", type=Path, nargs="+")
     args = parser.parse_args()
     args.action(args)

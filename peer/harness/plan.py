@@ -6,14 +6,14 @@ from types import SimpleNamespace
 
 WINDOW_S = 10
 # After the load ends: the last acks, and then stopping everything.
-ACKS_S = 4
-STOP_S = 3
+ACKS_S = 5
+STOP_S = 2
 # A fault falls after a window has ended, and before its result can be out.
 FAULT_OFFSETS_S = (0.0, 0.4)
 LOCAL_FAULTS = ("kill", "pause")
 
 
-def make(args):
+def make(args, reader_checks):
     """Takes the variants in turn, again and again, with a new seed for each round."""
     draw = random.SystemRandom()
     runs = []
@@ -29,6 +29,8 @@ def make(args):
         "servers": args.servers,
         "loaders": args.loaders,
         "port": args.port,
+        "secrets": args.secrets,
+        "reader_checks": reader_checks,
         "magpies": dict(pair.split("=", 1) for pair in args.magpie),
         "runs": runs,
     }

@@ -3,6 +3,7 @@
 import json
 import subprocess
 from collections import Counter
+from statistics import mean
 
 import plan as plans
 import sides
@@ -24,6 +25,7 @@ def record(plan, run, outs):
     result = {
         **{key: getattr(run, key) for key in ("name", "variant", "side", "seed", "rate", "sources")},
         "all_acked": len(sent) == len(plan["loaders"]) and all(part["all_acked"] for part in sent),
+        "batch_ms": max((part["batch_ms"] for part in sent), default=None),
         "ack_ms": [_percentile(acks, 0.5), _percentile(acks, 0.99)],
         "sender_lag_ms": max((part["lag_ms"] for part in sent), default=None),
         **_costs(run, folders, sum(part["acked"] for part in sent)),
@@ -57,10 +59,10 @@ def _percentile(counts, q):
 
 
 def _windows(run, folders):
-    for arrivals in (folder / "reader.out" for folder in folders):
-        if arrivals.exists():
-            check = sides.driver(["-Xmx3g"], "check", *sides.workload(run), arrivals)
-            rows = map(json.loads, subprocess.check_output(check).splitlines())
+    for folder in folders:
+        if (folder / "reader.out").exists():
+            rows = _lines(folder / "check.out")
+            rows = rows or map(json.loads, subprocess.check_output(sides.check(run, folder / "reader.out")).splitlines())
             return [_rounded({**row.pop("judgement"), **row}) for row in rows]
     return []
 
@@ -79,6 +81,7 @@ def _after(fault, run, windows):
 
 def _costs(run, folders, events):
     cores, memory, busy, stored, restarts = Counter(), Counter(), Counter(), 0, 0
+    threads, phases, stolen, ever_mb = Counter(), Counter(), Counter(), 0
     for folder in folders:
         samples = _lines(folder / "meter.jsonl")
         role = folder.name.rstrip("0123456789")
@@ -92,12 +95,40 @@ def _costs(run, folders, events):
                 restarts += not same
         busy[role] += (inside[-1]["busy"] - inside[0]["busy"]) / seconds
         memory[role] = max(memory[role], *(sum(p["mb"] for p in s["processes"].values()) for s in inside))
+        stolen[role] += (inside[-1]["stolen"] - inside[0]["stolen"]) / seconds
+        threads.update(_thread_cores(inside))
+        if role == "server":
+            phases.update(_phase_cores(inside))
+            ever_mb = max(ever_mb, *(sum(p["mb"] for p in s["processes"].values()) for s in samples))
         stored += samples[-1]["stored"]
     cores.pop("reader", None)
     return {
         "cores": {name: round(value, 3) for name, value in cores.items()},
         "machine_cores": {role: round(value, 2) for role, value in busy.items()},
-        "peak_mb": dict(memory),
+        "stolen_cores": {role: round(value, 2) for role, value in stolen.items()},
+        "thread_cores": {name: round(value, 3) for name, value in threads.most_common() if value >= 0.002},
+        "server_cores_by_phase": [round(value, 2) for value in phases.values()],
+        "peak_mb": {**memory, "server_with_warmup": ever_mb},
         "restarts": restarts,
         "stored_bytes_per_copy": round(stored / 3 / events, 1) if events else None,
     }
+
+
+def _thread_cores(samples):
+    """By the kind of process and thread. A thread's last seconds are missed if it ends between two readings."""
+    readings = [sample for sample in samples if "threads" in sample]
+    cores = Counter()
+    for before, after in zip(readings, readings[1:]):
+        for name, threads in after["threads"].items():
+            for thread, seconds in threads.items():
+                used = seconds - before["threads"].get(name, {}).get(thread, 0)
+                cores[f"{name}:{thread.rpartition('/')[0]}"] += used / (readings[-1]["time"] - readings[0]["time"])
+    return cores
+
+
+def _phase_cores(samples):
+    """The mean for each tenth of a second of a window."""
+    clock = [samples[0]["slices"][-1], *(seconds for sample in samples[1:] for seconds in sample["slices"])]
+    per_s = len(samples[0]["slices"])
+    used, phases = [max(0, after - before) for before, after in zip(clock, clock[1:])], per_s * plans.WINDOW_S
+    return Counter({phase: per_s * mean(used[phase::phases] or [0]) for phase in range(phases)})

@@ -14,8 +14,6 @@ KAFKA_JVM = "-Xms1g -Xmx1g -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:InitiatingHe
 FLINK_JVM = ["-XX:+UseG1GC"] + [
     f"--add-opens=java.base/{package}=ALL-UNNAMED" for package in ("java.lang", "java.util", "java.nio", "sun.nio.ch")
 ]
-# The launcher's collector, with the heap that a broker gets.
-MAGPIE_JVM = "-Xms256m -Xmx1g -XX:+UseG1GC -XX:MaxGCPauseMillis=50".split()
 LOAD_JVM = "-Xms4g -Xmx8g -XX:+UseParallelGC -Xss256k".split()
 
 # With more in flight, a leader's failure left some producers out of sequence for two minutes.
@@ -42,11 +40,25 @@ def driver(options, *args, first=""):
     return java(options, first + lib("driver"), "dev.magpie.peer.driver.Driver", *args)
 
 
+def changes(run, prefix):
+    """A variant may end in changes such as ',broker:num.io.threads=4'."""
+    pairs = ((key.partition(":"), value) for key, value in run.changes.items())
+    return {key[2]: value for key, value in pairs if key[0] == prefix}
+
+
+def flags(settings):
+    return [f"--{key}={value}" for key, value in settings.items()]
+
+
 def workload(run):
-    return (
+    return flags(changes(run, "traffic")) + (
         f"--rate {run.rate} --sources {run.sources} --seed {run.seed}"
         f" --from {run.load_from * 1000} --to {run.load_to * 1000}"
     ).split()
+
+
+def check(run, arrivals):
+    return driver(["-Xmx6g", "-XX:+UseParallelGC"], "check", *workload(run), "--until", run.end * 1000, arrivals)
 
 
 def of(plan, run, folder):
@@ -71,11 +83,6 @@ class Side:
     def address(self, server, kind):
         return f"{self.servers[server]}:{self.port(server, kind)}"
 
-    def changes(self, prefix):
-        """A variant may end in changes such as ',broker:num.io.threads=4'."""
-        pairs = ((key.partition(":"), value) for key, value in self.run.changes.items())
-        return {key[2]: value for key, value in pairs if key[0] == prefix}
-
     def server(self, index):
         """Yields the name and command of each process. The next is asked for once it has started."""
         return ()
@@ -83,38 +90,60 @@ class Side:
     def loader(self, index):
         yield "senders", self.send(index, "--target", "nowhere")
 
+    def reader(self, index):
+        return ()
+
     def send(self, index, *args, first=""):
         run, parts = self.run, len(self.plan["loaders"])
-        threads = self.changes("load").get("threads", self.threads_per_million * (1 + run.rate // parts // 1_000_000))
+        own = {"threads": self.threads_per_million * (1 + run.rate // parts // 1_000_000), **changes(run, "load")}
         measure = ("--measure", run.measure_from * 1000, run.measure_to * 1000)
-        part = ("--part", f"{index + 1}/{parts}", "--threads", threads)
+        part = ("--part", f"{index + 1}/{parts}", *flags(own))
         return driver(LOAD_JVM, "send", *workload(run), *measure, *part, *args, first=first)
 
 
 class Magpie(Side):
-    """Default settings, but for the retention. The senders use the same version's client."""
+    """A built checkout's launcher and client, with default settings but for the retention."""
 
-    def jars(self):
-        return ":".join(f"{folder}/*" for folder in self.plan["magpies"][self.run.side].split(":"))
+    def __init__(self, plan, run, folder):
+        super().__init__(plan, run, folder)
+        self.checkout = plan["magpies"][run.side]
+        self.secrets = run.changes.get("tls") and Path(plan["secrets"])
+        scheme = "https" if self.secrets else "http"
+        self.urls = ",".join(f"{scheme}://{self.address(i, 0)}" for i in range(len(self.servers)))
+
+    def client_jars(self):
+        """Without the version's own load generator, so that all versions get the same events."""
+        checkout = self.plan["magpies"][self.run.changes.get("client", self.run.side)]
+        return "".join(f"{jar}:" for jar in Path(checkout, "cli/target/lib").glob("*.jar") if "magpie-lab" not in jar.name)
+
+    def with_token(self, scope, command):
+        if not self.secrets:
+            return command
+        return ["env", f"MAGPIE_CA={self.secrets}/ca.pem", f"MAGPIE_TOKEN_FILE={self.secrets}/{scope}.token", *command]
 
     def server(self, index):
         voters = ", ".join(
             f'{{ id = "n{i}", host = "{self.servers[i]}", port = {self.port(i, 0)} }}' for i in range(VOTERS)
         )
+        lines = [f'id = "n{index}"', f'machine = "m{index}"', 'data_dir = "data"', f"voters = [{voters}]"]
+        lines += [f'host = "{self.servers[index]}"', f"port = {self.port(index, 0)}"]
+        lines += [f"cluster.{key} = {value}" for key, value in {"retention": '"40s"', **changes(self.run, "cluster")}.items()]
+        if self.secrets:
+            files = {"ca": "ca.pem", "certificate": f"n{index}.pem", "key": f"n{index}.key", "tokens": "tokens.toml"}
+            lines += [f'security.{key} = "{self.secrets / name}"' for key, name in files.items()]
+        else:
+            lines += ["insecure = true"]
         config = self.folder / "node.toml"
-        config.write_text(
-            f'id = "n{index}"\nmachine = "m{index}"\ndata_dir = "data"\ninsecure = true\n'
-            f'host = "{self.servers[index]}"\nport = {self.port(index, 0)}\n'
-            f'voters = [{voters}]\ncluster.retention = "40s"\n'
-        )
-        yield "node", [*JAVA, *MAGPIE_JVM, "-cp", self.jars(), "dev.magpie.cli.Magpie", "node", "--config", config]
+        config.write_text("\n".join(lines) + "\n")
+        launcher = ["env", f"MAGPIE_LIB={self.checkout}/cli/target/lib", f"{self.checkout}/cli/src/release/magpie"]
+        yield "node", [*launcher, "node", "--config", config]
 
     def loader(self, index):
-        urls = ",".join(f"http://{self.address(i, 0)}" for i in range(len(self.servers)))
-        first = self.jars() + ":"
-        yield "senders", self.send(index, "--target", "magpie", "--url", urls, first=first)
-        if index == 0:
-            yield "reader", driver(["-Xmx256m"], "read-magpie", urls, first=first)
+        command = self.send(index, "--target", "magpie", "--url", self.urls, first=self.client_jars())
+        yield "senders", self.with_token("ingest", command)
+
+    def reader(self, index):
+        yield "reader", self.with_token("read", driver(["-Xmx256m"], "read-magpie", self.urls, first=self.client_jars()))
 
 
 class FlinkOnKafka(Side):
@@ -133,7 +162,7 @@ class FlinkOnKafka(Side):
         path = PEER / "conf" / f"{name}.properties"
         lines = path.read_text().splitlines() if path.exists() else []
         fixed = dict(line.split("=", 1) for line in lines if line and not line.startswith("#"))
-        return {**fixed, **more, **self.changes(name)}
+        return {**fixed, **more, **changes(self.run, name)}
 
     def write(self, name, settings):
         path = self.folder / f"{name}.properties"
@@ -211,5 +240,7 @@ class FlinkOnKafka(Side):
         command = self.send(index, "--target", self.job, "--settings", self.folder, *sharing)
         # Thousands of producers would each log every broken connection.
         yield "senders", [command[0], "-Dpeer.log=ERROR", *command[1:]]
-        if index == 0:
-            yield "reader", driver(["-Xmx256m"], "read-kafka", self.folder)
+
+    def reader(self, index):
+        self.write_clients()
+        yield "reader", driver(["-Xmx256m"], "read-kafka", self.folder)

@@ -1,6 +1,6 @@
 """Markdown tables from the runs' records."""
 
-from statistics import median
+from statistics import mean, median
 
 REFERENCE_RATE = 3_000_000
 
@@ -48,6 +48,56 @@ def _cost_row(run):
         *(f"{cpu_per_million(run, *names):.2f}" for names in parts),
         "{} / {}".format(*run["ack_ms"]),
         f"{median(fresh):.0f} / {max(fresh)}" if fresh else "none",
+        run["stored_bytes_per_copy"],
+        run["peak_mb"].get("server"),
+    ]
+
+
+def details(runs):
+    """What tells two versions of Magpie apart. CPU is in cores, and covers all servers or all senders."""
+    head = "Variant|Seed|Batch ms|Right|Servers|Their machines|Senders|Client threads|Close, CPU ms|Ack p50 / p99, ms"
+    head += "|Freshness median / worst, ms|Redated|Widest count / percentile|Bytes an event and copy|Server MB"
+    return _table(head, map(_detail_row, runs))
+
+
+def is_right(run):
+    """All is acknowledged, no result is partial or breaks a claim, and each event that one lacks is redated into another."""
+    total = lambda key: sum(window[key] for window in run["windows"])
+    lacking = total("absent") - total("redated")
+    # The last window's late events go to a window that is not checked.
+    adds_up = bool(run["windows"]) and 0 <= lacking <= run["windows"][-1]["absent"]
+    return run["all_acked"] and adds_up and not (run["missing_windows"] or total("partial") or total("broken") or total("rewrites"))
+
+
+def close_ms(run):
+    """The servers' CPU time in a window's first three seconds, beyond what they take at the rate of the other seven."""
+    phases = run["server_cores_by_phase"]
+    first = len(phases) * 3 // 10
+    return 3000 * (mean(phases[:first]) - mean(phases[first:]))
+
+
+def server_cores(run):
+    return sum(cores for name, cores in run["cores"].items() if name != "senders")
+
+
+def _detail_row(run):
+    windows = measured(run)
+    fresh = [window["freshness_ms"] for window in windows]
+    widest = lambda key: f"{100 * max((window[key] for window in windows), default=0):.2f}%"
+    return [
+        run["variant"].replace(",", ", "),
+        run["seed"],
+        run["batch_ms"],
+        "yes" if is_right(run) else "**no**",
+        f"{server_cores(run):.2f}",
+        run["machine_cores"]["server"],
+        f"{run['cores']['senders']:.2f}",
+        run["thread_cores"].get("senders:magpie-client", ""),
+        f"{close_ms(run):.0f}",
+        "{} / {}".format(*run["ack_ms"]),
+        f"{median(fresh):.0f} / {max(fresh)}" if fresh else "none",
+        f"{100 * sum(window['redated'] for window in windows) / max(1, sum(window['events'] for window in windows)):.3f}%",
+        f"{widest('count_width')} / {widest('latency_width')}",
         run["stored_bytes_per_copy"],
         run["peak_mb"].get("server"),
     ]

@@ -11,21 +11,29 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Runs after the measurement, so that the check takes no CPU from either side. */
+/**
+ * Runs after the measurement or on a machine of its own, so that the check takes no CPU from either
+ * side.
+ */
 @Command(name = "check", description = "Makes the events again, and judges each window's result.")
 final class Check implements Callable<Integer> {
-  private static final int THREADS = 4;
+  private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+  private static final long POLL_MS = 1_000;
 
   @Mixin Workload load = new Workload();
+
+  @Option(names = "--until", description = "Until when it waits for results, in ms since 1970.")
+  long untilMs;
 
   @Parameters(description = "What the reader printed.")
   Path arrivals = Path.of(".");
@@ -36,36 +44,50 @@ final class Check implements Callable<Integer> {
   record Row(long window, long freshnessMs, long rewrites, Judgement judgement) {}
 
   @Override
-  public Integer call() throws IOException {
-    Map<Long, List<JsonNode>> byWindow = new HashMap<>();
-    for (String line : Files.readAllLines(arrivals)) {
-      JsonNode arrival = Json.MAPPER.readTree(line);
-      long window = arrival.at("/result/window").asLong();
-      byWindow.computeIfAbsent(window, unused -> new ArrayList<>()).add(arrival);
-    }
+  public Integer call() throws IOException, InterruptedException {
     Traffic traffic = load.traffic();
     List<Workload.Source> sources =
         IntStream.range(0, load.sources).mapToObj(i -> load.new Source(traffic, i)).toList();
-    long lastWindow = byWindow.keySet().stream().reduce(0L, Math::max);
+    Map<Long, Judgement> judgements = new TreeMap<>();
     for (long window = load.fromMs / Wire.WINDOW_MS;
-        window <= lastWindow && window < load.toMs / Wire.WINDOW_MS;
+        window < load.toMs / Wire.WINDOW_MS;
         window++) {
       ExactTally truth = truthOf(sources, window * Wire.WINDOW_MS);
-      if (byWindow.containsKey(window)) {
-        System.out.println(
-            Json.MAPPER.writeValueAsString(row(window, byWindow.get(window), truth)));
+      while (arrivalsOf(window).isEmpty() && System.currentTimeMillis() < untilMs) {
+        Thread.sleep(POLL_MS);
       }
+      List<JsonNode> results = arrivalsOf(window);
+      if (!results.isEmpty()) {
+        judgements.put(window, new Judgement(results.get(0).get("result"), truth));
+      }
+    }
+    for (var judged : judgements.entrySet()) {
+      Row row = row(judged.getKey(), arrivalsOf(judged.getKey()), judged.getValue());
+      System.out.println(Json.MAPPER.writeValueAsString(row));
     }
     return 0;
   }
 
-  private static Row row(long window, List<JsonNode> arrivals, ExactTally truth) {
+  /** The reader may be in the middle of its last line, which is then left out. */
+  private List<JsonNode> arrivalsOf(long window) throws IOException {
+    String text = new String(Files.readAllBytes(arrivals), UTF_8);
+    List<JsonNode> found = new ArrayList<>();
+    for (String line : text.substring(0, text.lastIndexOf('\n') + 1).lines().toList()) {
+      JsonNode arrival = Json.MAPPER.readTree(line);
+      if (arrival.at("/result/window").asLong() == window) {
+        found.add(arrival);
+      }
+    }
+    return found;
+  }
+
+  private static Row row(long window, List<JsonNode> arrivals, Judgement judgement) {
     JsonNode first = arrivals.get(0).get("result");
     return new Row(
         window,
         arrivals.get(0).get("arrived_ms").asLong() - (window + 1) * Wire.WINDOW_MS,
         arrivals.stream().filter(later -> !later.get("result").equals(first)).count(),
-        new Judgement(first, truth));
+        judgement);
   }
 
   private static ExactTally truthOf(List<Workload.Source> sources, long startMs) {

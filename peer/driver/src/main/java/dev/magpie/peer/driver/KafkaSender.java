@@ -9,11 +9,12 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
- * Hands a source's events to its producer every 100 ms. A source keeps to one partition, so that a
+ * Hands a source's events to its producer once in each batch interval, and also within 100 ms of a
+ * window's end, or the watermark would pass them by. A source keeps to one partition, so that a
  * batch is one request to one broker. Sources take turns, as unrelated machines would.
  */
 abstract class KafkaSender implements Sender {
-  private static final int TICKS_PER_BATCH = Acks.BATCH_MS / Workload.TICK_MS;
+  private static final int TICKS_AFTER_WINDOW = 100 / Workload.TICK_MS;
 
   record Link(Producer<byte[], byte[]> producer, int source, int partitions, Acks acks) {}
 
@@ -41,7 +42,11 @@ abstract class KafkaSender implements Sender {
 
   @Override
   public final void ticked(long tickMs) {
-    if ((tickMs / Workload.TICK_MS + link.source / link.partitions) % TICKS_PER_BATCH == 0) {
+    long turn = tickMs / Workload.TICK_MS + link.source / link.partitions;
+    boolean windowHasEnded =
+        oldestMs / Wire.WINDOW_MS < (tickMs + Workload.TICK_MS) / Wire.WINDOW_MS;
+    if (turn % (link.acks.batchMs / Workload.TICK_MS) == 0
+        || (windowHasEnded && turn % TICKS_AFTER_WINDOW == 0)) {
       flush();
     }
   }

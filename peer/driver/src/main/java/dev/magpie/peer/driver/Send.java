@@ -3,6 +3,7 @@ package dev.magpie.peer.driver;
 import dev.magpie.client.ClientThreads;
 import dev.magpie.client.MagpieClient;
 import dev.magpie.client.Outcome;
+import dev.magpie.client.http.Keyring;
 import dev.magpie.lab.load.Part;
 import dev.magpie.lab.load.WallClock;
 import dev.magpie.lab.traffic.Traffic;
@@ -10,6 +11,7 @@ import dev.magpie.peer.wire.Wire;
 import dev.magpie.protocol.Json;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,9 @@ final class Send implements Callable<Integer> {
   @Option(names = "--shared", description = "A producer for each thread, not for each source.")
   boolean shared;
 
+  @Option(names = "--batch-ms", description = "The batch interval; else that of Magpie's client.")
+  long batchMs = MagpieClient.DEFAULT_BATCH_INTERVAL.toMillis();
+
   private final LongAdder generated = new LongAdder();
   private final LongAccumulator lagMs = new LongAccumulator(Math::max, 0);
 
@@ -73,7 +78,7 @@ final class Send implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     Traffic traffic = load.traffic();
-    Acks acks = new Acks(measuredMs[0], measuredMs[1]);
+    Acks acks = new Acks(measuredMs[0], measuredMs[1], batchMs);
     Part mine = Part.parse(part);
     List<Callable<Void>> players = new ArrayList<>();
     for (int thread = 0; thread < threads; thread++) {
@@ -99,10 +104,16 @@ final class Send implements Callable<Integer> {
     System.out.println(
         Json.MAPPER.writeValueAsString(
             Map.of(
-                "all_acked", finished && acks.events() == generated.sum(),
-                "acked", acks.events(),
-                "lag_ms", lagMs.get(),
-                "ack_ms", acks.times())));
+                "all_acked",
+                finished && acks.events() == generated.sum(),
+                "acked",
+                acks.events(),
+                "batch_ms",
+                batchMs,
+                "lag_ms",
+                lagMs.get(),
+                "ack_ms",
+                acks.times())));
     return 0;
   }
 
@@ -125,7 +136,8 @@ final class Send implements Callable<Integer> {
     List<Sender> senders = new ArrayList<>();
     for (int source : sources) {
       MagpieClient client =
-          MagpieClient.builder(traffic.sourceName(source), urls)
+          Keyring.client(traffic.sourceName(source), urls)
+              .batchInterval(Duration.ofMillis(batchMs))
               .threads(io)
               .listener(
                   (batch, outcome) -> {

@@ -11,8 +11,6 @@ import picocli.CommandLine.Option;
 final class Workload {
   static final int TICK_MS = 10;
 
-  private static final double RAMP_MS = 20_000;
-
   @Option(names = "--rate", required = true, description = "Events a second, of all parts.")
   long rate;
 
@@ -28,13 +26,31 @@ final class Workload {
   @Option(names = "--to", required = true, description = "When the events end.")
   long toMs;
 
+  @Option(names = "--ramp-ms", description = "How long the rate rises; 0 starts with all of it.")
+  long rampMs = 20_000;
+
+  @Option(names = "--regions")
+  int regions = Mix.REFERENCE.regions();
+
+  @Option(names = "--zipf", description = "The exponent of the merchants' sizes; 0 is flat.")
+  double zipf = Mix.REFERENCE.exponent();
+
+  @Option(names = "--hot-share")
+  double hotShare = Mix.REFERENCE.hotShare();
+
+  @Option(names = "--new-key-share")
+  double newKeyShare = Mix.REFERENCE.newKeyShare();
+
   /** Takes one source's events, in order of time. */
   interface Recorder {
     void record(long timeMs, String merchant, String region, long latencyUs);
   }
 
   Traffic traffic() {
-    return new Traffic(Mix.REFERENCE.withSources(sources), seed);
+    Mix usual = Mix.REFERENCE;
+    return new Traffic(
+        new Mix(sources, regions, usual.merchants(), zipf, hotShare, newKeyShare, usual.latency()),
+        seed);
   }
 
   /** One source's events. Each tick must be asked for once, in order. */
@@ -53,7 +69,7 @@ final class Workload {
 
     /** Returns how many events there were. */
     int play(long tickMs, Recorder recorder) {
-      owed += perTick * Math.min(1, (tickMs - fromMs) / RAMP_MS);
+      owed += perTick * (tickMs - fromMs >= rampMs ? 1 : (double) (tickMs - fromMs) / rampMs);
       int due = (int) owed;
       owed -= due;
       for (int i = 0; i < due; i++) {
