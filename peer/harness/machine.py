@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import re
 import shutil
 import signal
@@ -17,11 +18,13 @@ TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 # Loaders start only this long before the load, so that the servers are listening.
 CONNECT_S = 10
 SLICES_PER_S = 10
+ATTACH_S = 2
+STALL_S = 0.3
 
 
 def follow(plan, role, index, data, out):
     for run in plans.runs_of(plan):
-        if time.time() < run.load_to:
+        if time.time() < run.load_to and (role != "server" or index < run.servers):
             plans.sleep_until(run.begin)
             Machine(plan, run, role, index, data, out).work()
 
@@ -35,6 +38,7 @@ class Machine:
         self.out.mkdir(parents=True, exist_ok=True)
         self.side = sides.of(plan, run, self.folder)
         self.checks = plan["reader_checks"]
+        self.profiler = plan["profiler"]
         self.commands = {}
         self.processes = {}
         self.log_sizes = {}
@@ -62,6 +66,10 @@ class Machine:
             # It is not among the processes that are stopped, since it may finish after the run.
             with open(self.out / "check.out", "w") as out:
                 subprocess.run(["nice", *sides.check(self.run, self.out / "reader.out")], stdout=out)
+        if "profile" in self.run.changes and self.role != "reader":
+            threading.Thread(target=self.profile, daemon=True).start()
+        if "stalling" in self.commands:
+            self.stall()
         for fault in self.run.faults:
             mine = (self.role, self.index) == ("server", fault["server"])
             if mine and fault["kind"] in plans.LOCAL_FAULTS and time.time() < fault["at"]:
@@ -78,6 +86,26 @@ class Machine:
         for name, process in list(self.processes.items()):
             if self.role == "server" and process.poll() is not None:
                 self.start(name)
+
+    def profile(self):
+        def tell(name, action):
+            load = ["JVMTI.agent_load", self.profiler, f'"{action},threads,collapsed,file={self.out.resolve()}/{name}.stacks"']
+            subprocess.run(["jcmd", str(self.processes[name].pid), *load], stdout=subprocess.DEVNULL)
+
+        name = "node" if self.role == "server" else "senders"
+        plans.sleep_until(self.run.measure_from - ATTACH_S)
+        tell(name, "start,event=cpu,interval=5ms")
+        plans.sleep_until(self.run.measure_to)
+        tell(name, "stop")
+        subprocess.run(["gzip", "-f", self.out / f"{name}.stacks"])
+
+    def stall(self):
+        """Stops a few senders across each window's end, as a collector's pause would."""
+        for end in range(self.run.load_from + plans.WINDOW_S, self.run.load_to, plans.WINDOW_S):
+            plans.sleep_until(end - random.uniform(0, STALL_S))
+            self.processes["stalling"].send_signal(signal.SIGSTOP)
+            time.sleep(STALL_S)
+            self.processes["stalling"].send_signal(signal.SIGCONT)
 
     def suffer(self, fault):
         plans.sleep_until(fault["at"])

@@ -9,6 +9,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import hot
 import machine
 import plan as plans
 import plot
@@ -38,7 +39,8 @@ def add_plan_options(parser):
     option("--loaders", type=words, default=["127.0.0.1"] * 3, help="hosts")
     option("--port", type=int, default=9200, help="the first of 800")
     option("--delay", type=int, default=1, help="seconds before the first run")
-    option("--secrets", help="for variants with tls=yes: a folder from `magpie secrets`, for nodes n0, n1 and so on")
+    option("--secrets", help="for variants with tls=yes: a folder that the plan fills, and that every machine needs")
+    option("--profiler", help="for variants with profile=yes: the path of libasyncProfiler.so")
     built = f"magpie={sides.PEER.parent}"
     option("--magpie", action="append", default=[built], metavar="NAME=FOLDER", help="a variant from another built checkout")
 
@@ -62,6 +64,10 @@ def print_records(args):
 
 def printer_of(render):
     return lambda args: print(render([json.loads(line) for path in args.records for line in path.open()]))
+
+
+def print_profile(args):
+    print(hot.summary(args.profiles))
 
 
 def run_here(args):
@@ -110,6 +116,7 @@ def main():
     sub.add_argument("outs", type=Path, nargs="+")
     for name, render in (("tables", tables.everything), ("details", tables.details), ("plot", plot.svg)):
         command(name, printer_of(render), f"prints the {name} of records").add_argument("records", type=Path, nargs="+")
+    command("hot", print_profile, "prints where a profiled run spent its CPU").add_argument("profiles", type=Path, nargs="+")
     args = parser.parse_args()
     args.action(args)
 

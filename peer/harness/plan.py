@@ -1,6 +1,7 @@
 """A series of runs with fixed times, so that machines can follow it without talking to each other."""
 
 import random
+import subprocess
 import time
 from types import SimpleNamespace
 
@@ -8,13 +9,17 @@ WINDOW_S = 10
 # After the load ends: the last acks, and then stopping everything.
 ACKS_S = 5
 STOP_S = 2
-# A fault falls after a window has ended, and before its result can be out.
-FAULT_OFFSETS_S = (0.0, 0.4)
+# A fault falls about a window's end, before its result can be out.
+FAULT_OFFSETS_S = (-0.1, 0.2)
 LOCAL_FAULTS = ("kill", "pause")
 
 
 def make(args, reader_checks):
     """Takes the variants in turn, again and again, with a new seed for each round."""
+    for name in {variant.split(",")[0] for variant in args.variants if ",tls=" in variant}:
+        nodes = [f"n{i}={host}" for i, host in enumerate(args.servers)]
+        command = [*launcher(_magpies(args)[name]), "secrets", "--dir", f"{args.secrets}/{name}", *nodes]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     draw = random.SystemRandom()
     runs = []
     begin = time.time() + args.delay
@@ -31,7 +36,8 @@ def make(args, reader_checks):
         "port": args.port,
         "secrets": args.secrets,
         "reader_checks": reader_checks,
-        "magpies": dict(pair.split("=", 1) for pair in args.magpie),
+        "magpies": _magpies(args),
+        "profiler": args.profiler,
         "runs": runs,
     }
 
@@ -42,7 +48,11 @@ def _run(args, variant, seed, begin):
     own = lambda key: int(float(changes.pop(key, getattr(args, key))))
     load_from = _whole(begin + own("startup"))
     measure_from = load_from + _whole(own("warmup"))
-    faults = _faults(args, measure_from, random.Random(seed))
+    kinds = changes.pop("faults").split("+") if "faults" in changes else args.faults
+    servers = int(changes.pop("servers", len(args.servers)))
+    # Flink's job manager is on the last server, and has no standby here.
+    only_magpie = all(other.split(",")[0] in _magpies(args) for other in args.variants)
+    faults = _faults(args, kinds, servers if only_magpie else servers - 1, measure_from, random.Random(seed))
     duration = own("duration")
     measure_to = measure_from + _whole(len(faults) * args.fault_gap or duration)
     # An event-time window closes only when later events come.
@@ -51,6 +61,7 @@ def _run(args, variant, seed, begin):
         "variant": variant,
         "side": name,
         "seed": seed,
+        "servers": servers,
         "rate": own("rate"),
         "sources": own("sources"),
         "partitions": own("partitions"),
@@ -66,9 +77,11 @@ def _run(args, variant, seed, begin):
     }
 
 
-def _faults(args, start, draw):
-    """Never the last server: it has Flink's job manager, which has no standby here."""
-    targets = len(args.servers) - 1
+def _magpies(args):
+    return dict(pair.split("=", 1) for pair in args.magpie)
+
+
+def _faults(args, kinds, targets, start, draw):
     return [
         {
             "kind": kind,
@@ -76,12 +89,16 @@ def _faults(args, start, draw):
             "at": start + WINDOW_S + i * args.fault_gap + round(draw.uniform(*FAULT_OFFSETS_S), 2),
             "seconds": args.fault_length,
         }
-        for i, kind in enumerate(args.faults)
+        for i, kind in enumerate(kinds)
     ]
 
 
 def _whole(seconds):
     return int(-(-seconds // WINDOW_S) * WINDOW_S)
+
+
+def launcher(checkout):
+    return ["env", f"MAGPIE_LIB={checkout}/cli/target/lib", f"{checkout}/cli/src/release/magpie"]
 
 
 def runs_of(plan):

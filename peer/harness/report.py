@@ -3,6 +3,7 @@
 import json
 import subprocess
 from collections import Counter
+from datetime import datetime
 from statistics import mean
 
 import plan as plans
@@ -16,15 +17,15 @@ SUSTAINED_FRESHNESS_MS = 3000
 def record(plan, run, outs):
     """outs are the machines' output folders, or one that holds all of theirs."""
     folders = sorted(folder for out in outs for folder in (out / run.name).glob("*/"))
-    senders = [_lines(folder / "senders.out") for folder in folders if folder.name.startswith("loader")]
+    senders = [_lines(path) for folder in folders if folder.name.startswith("loader") for path in folder.glob("*.out")]
     sent = [lines[0] for lines in senders if lines]
     acks = sum((Counter({int(ms): n for ms, n in part["ack_ms"].items()}) for part in sent), Counter())
     windows = _windows(run, folders)
     first = run.measure_from // plans.WINDOW_S
     measured = [window for window in windows if window["window"] >= first]
     result = {
-        **{key: getattr(run, key) for key in ("name", "variant", "side", "seed", "rate", "sources")},
-        "all_acked": len(sent) == len(plan["loaders"]) and all(part["all_acked"] for part in sent),
+        **{key: getattr(run, key) for key in ("name", "variant", "side", "seed", "rate", "sources", "servers")},
+        "all_acked": len(sent) == len(senders) >= len(plan["loaders"]) and all(part["all_acked"] for part in sent),
         "batch_ms": max((part["batch_ms"] for part in sent), default=None),
         "ack_ms": [_percentile(acks, 0.5), _percentile(acks, 0.99)],
         "sender_lag_ms": max((part["lag_ms"] for part in sent), default=None),
@@ -32,6 +33,7 @@ def record(plan, run, outs):
         "first_measured": first,
         "missing_windows": run.measure_to // plans.WINDOW_S - first - len(measured),
         "faults": [{**fault, "freshness_ms": _after(fault, run, windows)} for fault in run.faults],
+        "takeovers": _takeovers(run, folders),
         "windows": windows,
     }
     result["sustained"] = (
@@ -43,10 +45,17 @@ def record(plan, run, outs):
     return result
 
 
-def _lines(path):
+def _lines(path, holding=b""):
     """A power cut or a kill may have broken one off."""
-    lines = path.read_text().splitlines() if path.exists() else []
-    return [json.loads(line) for line in lines if line.endswith("}")]
+    lines = path.read_bytes().splitlines() if path.exists() else []
+    return [json.loads(line) for line in lines if line.startswith(b"{") and line.endswith(b"}") and holding in line]
+
+
+def _takeovers(run, folders):
+    """Each as seconds into the load, the taker, and its reason. The first owners are not among them."""
+    lines = [line for folder in folders for line in _lines(folder / "node.log", b'"message":"Taking over')]
+    since = lambda line: round(datetime.fromisoformat(line["time"].replace("Z", "+00:00")).timestamp() - run.load_from, 2)
+    return sorted([since(line), line["node"], line["message"]] for line in lines if since(line) > 0)
 
 
 def _percentile(counts, q):
@@ -74,7 +83,7 @@ def _rounded(row):
 def _after(fault, run, windows):
     """The worst from this fault to the next, since a side may also stall when the machine returns."""
     until = min((other["at"] for other in run.faults if other["at"] > fault["at"]), default=run.measure_to + plans.WINDOW_S)
-    wanted = range(int(fault["at"]) // plans.WINDOW_S - 1, int(until) // plans.WINDOW_S - 1)
+    wanted = range(round(fault["at"] / plans.WINDOW_S) - 1, round(until / plans.WINDOW_S) - 1)
     seen = [window["freshness_ms"] for window in windows if window["window"] in wanted]
     return max(seen) if len(seen) == len(wanted) else None
 
@@ -102,11 +111,12 @@ def _costs(run, folders, events):
             ever_mb = max(ever_mb, *(sum(p["mb"] for p in s["processes"].values()) for s in samples))
         stored += samples[-1]["stored"]
     cores.pop("reader", None)
+    cores["senders"] += cores.pop("stalling", 0)
     return {
         "cores": {name: round(value, 3) for name, value in cores.items()},
         "machine_cores": {role: round(value, 2) for role, value in busy.items()},
         "stolen_cores": {role: round(value, 2) for role, value in stolen.items()},
-        "thread_cores": {name: round(value, 3) for name, value in threads.most_common() if value >= 0.002},
+        "thread_cores": {name: round(value, 4) for name, value in threads.most_common() if value >= 0.002},
         "server_cores_by_phase": [round(value, 2) for value in phases.values()],
         "peak_mb": {**memory, "server_with_warmup": ever_mb},
         "restarts": restarts,

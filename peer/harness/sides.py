@@ -3,6 +3,8 @@
 import subprocess
 from pathlib import Path
 
+import plan as plans
+
 PEER = Path(__file__).resolve().parents[1]
 CLUSTER_ID = "bWFncGllLXBlZXItY2x1cw"
 VOTERS = 3
@@ -15,6 +17,8 @@ FLINK_JVM = ["-XX:+UseG1GC"] + [
     f"--add-opens=java.base/{package}=ALL-UNNAMED" for package in ("java.lang", "java.util", "java.nio", "sun.nio.ch")
 ]
 LOAD_JVM = "-Xms4g -Xmx8g -XX:+UseParallelGC -Xss256k".split()
+# Without these, a profile charges inlined code to the wrong method.
+PROFILED_JVM = ["-XX:+UnlockDiagnosticVMOptions", "-XX:+DebugNonSafepoints"]
 
 # With more in flight, a leader's failure left some producers out of sequence for two minutes.
 ONE_AT_A_TIME = {"max.in.flight.requests.per.connection": 1}
@@ -51,7 +55,10 @@ def flags(settings):
 
 
 def workload(run):
-    return flags(changes(run, "traffic")) + (
+    traffic = changes(run, "traffic")
+    if "surge" in traffic:
+        traffic["surges-at"] = ",".join(str(int(fault["at"] * 1000)) for fault in run.faults)
+    return flags(traffic) + (
         f"--rate {run.rate} --sources {run.sources} --seed {run.seed}"
         f" --from {run.load_from * 1000} --to {run.load_to * 1000}"
     ).split()
@@ -74,7 +81,7 @@ class Side:
 
     def __init__(self, plan, run, folder):
         self.plan, self.run, self.folder = plan, run, folder
-        self.servers = plan["servers"]
+        self.servers = plan["servers"][: run.servers]
 
     def port(self, server, kind):
         """Servers have different ports, so that they can share a machine."""
@@ -93,12 +100,12 @@ class Side:
     def reader(self, index):
         return ()
 
-    def send(self, index, *args, first=""):
+    def send(self, index, *args, first="", jvm=LOAD_JVM, alone=False):
         run, parts = self.run, len(self.plan["loaders"])
         own = {"threads": self.threads_per_million * (1 + run.rate // parts // 1_000_000), **changes(run, "load")}
         measure = ("--measure", run.measure_from * 1000, run.measure_to * 1000)
-        part = ("--part", f"{index + 1}/{parts}", *flags(own))
-        return driver(LOAD_JVM, "send", *workload(run), *measure, *part, *args, first=first)
+        part = ("--part", "1/1" if alone else f"{index + 1}/{parts}", *flags(own))
+        return driver(jvm, "send", *workload(run), *measure, *part, *args, first=first)
 
 
 class Magpie(Side):
@@ -107,7 +114,7 @@ class Magpie(Side):
     def __init__(self, plan, run, folder):
         super().__init__(plan, run, folder)
         self.checkout = plan["magpies"][run.side]
-        self.secrets = run.changes.get("tls") and Path(plan["secrets"])
+        self.secrets = run.changes.get("tls") and Path(plan["secrets"], run.side)
         scheme = "https" if self.secrets else "http"
         self.urls = ",".join(f"{scheme}://{self.address(i, 0)}" for i in range(len(self.servers)))
 
@@ -135,12 +142,18 @@ class Magpie(Side):
             lines += ["insecure = true"]
         config = self.folder / "node.toml"
         config.write_text("\n".join(lines) + "\n")
-        launcher = ["env", f"MAGPIE_LIB={self.checkout}/cli/target/lib", f"{self.checkout}/cli/src/release/magpie"]
-        yield "node", [*launcher, "node", "--config", config]
+        options = [*changes(self.run, "jvm").values(), *(PROFILED_JVM if "profile" in self.run.changes else [])]
+        (self.folder / "jvm.options").write_text(" ".join(options))
+        yield "node", [*plans.launcher(self.checkout), "node", "--config", config]
 
     def loader(self, index):
-        command = self.send(index, "--target", "magpie", "--url", self.urls, first=self.client_jars())
-        yield "senders", self.with_token("ingest", command)
+        stalling = int(self.run.changes.get("stalling", 0))
+        send = lambda *args, **more: self.with_token(
+            "ingest", self.send(index, "--target", "magpie", "--url", self.urls, *args, first=self.client_jars(), **more)
+        )
+        yield "senders", send("--set-apart", stalling)
+        if stalling and index == 0:
+            yield "stalling", send("--first-source", self.run.sources - stalling, jvm=["-Xmx256m"], alone=True)
 
     def reader(self, index):
         yield "reader", self.with_token("read", driver(["-Xmx256m"], "read-magpie", self.urls, first=self.client_jars()))

@@ -3,6 +3,7 @@
 from statistics import mean, median
 
 REFERENCE_RATE = 3_000_000
+NOT_SERVERS = ("senders", "stalling", "reader")
 
 
 def cpu_per_million(run, *names):
@@ -55,7 +56,7 @@ def _cost_row(run):
 
 def details(runs):
     """What tells two versions of Magpie apart. CPU is in cores, and covers all servers or all senders."""
-    head = "Variant|Seed|Batch ms|Right|Servers|Their machines|Senders|Client threads|Close, CPU ms|Ack p50 / p99, ms"
+    head = "Variant|Seed|Batch ms|Right|Servers|Their compilers|Their machines|Senders|Client threads|Close, CPU ms: fold / burst|Ack p50 / p99, ms"
     head += "|Freshness median / worst, ms|Redated|Widest count / percentile|Bytes an event and copy|Server MB"
     return _table(head, map(_detail_row, runs))
 
@@ -90,16 +91,17 @@ def _detail_row(run):
         run["batch_ms"],
         "yes" if is_right(run) else "**no**",
         f"{server_cores(run):.2f}",
+        f"{sum(cores for name, cores in run['thread_cores'].items() if 'Compiler' in name and not name.startswith(NOT_SERVERS)):.2f}",
         run["machine_cores"]["server"],
         f"{run['cores']['senders']:.2f}",
         run["thread_cores"].get("senders:magpie-client", ""),
-        f"{close_ms(run):.0f}",
+        f"{10_000 * run['thread_cores'].get('node:compute', 0):.0f} / {close_ms(run):.0f}",
         "{} / {}".format(*run["ack_ms"]),
         f"{median(fresh):.0f} / {max(fresh)}" if fresh else "none",
         f"{100 * sum(window['redated'] for window in windows) / max(1, sum(window['events'] for window in windows)):.3f}%",
         f"{widest('count_width')} / {widest('latency_width')}",
         run["stored_bytes_per_copy"],
-        run["peak_mb"].get("server"),
+        run["peak_mb"].get("server_with_warmup"),
     ]
 
 

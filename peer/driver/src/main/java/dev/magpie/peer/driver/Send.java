@@ -70,6 +70,12 @@ final class Send implements Callable<Integer> {
   @Option(names = "--batch-ms", description = "The batch interval; else that of Magpie's client.")
   long batchMs = MagpieClient.DEFAULT_BATCH_INTERVAL.toMillis();
 
+  @Option(names = "--set-apart", description = "How many of the last sources it leaves out.")
+  int setApart;
+
+  @Option(names = "--first-source", description = "It leaves out those before this one.")
+  int firstSource;
+
   private final LongAdder generated = new LongAdder();
   private final LongAccumulator lagMs = new LongAccumulator(Math::max, 0);
 
@@ -82,9 +88,10 @@ final class Send implements Callable<Integer> {
     Part mine = Part.parse(part);
     List<Callable<Void>> players = new ArrayList<>();
     for (int thread = 0; thread < threads; thread++) {
-      int first = mine.number() - 1 + thread * mine.count();
+      int first = firstSource + mine.number() - 1 + thread * mine.count();
       int[] sources =
-          IntStream.iterate(first, i -> i < load.sources, i -> i + threads * mine.count())
+          IntStream.iterate(
+                  first, i -> i < load.sources - setApart, i -> i + threads * mine.count())
               .toArray();
       players.add(() -> play(connect(traffic, sources, acks)));
     }
@@ -173,7 +180,8 @@ final class Send implements Callable<Integer> {
   private @Nullable Void play(List<Lane> lanes) throws InterruptedException {
     System.err.println("connected " + (load.fromMs - System.currentTimeMillis()) + " ms early");
     for (long tickMs = load.fromMs; tickMs < load.toMs; tickMs += Workload.TICK_MS) {
-      long lateMs = WallClock.sleepUntil(tickMs + Workload.TICK_MS);
+      // At the tick's start, so that the generator does not make a window's last events late.
+      long lateMs = WallClock.sleepUntil(tickMs);
       lagMs.accumulate(tickMs >= measuredMs[0] ? lateMs : 0);
       long events = 0;
       for (Lane lane : lanes) {

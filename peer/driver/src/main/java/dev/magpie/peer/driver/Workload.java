@@ -10,6 +10,7 @@ import picocli.CommandLine.Option;
  */
 final class Workload {
   static final int TICK_MS = 10;
+  private static final int SURGE_MS = 10_000;
 
   @Option(names = "--rate", required = true, description = "Events a second, of all parts.")
   long rate;
@@ -41,6 +42,12 @@ final class Workload {
   @Option(names = "--new-key-share")
   double newKeyShare = Mix.REFERENCE.newKeyShare();
 
+  @Option(names = "--surge", description = "By how much the rate is multiplied in a surge.")
+  double surge = 1;
+
+  @Option(names = "--surges-at", split = ",", description = "Their middles, in ms since 1970.")
+  long[] surgesAtMs = {};
+
   /** Takes one source's events, in order of time. */
   interface Recorder {
     void record(long timeMs, String merchant, String region, long latencyUs);
@@ -51,6 +58,15 @@ final class Workload {
     return new Traffic(
         new Mix(sources, regions, usual.merchants(), zipf, hotShare, newKeyShare, usual.latency()),
         seed);
+  }
+
+  private double shareOfRate(long tickMs) {
+    for (long middleMs : surgesAtMs) {
+      if (Math.abs(tickMs - middleMs) < SURGE_MS / 2) {
+        return surge;
+      }
+    }
+    return tickMs - fromMs >= rampMs ? 1 : (double) (tickMs - fromMs) / rampMs;
   }
 
   /** One source's events. Each tick must be asked for once, in order. */
@@ -69,7 +85,7 @@ final class Workload {
 
     /** Returns how many events there were. */
     int play(long tickMs, Recorder recorder) {
-      owed += perTick * (tickMs - fromMs >= rampMs ? 1 : (double) (tickMs - fromMs) / rampMs);
+      owed += perTick * shareOfRate(tickMs);
       int due = (int) owed;
       owed -= due;
       for (int i = 0; i < due; i++) {
