@@ -829,3 +829,13 @@ went straight to the publisher, whose connections therefore grew with the number
 If the relay fails, the node asks through another node and directly in turn, as before.
 **Test.** `CrowdScenariosTest.whenEveryNodeIsReadFewAskThePublisherAndNoneIsBehind`. It also fails if a relay answers from what it already knows.
 **Why it was missed.** The test of the busiest node had a few readers that picked nodes at random, and with its seed they picked few enough.
+
+## A batch that could never fit got 429, and advice that counted twice
+
+**Cause.** A group answered 429 to a batch that needed more than its allowance, and told the sender to send smaller ones. But the batch's other groups
+had saved their parts, and smaller batches have new numbers, so those parts counted again.
+**Fix.** The node that takes a batch of several parts checks each against its owner's limit before it sends any. Before it answers 413 it withdraws the batch,
+since another try may have reached, or may yet reach, an owner with more memory. Judging by the ingest node's own heap would have been simpler, but owners can be
+much smaller or larger than it. Taking the batch on credit would have broken the bound on a replay.
+**Test.** `LargeBatchScenariosTest`.
+**Why it was missed.** The endless 429 was known and written down as a limit. No test followed the advice in a refusal's text.

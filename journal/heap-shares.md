@@ -77,6 +77,5 @@ for layouts with few groups. So the publisher says how large a reply may be, and
 ## What is not bounded as well
 
 - The root of a fold is bounded only by the sum of its parts. On the reference load over 1,024 regions those were 5 MB.
-- A batch that needs more than a group's allowance gets 429 for ever. It cannot get 413, which promises that no part of it is saved. At the default heap and layout no batch is that large.
 - Without tokens, a sender that uses many source names can fill a group's allowance for all others.
 - A small node has room for two groups of eight shards at the reference load. With 16 shards to a group it would answer 429 around each seal, by calculation.

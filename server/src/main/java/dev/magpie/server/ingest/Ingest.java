@@ -1,8 +1,10 @@
 package dev.magpie.server.ingest;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Withdrawal;
@@ -29,13 +31,14 @@ public final class Ingest {
   /** Roughly what a piece takes on its way, beside its bytes. */
   private static final int PIECE_OVERHEAD_BYTES = 400;
 
-  private static final long ASK_TIMEOUT_MS = 2000;
+  static final long ASK_TIMEOUT_MS = 2000;
 
   private final Context context;
   private final Layout layout;
   private final Groups groups;
   private final RegionRegistry regions;
   private final List<Courier> couriers;
+  private final SizeCheck sizes;
   private final long maxUnansweredBytes;
   private final AtomicLong unansweredBytes = new AtomicLong();
   private volatile IngestNodes ingestNodes;
@@ -51,6 +54,7 @@ public final class Ingest {
     this.layout = context.layout();
     this.groups = groups;
     this.regions = regions;
+    this.sizes = new SizeCheck(context);
     this.ingestNodes = IngestNodes.of(context.directory().view());
     this.couriers =
         IntStream.range(0, layout.groups())
@@ -69,8 +73,8 @@ public final class Ingest {
     unansweredBytes.addAndGet(weight);
     CompletableFuture<Receipt> saved =
         regions.knowsAll(batch.regions())
-            ? savePieces(batch, pieces)
-            : registerRegions(batch, pieces).thenCompose(registered -> savePieces(batch, pieces));
+            ? saveOrWithdraw(batch, pieces)
+            : registerRegions(batch, pieces).thenCompose(done -> saveOrWithdraw(batch, pieces));
     CompletableFuture<Receipt> answer = new CompletableFuture<>();
     saved.whenComplete(
         (receipt, failure) -> {
@@ -82,6 +86,46 @@ public final class Ingest {
           }
         });
     return answer;
+  }
+
+  private CompletableFuture<Receipt> saveOrWithdraw(Batch batch, List<Piece> pieces) {
+    CompletableFuture<Receipt> saved =
+        pieces.size() == 1
+            ? savePieces(batch, pieces)
+            : sizes.check(pieces).thenCompose(fitting -> savePieces(batch, pieces));
+    return saved.exceptionallyCompose(
+        failure -> {
+          Refusal refusal = Retry.asRefusal(failure);
+          return refusal.status() == Refusal.TOO_LARGE
+              ? refuseAsTooLarge(batch, pieces, refusal.detail())
+              : CompletableFuture.failedFuture(refusal);
+        });
+  }
+
+  /**
+   * After 413 a sender sends the events again under new numbers. But another try may have reached
+   * an owner with more memory, or may yet. So the batch is withdrawn first, which settles both.
+   */
+  private CompletableFuture<Receipt> refuseAsTooLarge(Batch batch, List<Piece> pieces, String why) {
+    sizes.forgetLimits();
+    if (Fingerprint.of(batch.id()) != null) {
+      // An export cannot be withdrawn, so its exporter must not be asked to send anything again.
+      throw Refusal.conflict(why).because(Reason.TOO_LARGE);
+    }
+    return withdraw(batch)
+        .thenCompose(
+            withdrawal -> {
+              int saved = withdrawal.saved().size();
+              if (saved == batch.size()) {
+                return savePieces(batch, pieces);
+              }
+              if (saved == 0) {
+                String advice = "; none of it is saved, so split it, and use new sequence numbers";
+                throw new Refusal(Refusal.TOO_LARGE, "events", why + advice);
+              }
+              String advice = "; some of it is saved, and POST /v1/withdrawals tells which events";
+              throw Refusal.conflict(why + advice).because(Reason.TOO_LARGE);
+            });
   }
 
   private static long weightOf(Batch batch, List<Piece> pieces) {

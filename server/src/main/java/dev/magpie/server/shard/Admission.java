@@ -56,7 +56,6 @@ final class Admission {
 
   /** Charges for the batch, which must then be appended, or throws a {@link Refusal}. */
   void admit(Batch batch, OpenWindows open) {
-
     List<WindowRecorder> recorders = state.recordersFor(batch, open);
     Growth worst = Growth.atWorst(batch.size(), batch.bytes().length, batch.regions());
     if (tryCharge(batch, claims(recorders, recorder -> worst))) {
@@ -74,6 +73,9 @@ final class Admission {
       if (tryCharge(batch, claims)) {
         return;
       }
+    }
+    if (state.exceeds(memory.batchLimit(), batch)) {
+      throw BatchSize.tooLarge(memory.batchLimit());
     }
     throw Refusal.overloaded(whyNot(batch, claims)).because(Reason.MEMORY_FULL);
   }
@@ -126,9 +128,6 @@ final class Admission {
     long allowance = memory.allowance();
     if (hasTooManyRegions(claims)) {
       return "a shard already has " + MAX_REGIONS + " regions in this window";
-    }
-    if (added > allowance / 2) {
-      return "a shard has no memory for a batch this large; send smaller ones, or give the nodes more";
     }
     if (total > allowance) {
       return "a shard's windows have filled their %d MB of memory".formatted(allowance >> 20);

@@ -86,7 +86,19 @@ final class GroupMemory {
 
   /** What one group may take. */
   long allowance() {
-    return (capacity - readBytes) / Math.max(plannedGroups, ownedGroups) - STEP_BYTES;
+    return allowanceAmong(Math.max(plannedGroups, ownedGroups));
+  }
+
+  /**
+   * The largest charge that is sure to fit an idle group, beside its sessions and its backlog. It
+   * does not shrink while extra groups are here, since waiting helps then.
+   */
+  long batchLimit() {
+    return allowanceAmong(plannedGroups) / 2;
+  }
+
+  private long allowanceAmong(int groups) {
+    return (capacity - readBytes) / groups - STEP_BYTES;
   }
 
   /** What a replay needs beside the group's state, for as long as it reads. */

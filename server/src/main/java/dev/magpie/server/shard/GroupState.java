@@ -298,6 +298,11 @@ final class GroupState {
     return found;
   }
 
+  /** See {@link BatchSize#exceeds}. */
+  boolean exceeds(long limitBytes, Batch batch) {
+    return BatchSize.exceeds(limitBytes, batch, group, context.layout());
+  }
+
   /** An upper bound on what this takes, until its windows' parts are made. */
   long heapBytes() {
     long bytes = maxBacklogBytes + sessions.heapBytes();

@@ -40,6 +40,11 @@ public final class Groups {
 
   public record Saved(boolean saved) {}
 
+  /** Asks an owner how much memory its group has for one batch. */
+  public record LimitQuery(int group) implements Peers.Request<Limit> {}
+
+  public record Limit(long batchBytes) {}
+
   private record Following(Follower follower, long askedMs) {}
 
   /** A follower that has not been needed for this long is not worth its memory. */
@@ -76,6 +81,12 @@ public final class Groups {
         query ->
             ask(query.group(), owner -> owner.hasSaved(query.id(), query.label()))
                 .thenApply(Saved::new));
+    peers.serve(
+        LimitQuery.class,
+        query ->
+            ask(
+                query.group(),
+                owner -> CompletableFuture.completedFuture(new Limit(memory.batchLimit()))));
     loop.repeat(FOLLOWER_IDLE_MS / 12, this::tidy);
   }
 
@@ -170,13 +181,14 @@ public final class Groups {
           Refusal.overloaded("this node's shards have too much to save"));
     }
     CompletableFuture<OpenWindows> saved = ask(group, owner -> owner.save(batch));
-    if (!saved.isCompletedExceptionally()) {
-      events.addAndGet(group, batch.size());
-      int bytes = batch.heapBytes();
-      addUnanswered(group, bytes);
-      saved.whenComplete((dating, failure) -> addUnanswered(group, -bytes));
+    if (saved.isCompletedExceptionally()) {
+      return saved;
     }
-    return saved;
+    events.addAndGet(group, batch.size());
+    int bytes = batch.heapBytes();
+    addUnanswered(group, bytes);
+    // The room is given back before the caller hears, or a batch would keep its own withdrawal out.
+    return saved.whenComplete((dating, failure) -> addUnanswered(group, -bytes));
   }
 
   private void addUnanswered(int group, long bytes) {

@@ -1,13 +1,17 @@
 package dev.magpie.server.shard;
 
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Names;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.latency.LatencyRecorder;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * An upper bound on the heap that one window of one group takes, from now until its part is made.
@@ -30,6 +34,27 @@ final class WindowCharge {
     /** If every event has a new merchant and a new recorder. */
     static Growth atWorst(long events, long nameBytes, Collection<String> regions) {
       return new Growth(events, bytesForKeys(events, nameBytes), events, regions);
+    }
+
+    /** By a look at each event. Only those whose times are counted here add anything. */
+    static Growth of(Batch batch, Layout layout, LongPredicate counted) {
+      Set<ByteBuffer> merchants = new HashSet<>();
+      Set<Integer> recorders = new HashSet<>();
+      Set<String> used = new HashSet<>();
+      long events = 0;
+      long nameBytes = 0;
+      for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+        if (counted.test(event.timeMs())) {
+          events++;
+          int offset = event.merchantOffset();
+          int length = event.merchantLength();
+          nameBytes += merchants.add(ByteBuffer.wrap(batch.bytes(), offset, length)) ? length : 0;
+          int column = layout.columnOf(batch.bytes(), offset, length);
+          recorders.add(event.regionIndex() * layout.columns() + column);
+          used.add(event.region());
+        }
+      }
+      return new Growth(events, bytesForKeys(merchants.size(), nameBytes), recorders.size(), used);
     }
   }
 

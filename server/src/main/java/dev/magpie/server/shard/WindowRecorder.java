@@ -11,14 +11,11 @@ import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.ShardTable;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Summarises one window of one group, shard by shard. Not thread-safe. */
@@ -91,24 +88,7 @@ final class WindowRecorder {
 
   /** What the batch adds to this window, by a look at each of its events. */
   Growth growthOf(Batch batch, OpenWindows open) {
-    Set<ByteBuffer> merchants = new HashSet<>();
-    Set<Integer> recorders = new HashSet<>();
-    Set<String> used = new HashSet<>();
-    long events = 0;
-    long nameBytes = 0;
-    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
-      if (open.place(layout.windowOf(event.timeMs())) == window) {
-        events++;
-        int offset = event.merchantOffset();
-        int length = event.merchantLength();
-        nameBytes += merchants.add(ByteBuffer.wrap(batch.bytes(), offset, length)) ? length : 0;
-        int column = layout.columnOf(batch.bytes(), offset, length);
-        recorders.add(event.regionIndex() * layout.columns() + column);
-        used.add(event.region());
-      }
-    }
-    return new Growth(
-        events, WindowCharge.bytesForKeys(merchants.size(), nameBytes), recorders.size(), used);
+    return Growth.of(batch, layout, timeMs -> open.place(layout.windowOf(timeMs)) == window);
   }
 
   /** Charges for a batch that {@link #mayCount} here, and is about to be appended. */

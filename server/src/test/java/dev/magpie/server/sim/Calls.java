@@ -26,7 +26,15 @@ final class Calls {
   /** Asks any node. If it is down or dies, no answer comes. */
   <T> void askAny(
       Function<Core, CompletableFuture<T>> request, Consumer<T> then, Consumer<Refusal> refused) {
-    Life life = scheduler.pick(hosts).life;
+    ask(scheduler.pick(hosts), request, then, refused);
+  }
+
+  <T> void ask(
+      Host host,
+      Function<Core, CompletableFuture<T>> request,
+      Consumer<T> then,
+      Consumer<Refusal> refused) {
+    Life life = host.life;
     Core core = life == null ? null : life.core;
     if (life == null || core == null) {
       return;

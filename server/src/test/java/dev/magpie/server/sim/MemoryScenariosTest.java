@@ -88,10 +88,22 @@ class MemoryScenariosTest {
   }
 
   private void fillAndCrash(Simulation world, Host large) {
-    Source heavy = sourceOwnedBy(world, large);
+    String name = sourceOwnedBy(world, large);
+    Source heavy = new Source(world, name, "t", 0);
+    // What the large node has no room for goes on to the small ones.
+    heavy.mayBeTooLarge();
+    Layout layout = world.plan.layout();
     world.scheduler.runFor(10_000 - world.scheduler.timeOfDayMs() % 10_000 + 1000);
     for (int i = 0; i < 12; i++) {
-      heavy.send(newNames(world, i, 4000, 4000));
+      // A part for a small node's group would have the whole batch refused.
+      heavy.send(
+          newNames(world, i, 4000, 4000).stream()
+              .filter(
+                  event -> {
+                    int group = layout.groupOf(layout.shardOf(name, event.merchant()));
+                    return world.ownerOf(Context.groupLog(group)).equals(large);
+                  })
+              .toList());
     }
     world.scheduler.runFor(1000);
     large.crash();
@@ -312,13 +324,13 @@ class MemoryScenariosTest {
   }
 
   /** One that reaches at least one of the host's groups. */
-  private static Source sourceOwnedBy(Simulation world, Host host) {
+  private static String sourceOwnedBy(Simulation world, Host host) {
     var layout = world.plan.layout();
     for (int i = 0; ; i++) {
       int row = layout.rowStartOf("heavy-" + i);
       if (IntStream.range(row, row + layout.columns())
           .anyMatch(s -> world.ownerOf(Context.groupLog(layout.groupOf(s))).equals(host))) {
-        return new Source(world, "heavy-" + i, "t", 0);
+        return "heavy-" + i;
       }
     }
   }

@@ -37,6 +37,7 @@ final class Source {
   private long highestSaved = -1;
   private long settledBelow;
   private boolean reusesNumbers;
+  private boolean mayBeTooLarge;
   private int buffered = Integer.MAX_VALUE;
 
   Source(Simulation world, String name, String session, long clockErrorMs) {
@@ -62,6 +63,11 @@ final class Source {
   /** From now on it sends other events under some numbers that have their receipts. */
   void reuseNumbers() {
     reusesNumbers = true;
+  }
+
+  /** From now on a batch may be refused for its size, and so withdrawn, if none of it is saved. */
+  void mayBeTooLarge() {
+    mayBeTooLarge = true;
   }
 
   /** From now on it makes no new batch while this many are unanswered. */
@@ -100,7 +106,11 @@ final class Source {
       return;
     }
     unanswered.put(nextSequence, scheduler.nowMs());
-    persist(model.send(new BatchId(name, session, nextSequence++), events));
+    BatchId id = new BatchId(name, session, nextSequence++);
+    if (mayBeTooLarge) {
+      model.withdrawn.add(id);
+    }
+    persist(model.send(id, events));
   }
 
   private void persist(Sent batch) {
@@ -178,6 +188,10 @@ final class Source {
       return;
     }
     long sequence = batch.id().sequence();
+    if (mayBeTooLarge && Arrays.stream(batch.windows()).allMatch(w -> w == Model.UNSAVED)) {
+      unanswered.remove(sequence);
+      return;
+    }
     boolean tooOld = refusal.status() == Refusal.TOO_OLD;
     scheduler.reach(tooOld ? Rare.TOO_OLD_TO_TELL : Rare.REGION_REFUSED);
     scheduler.check(
