@@ -57,7 +57,12 @@ public final class FaultyDisk {
      * Fails with EIO, and what was written to the file since its last sync turns into what was
      * there before, or zeros. A later sync succeeds. Linux does this once it evicts the pages.
      */
-    SYNC_LOSES_WRITES(6);
+    SYNC_LOSES_WRITES(6),
+    /**
+     * The same while Linux still has the pages: they read well until the power is cut, and only
+     * writing them again lets a later sync save them.
+     */
+    SYNC_SKIPS_WRITES(7);
 
     private final long code;
 

@@ -1,6 +1,7 @@
 /* As a preloaded library, this makes writes and syncs fail in the files under FAULTY_DISK_ROOT, as
    FaultyDisk.java orders through a shared page. It also keeps, for each of those files, an undo log
-   of the writes since its last sync. A failed sync or a power cut plays that log backwards.
+   of the writes since its last sync. A failed sync or a power cut plays that log backwards. Once a
+   sync has skipped some writes, a shadow of the file holds what has really reached the disk.
 
    As a program, it is the power cut: `cut-power SEED FILE...`. */
 #define _GNU_SOURCE
@@ -21,7 +22,7 @@
 #include <unistd.h>
 
 /* The codes of FaultyDisk.Fault. */
-enum { NONE, WRITE_EIO, WRITE_ENOSPC, SHORT_WRITE, TORN_WRITE, SYNC_EIO, SYNC_LOSES_WRITES };
+enum { NONE, WRITE_EIO, WRITE_ENOSPC, SHORT_WRITE, TORN_WRITE, SYNC_EIO, SYNC_LOSES_WRITES, SYNC_SKIPS_WRITES };
 enum { AT_POSITION = -1, LOCKS = 64 };
 
 static struct {
@@ -62,7 +63,7 @@ __attribute__((constructor)) static void prepare(void) {
 
 struct file {
   struct stat status;
-  char link[32], path[PATH_MAX], undo_log[PATH_MAX];
+  char link[32], path[PATH_MAX], undo_log[PATH_MAX], shadow[PATH_MAX + 8];
 };
 
 static int is_on_the_disk(int fd, struct file *file) {
@@ -74,6 +75,7 @@ static int is_on_the_disk(int fd, struct file *file) {
   file->path[length] = 0;
   snprintf(file->undo_log, sizeof file->undo_log, "%s/undo/%ju-%ju", state,
            (uintmax_t)file->status.st_dev, (uintmax_t)file->status.st_ino);
+  snprintf(file->shadow, sizeof file->shadow, "%s.shadow", file->undo_log);
   size_t prefix = strlen(root);
   return strncmp(file->path, root, prefix) == 0 && (file->path[prefix] == '/' || !file->path[prefix]);
 }
@@ -110,6 +112,7 @@ static void log_undo(int fd, struct file *file, off_t offset, size_t length) {
     if (reader != fd) close(reader);
   }
   /* An empty file may have the inode of a deleted one, whose log must not apply to it. */
+  if (!size) unlink(file->shadow);
   int log = open(file->undo_log, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | (size ? 0 : O_TRUNC), 0644);
   struct iovec parts[] = {{&undo, sizeof undo}, {old, undo.old_bytes}};
   /* With a record missing, the rest could undo what was synced. Without the log, nothing is undone. */
@@ -120,7 +123,7 @@ static void log_undo(int fd, struct file *file, off_t offset, size_t length) {
 }
 
 /* Undoes the unsynced writes but for the first few. The file shrinks again, or else ends in zeros. */
-static void lose_writes(struct file *file, int percent_kept, int shrink) {
+static void lose_writes(struct file *file, const char *in, int percent_kept, int shrink) {
   int log = open(file->undo_log, O_RDONLY | O_CLOEXEC);
   if (log < 0) return;
   off_t end = lseek(log, 0, SEEK_END), *starts = malloc((end / sizeof(struct undo) + 1) * sizeof *starts);
@@ -131,7 +134,7 @@ static void lose_writes(struct file *file, int percent_kept, int shrink) {
     at += sizeof undo + undo.old_bytes;
     if (at > end) break; /* The process was killed before this write. */
   }
-  int fd = open(file->link, O_WRONLY | O_CLOEXEC);
+  int fd = open(in, O_WRONLY | O_CLOEXEC);
   for (size_t kept = count * percent_kept / 100; count > kept;) {
     off_t at = starts[--count];
     if (pread(log, &undo, sizeof undo, at) != sizeof undo) break;
@@ -146,6 +149,35 @@ static void lose_writes(struct file *file, int percent_kept, int shrink) {
   close(log);
   free(starts);
   unlink(file->undo_log);
+}
+
+static void copy(const char *from, const char *to, off_t offset, off_t length) {
+  int in = open(from, O_RDONLY | O_CLOEXEC), out = open(to, O_WRONLY | O_CREAT | O_CLOEXEC, 0644);
+  char *bytes = malloc(length + 1);
+  ssize_t got = pread(in, bytes, length, offset);
+  if (got > 0) syscall(SYS_pwrite64, out, bytes, got, offset);
+  free(bytes);
+  close(in);
+  close(out);
+}
+
+static int has_shadow(const struct file *file) { return access(file->shadow, F_OK) == 0; }
+
+/* The unsynced writes stay readable, but no later sync takes them to the disk. */
+static void skip_writes(struct file *file) {
+  if (!has_shadow(file) && S_ISREG(file->status.st_mode)) {
+    copy(file->link, file->shadow, 0, file->status.st_size);
+    lose_writes(file, file->shadow, 0, 0);
+  }
+  unlink(file->undo_log);
+}
+
+static void sync_shadow(const struct file *file) {
+  int log = open(file->undo_log, O_RDONLY | O_CLOEXEC);
+  struct undo undo;
+  for (off_t at = 0; pread(log, &undo, sizeof undo, at) == sizeof undo; at += sizeof undo + undo.old_bytes)
+    copy(file->link, file->shadow, undo.offset, undo.length);
+  close(log);
 }
 
 static ssize_t really_write(int fd, const struct iovec *parts, int count, off_t offset) {
@@ -181,10 +213,12 @@ static ssize_t write_parts(int fd, const struct iovec *parts, int count, off_t o
 static int sync_file(int fd, long call) {
   struct file file;
   if (!is_on_the_disk(fd, &file)) return syscall(call, fd);
-  int fault = fault_for(&file, SYNC_EIO, SYNC_LOSES_WRITES);
+  int fault = fault_for(&file, SYNC_EIO, SYNC_SKIPS_WRITES);
   pthread_mutex_t *lock = &locks[file.status.st_ino % LOCKS];
   pthread_mutex_lock(lock);
-  if (fault == SYNC_LOSES_WRITES) lose_writes(&file, 0, 0);
+  if (fault == SYNC_LOSES_WRITES) lose_writes(&file, file.link, 0, 0);
+  if (fault == SYNC_SKIPS_WRITES) skip_writes(&file);
+  if (fault == NONE && has_shadow(&file)) sync_shadow(&file);
   /* Before the sync, since it does not cover what another thread writes while it runs. */
   if (fault == NONE) unlink(file.undo_log);
   pthread_mutex_unlock(lock);
@@ -213,7 +247,9 @@ int main(int argc, char **argv) {
       return 1;
     }
     /* The kernel may have written the older of the unsynced pages by itself. */
-    lose_writes(&file, atoi(argv[1]) != 0 && rand() % 2 ? rand() % 100 : 0, 1);
+    lose_writes(&file, file.link, atoi(argv[1]) != 0 && rand() % 2 ? rand() % 100 : 0, 1);
+    if (has_shadow(&file)) copy(file.shadow, file.link, 0, lseek(fd, 0, SEEK_END));
+    unlink(file.shadow);
     close(fd);
   }
   return 0;

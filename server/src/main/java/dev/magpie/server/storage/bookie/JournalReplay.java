@@ -2,6 +2,7 @@ package dev.magpie.server.storage.bookie;
 
 import static dev.magpie.server.storage.bookie.JournalRecord.HEADER_BYTES;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import io.netty.buffer.ByteBuf;
@@ -12,6 +13,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +26,7 @@ import java.util.stream.Stream;
 /**
  * Moves the intact entries that an earlier run's last checkpoint did not cover from its journal
  * into the ledgers' files, and finds out whether one that may have been acknowledged is missing. It
- * changes nothing in the journal, so it can fail at any point and be run again.
+ * changes no byte of the journal, so it can fail at any point and be run again.
  *
  * <p>A power cut or a failed write tears a journal's end, maybe on every machine at once, and that
  * is not damage. It leaves sectors unwritten, which read as zeros. So a missing record is damage if
@@ -42,12 +45,17 @@ final class JournalReplay implements Closeable {
     UNREADABLE
   }
 
+  /** Where a record lies, with its header. */
+  private record Place(long number, Path file, long at, int bytes) {}
+
   private final long tag;
   private final Path ledgers;
   // By ledger, the bytes that its roll-back dropped, less those of its entries in the journal.
   private final Map<Long, Long> owed = new HashMap<>();
   private final Map<Long, LedgerFiles.Appender> appenders = new HashMap<>();
   private final Set<Long> found = new HashSet<>();
+  // The last records, which no later one says were synced.
+  private final Deque<Place> tail = new ArrayDeque<>();
   private long next;
   // The records from the first number up to the second must all be found.
   private long checkpointed;
@@ -66,6 +74,9 @@ final class JournalReplay implements Closeable {
         Stream<Path> files = Files.list(journal)) {
       List<Path> inOrder = files.sorted().toList();
       replay.scan(inOrder);
+      for (Path file : inOrder) {
+        replay.syncTail(file);
+      }
       // Only now is it known which records the last checkpoint covered.
       replay.keeping = true;
       replay.scan(inOrder);
@@ -101,21 +112,38 @@ final class JournalReplay implements Closeable {
 
   private void scan(Path path) throws IOException {
     try (FileChannel file = FileChannel.open(path, READ)) {
-      // The ledgers' files must hold nothing that a power cut could still take from the journal.
-      file.force(false);
       for (long at = 0, size = file.size(); at < size; ) {
         ByteBuffer block = read(file, at, SEARCH_BYTES + Long.BYTES);
         int skip = 0;
         while (skip < SEARCH_BYTES && Long.bitCount(block.getLong(skip) ^ tag) > TAG_BITS_OFF) {
           skip++;
         }
-        at += skip + (skip < SEARCH_BYTES ? take(file, at + skip) : 0);
+        at += skip + (skip < SEARCH_BYTES ? take(path, file, at + skip) : 0);
       }
     }
   }
 
+  /**
+   * The ledgers' files must hold nothing that a power cut could still take from the journal. After
+   * a failed sync, Linux keeps the pages readable but calls them clean, so a second sync would skip
+   * them. The records that it may have concerned are therefore written over themselves first.
+   */
+  private void syncTail(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
+      while (!tail.isEmpty() && tail.getFirst().file().equals(path)) {
+        Place place = tail.removeFirst();
+        ByteBuffer bytes = ByteBuffer.allocate(place.bytes());
+        tryToRead(bytes, file, place.at());
+        for (bytes.flip(); bytes.hasRemaining(); ) {
+          file.write(bytes, place.at() + bytes.position());
+        }
+      }
+      file.force(false);
+    }
+  }
+
   /** Deals with the record that begins here, and says how much to skip. */
-  private int take(FileChannel file, long at) throws IOException {
+  private int take(Path path, FileChannel file, long at) throws IOException {
     JournalRecord record = JournalRecord.parse(read(file, at, HEADER_BYTES));
     if (record == null) {
       if (!isTorn(file, at, HEADER_BYTES)) {
@@ -127,6 +155,12 @@ final class JournalReplay implements Closeable {
     next = record.number() + 1;
     synced = Math.max(synced, record.synced());
     checkpointed = Math.max(checkpointed, record.checkpointed());
+    if (!keeping) {
+      while (!tail.isEmpty() && tail.getFirst().number() < record.synced()) {
+        tail.removeFirst();
+      }
+      tail.addLast(new Place(record.number(), path, at, HEADER_BYTES + record.entryBytes()));
+    }
     if (!keeping || record.number() < checkpointed) {
       return HEADER_BYTES + record.entryBytes();
     }
@@ -187,11 +221,15 @@ final class JournalReplay implements Closeable {
   /** With zeros for what lies beyond the end, or cannot be read. */
   private ByteBuffer read(FileChannel file, long at, int length) {
     ByteBuffer bytes = ByteBuffer.allocate(length);
+    tryToRead(bytes, file, at);
+    return bytes.clear();
+  }
+
+  private void tryToRead(ByteBuffer bytes, FileChannel file, long at) {
     try {
       Disk.readInto(bytes, file, at);
     } catch (IOException e) {
       unreadable = true;
     }
-    return bytes.clear();
   }
 }

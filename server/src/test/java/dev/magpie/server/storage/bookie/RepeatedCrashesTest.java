@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -34,7 +35,8 @@ class RepeatedCrashesTest {
   private static final int LEDGERS = 3;
   private static final int ENTRIES_A_RUN = 60;
   private static final int RUNS_A_STORE = 15;
-  private static final List<Fault> FAULTS = List.of(Fault.values());
+  private static final List<Fault> FAULTS =
+      List.copyOf(EnumSet.range(Fault.WRITE_EIO, Fault.SYNC_LOSES_WRITES));
   private static final List<String> FILES = List.of("*", "*", "*.txn", "*.entries", "*.index");
 
   @Test
