@@ -839,3 +839,11 @@ since another try may have reached, or may yet reach, an owner with more memory.
 much smaller or larger than it. Taking the batch on credit would have broken the bound on a replay.
 **Test.** `LargeBatchScenariosTest`.
 **Why it was missed.** The endless 429 was known and written down as a limit. No test followed the advice in a refusal's text.
+## The publisher's parts had no bound of their own
+
+**Cause.** Each reply was limited, but not their sum. Behind one window that waited for a dead group, seven more could each collect 40 MB of parts, and more while
+an early merge was running. The merged root of one window could be as large as all its parts. A relay allowed each waiting window as much as the next one.
+**Fix.** `FoldLimits` divides the publisher's share of the heap. A part that does not fit stays with its owner until its window is next, and a root that is too large by itself
+keeps only the histograms of its largest regions ([the reasons](heap-shares.md#the-root-of-a-fold)).
+**Test.** `GatheringTest`.
+**Why it was missed.** The simulation checks what the groups reserve, but nothing looked at what the publisher holds, and all its nodes share one large real heap.

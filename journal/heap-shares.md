@@ -74,8 +74,21 @@ So a large result goes into another log first, as summaries already do. Its size
 A part's size can be proved only loosely, since a chain of merges is not proved to stay small. A limit at admission would have refused the reference load
 for layouts with few groups. So the publisher says how large a reply may be, and fetches larger ones one at a time, in slices.
 
+## The root of a fold
+
+At first only each reply was limited. The publisher could still hold 40 MB or more for each of eight windows, and one window's root was bounded only by the sum of its parts.
+`FoldLimits` now divides the publisher's share. A window that waits simply leaves a part with its owner, who can make it again from the log. That is no answer for the
+window that is next, which must be published whatever its size. We weighed three ways, and measured none of them against the others:
+
+| Option | Why not, or why |
+|---|---|
+| Refuse events until the root is sure to fit | The groups would have to agree on a sum, or each take a sixteenth of the share, which the reference load exceeds by the only bound that is proved. |
+| Fold a range of regions at a time | Every range must come from the same shards. An owner that dies between two ranges would undo the work, so a failure would cost a second fold. |
+| **Let the largest regions give up their GK summaries** | Chosen. No event is lost and every interval stays true and within 0.78%. Stored summaries already do this. It begins at 21 MB for one node's part at the default heap, where the reference load over 1,024 regions has 5 MB for all. |
+
+The histograms themselves are not shrunk. A region has at most 4,352 cells of a few bytes each, however many events it has.
+
 ## What is not bounded as well
 
-- The root of a fold is bounded only by the sum of its parts. On the reference load over 1,024 regions those were 5 MB.
 - Without tokens, a sender that uses many source names can fill a group's allowance for all others.
 - A small node has room for two groups of eight shards at the reference load. With 16 shards to a group it would answer 429 around each seal, by calculation.

@@ -5,6 +5,7 @@ import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.counter.Recount;
 import dev.magpie.summary.counter.Shortlist;
 import dev.magpie.summary.counter.TopKeys;
+import dev.magpie.summary.latency.LatencySettings.Parts;
 import dev.magpie.summary.latency.LatencySummary;
 import dev.magpie.summary.tree.MergePlan;
 import dev.magpie.summary.wire.Envelope;
@@ -155,9 +156,19 @@ public final class Contribution {
     return RegionLatencies.fold(
         parts,
         plan,
-        (inputs, share) -> LatencySummary.merge(inputs, stage.slackSpent(share)),
+        (inputs, share) -> LatencySummary.merge(alike(inputs), stage.slackSpent(share)),
         maxUnpackedBytes,
         whenFolded);
+  }
+
+  /** A region that has lost its ranks in one part, by {@link #shrunkTo}, loses them in all. */
+  private static List<LatencySummary> alike(List<LatencySummary> parts) {
+    for (LatencySummary part : parts) {
+      if (!part.settings().equals(parts.get(0).settings())) {
+        return parts.stream().map(LatencySummary::withoutRanks).toList();
+      }
+    }
+    return parts;
   }
 
   /** Works out the tree's levels, by running its plan once more over the sizes that were seen. */
@@ -184,6 +195,19 @@ public final class Contribution {
   public Contribution narrowed(Shortlist shortlist, Recount recount) {
     CounterSummary narrower = shortlist.narrow(counters(), recount, MERGE_KEEP);
     return new Contribution(settings, window, shards, counters.with(narrower), latencies);
+  }
+
+  /**
+   * The same events in at most so many {@link #heapBytes}, or else in histograms alone, whose size
+   * does not grow with the events. If this is larger, the regions that take more than an equal part
+   * give up their GK summaries. Their intervals stay true, and at most 0.78% wide.
+   */
+  public Contribution shrunkTo(long bytes) {
+    if (heapBytes() <= bytes) {
+      return this;
+    }
+    RegionLatencies smaller = latencies().shrunkTo(bytes - heapBytes() + latencies().heapBytes());
+    return new Contribution(settings, window, shards, counters, latencies.with(smaller));
   }
 
   public FoldSettings settings() {
@@ -295,7 +319,10 @@ public final class Contribution {
     int latencyDepth = in.readInt("the latency tree's depth", 0, shards.size() - 1);
     CounterSummary counters = CounterSummary.readFrom(in);
     WireReader.check(counters.columns() == settings.columns(), "the counts have another spread");
-    RegionLatencies latencies = RegionLatencies.readFrom(in, settings.latency()::equals);
+    RegionLatencies latencies =
+        RegionLatencies.readFrom(
+            in,
+            List.of(settings.latency(), settings.latency().with(Parts.HISTOGRAM_ONLY))::contains);
     return new Contribution(
         settings,
         window,

@@ -145,12 +145,21 @@ final class RegionLatencies implements LatencySource {
 
   RegionLatencies withoutRanks() {
     RegionLatencies histograms = new RegionLatencies();
+    byName.forEach((name, held) -> histograms.put(name, held.get().withoutRanks()));
+    return histograms;
+  }
+
+  /** Holds every region as bytes, and without ranks if it would take more than an equal part. */
+  RegionLatencies shrunkTo(long bytes) {
+    RegionLatencies smaller = new RegionLatencies();
     byName.forEach(
         (name, held) -> {
           LatencySummary summary = held.get();
-          histograms.put(name, summary.relaxedTo(summary.settings().with(Parts.HISTOGRAM_ONLY)));
+          byte[] whole = held.packed() == null ? pack(summary) : held.packed();
+          boolean fits = overheadOf(name) + whole.length <= bytes / byName.size();
+          smaller.put(name, summary, 0, () -> fits ? whole : pack(summary.withoutRanks()));
         });
-    return histograms;
+    return smaller;
   }
 
   long events() {
@@ -227,7 +236,7 @@ final class RegionLatencies implements LatencySource {
   private void put(
       String name, LatencySummary summary, long maxUnpackedBytes, Supplier<byte[]> bytes) {
     events = Math.addExact(events, summary.count());
-    heapBytes += REGION_BYTES + 2L * name.length();
+    heapBytes += overheadOf(name);
     if (unpackedBytes + summary.heapBytes() <= maxUnpackedBytes) {
       unpackedBytes += summary.heapBytes();
       heapBytes += summary.heapBytes();
@@ -237,6 +246,10 @@ final class RegionLatencies implements LatencySource {
       heapBytes += packed.length;
       byName.put(name, new Held(null, packed));
     }
+  }
+
+  private static long overheadOf(String name) {
+    return REGION_BYTES + 2L * name.length();
   }
 
   private static byte[] pack(LatencySummary summary) {

@@ -49,6 +49,21 @@ class ContributionTest {
   }
 
   @Test
+  void aShrunkPartTravelsAndFoldsWithOneThatHasItsRanks() {
+    ShardRecorder large = new ShardRecorder(SETTINGS, 0);
+    new Random(0).longs(1000, 1 << 20, 2 << 20).forEach(latency -> large.add("m", "r", latency));
+    ShardRecorder small = new ShardRecorder(SETTINGS, 1);
+    small.add("n", "r", 1 << 30);
+
+    Contribution shrunk = Contribution.fromBytes(large.seal(7).shrunkTo(3000).toBytes());
+
+    assertThat(shrunk.toBytes().length).isLessThan(large.seal(7).toBytes().length / 4);
+    Percentile top = fold(shrunk, small.seal(7)).answer(1, 1).regions().get(0).percentiles().get(0);
+    assertThat(top.lower()).isEqualTo(1 << 30);
+    assertThat(top.upper()).isEqualTo((1 << 30) + (1 << 23) - 1);
+  }
+
+  @Test
   void aShardCannotEnterTwice() {
     Contribution pair = fold(empty(3, 7), empty(4, 7));
     assertThatIllegalArgumentException()

@@ -22,6 +22,9 @@ final class TrafficOptions {
       description = "Senders of uneven size, each with its own connection (6000).")
   private int sources = Mix.REFERENCE.sources();
 
+  @Option(names = "--regions", paramLabel = "N", description = "Regions of uneven size (16).")
+  private int regions = Mix.REFERENCE.regions();
+
   @Option(names = "--seed", paramLabel = "S", description = "Fixes the traffic (a new one).")
   private @Nullable Long seed;
 
@@ -62,9 +65,7 @@ final class TrafficOptions {
 
   LoadPlan plan(Part part) {
     Surges surges = surgeEvery == null ? Surges.NONE : new Surges(Durations.parseMs(surgeEvery));
-    Mix mix =
-        new Mix(
-            sources, Mix.REFERENCE.regions(), merchants, exponent, hotShare, newKeyShare, latency);
+    Mix mix = new Mix(sources, regions, merchants, exponent, hotShare, newKeyShare, latency);
     return new LoadPlan(LoadPlan.parseRate(rate), mix, seed == null ? newSeed : seed, part, surges);
   }
 

@@ -4,8 +4,8 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
-import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.fold.NodeFold.Errand;
+import dev.magpie.server.fold.NodeFold.Fetch;
 import dev.magpie.server.placement.Placement;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.WindowPart;
@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Collects the parts of one window for the root of the merge trees. It asks again for whatever is
  * missing, so a slow group joins last and holds up no other. Belongs to its loop.
  *
- * <p>Each request says how large its reply may be, so that all replies together fit the publisher's
- * share of the heap. A larger fold is fetched only for the window that is next to be published, one
- * at a time, and parts are merged whenever they take too much.
+ * <p>What it holds stays within the {@link FoldLimits}. A part that does not fit is left with its
+ * owner as a large part. Those are fetched only for the window that is next to be published, one at
+ * a time, and each is merged in before the next is asked for.
  *
  * <p>Invariant: the parts are disjoint, and cover exactly the groups that are not missing.
  */
@@ -53,14 +53,6 @@ public final class Gathering {
   private static final long RETRY_PAUSE_MS = 30;
   private static final int OWN_ASKS_PER_DETOUR = 4;
 
-  private static final int MAX_WINDOWS_AT_ONCE = 8;
-
-  /** What an ordinary part takes on the heap, and twice what it takes as bytes. */
-  private static final int ORDINARY_BYTES = 1 << 20;
-
-  /** Merging early costs a cut of the counters, so it is never done for ordinary parts. */
-  private static final long MIN_CONDENSED_BYTES = 40L * ORDINARY_BYTES;
-
   private record Reply(NodeFold.Fetched head, Optional<WindowPart> part) {}
 
   /** The search for one missing group. */
@@ -79,6 +71,7 @@ public final class Gathering {
   private final Context context;
   private final Loop loop;
   private final long window;
+  private final FoldLimits limits;
   private final long waitMs;
   private final Consumer<List<Integer>> onArrival;
   private final Map<Integer, Search> missing = new TreeMap<>();
@@ -98,38 +91,15 @@ public final class Gathering {
     this.context = context;
     this.loop = loop;
     this.window = window;
-    long owners = ownersIn(context);
-    boolean relayed = owners > NodeFold.FAN_IN + 1;
+    this.limits = FoldLimits.of(context);
+    boolean relayed = limits.owners() > NodeFold.FAN_IN + 1;
     this.waitMs = relayed ? RELAYED_WAIT_MS : WAIT_MS;
     this.beganMs = loop.nowMs();
     this.onArrival = onArrival;
-    this.hedge = new Hedge(context, loop, window, relayed ? waitMs : 0, this::accept);
+    this.hedge = new Hedge(context, loop, window, relayed ? waitMs : 0, this::acceptIfItFits);
     for (int group = 0; group < context.layout().groups(); group++) {
       missing.put(group, new Search());
     }
-  }
-
-  private static long ownersIn(Context context) {
-    return context.directory().view().owners().values().stream()
-        .map(Ownership::owner)
-        .distinct()
-        .count();
-  }
-
-  private static long repliesFor(Context context) {
-    return Math.max(1, Math.min(NodeFold.FAN_IN, ownersIn(context)));
-  }
-
-  /** How many windows to gather at once, while a backlog is worked off. */
-  public static int windowsAtOnce(Context context) {
-    long fitting = context.heap().publishing() / 2 / repliesFor(context) / ORDINARY_BYTES;
-    return (int) Math.max(2, Math.min(MAX_WINDOWS_AT_ONCE, fitting));
-  }
-
-  /** For one reply, if so many windows share a quarter of the publisher's memory. */
-  static int maxBytes(Context context, int windows) {
-    long fitting = context.heap().publishing() / 4 / repliesFor(context) / windows;
-    return (int) Math.max(ORDINARY_BYTES / 2, Math.min(NodeFold.SLICE_BYTES, fitting));
   }
 
   /**
@@ -230,8 +200,9 @@ public final class Gathering {
   }
 
   private void fetchLarge(Errand errand) {
+    Fetch request = new Fetch(window, errand.groups(), waitMs, limits.largePartBytes(), true);
     largeFetch =
-        NodeFold.fetch(context, errand, window, waitMs, NodeFold.ANY_SIZE, TIMEOUT_MS)
+        NodeFold.fetch(context, errand.node(), request, TIMEOUT_MS)
             .thenApplyAsync(NodeFold.Fetched::decode, context.compute())
             .exceptionally(failure -> Optional.empty());
     loop.after(
@@ -277,17 +248,16 @@ public final class Gathering {
 
   private void send(Errand errand) {
     long sentMs = loop.nowMs();
-    int maxBytes = maxBytes(context, next ? 1 : windowsAtOnce(context));
+    Fetch request = new Fetch(window, errand.groups(), waitMs, limits.replyBytes(next), false);
     loop.after(
-        NodeFold.fetch(context, errand, window, waitMs, maxBytes, TIMEOUT_MS)
+        NodeFold.fetch(context, errand.node(), request, TIMEOUT_MS)
             .thenApplyAsync(
                 reply -> new Reply(reply.with(null), reply.decode()), context.compute()),
         reply -> {
           askAgainSoon(errand, sentMs, true);
           reply.head().deferred().forEach(group -> searchOf(group).deferred = true);
-          if (reply.part().isPresent()) {
-            accept(reply.part().get());
-          } else if (reply.head().bytes() > 0) {
+          boolean taken = reply.part().isPresent() && acceptIfItFits(reply.part().get());
+          if (!taken && reply.head().bytes() > 0) {
             noteLarge(errand);
           }
         },
@@ -317,6 +287,14 @@ public final class Gathering {
     }
   }
 
+  private boolean acceptIfItFits(WindowPart part) {
+    boolean fits = heldBytes() + part.heapBytes() <= limits.heldBytes(next);
+    if (fits) {
+      accept(part);
+    }
+    return fits;
+  }
+
   /** A part that overlaps is dropped whole; what else it held is still missing, and asked for. */
   private void accept(WindowPart part) {
     ShardSet shards = part.summaries().shards();
@@ -340,7 +318,9 @@ public final class Gathering {
    * chain left when the last comes, the smallest are folded while it waits.
    */
   private void condense() {
-    if (condensing || missing.isEmpty() || (parts.size() <= NodeFold.FAN_IN && !takeTooMuch())) {
+    // Only a large part can take it past the limit.
+    boolean full = heldBytes() > limits.heldBytes(true);
+    if (condensing || missing.isEmpty() || (parts.size() <= NodeFold.FAN_IN && !full)) {
       return;
     }
     condensing = true;
@@ -351,20 +331,24 @@ public final class Gathering {
             .toList();
     loop.after(
         CompletableFuture.supplyAsync(
-            () -> WindowPart.fold(smallest, context.foldSettings(), Stage.NODE), context.compute()),
+            () ->
+                WindowPart.fold(smallest, context.foldSettings(), Stage.NODE)
+                    .shrunkTo(limits.heldBytes(true)),
+            context.compute()),
         folded -> {
           parts.removeAll(smallest);
           parts.add(folded);
           condensing = false;
-          condense();
+          if (parts.size() > 1) {
+            condense();
+          }
         },
         failure -> {
           throw new IllegalStateException("disjoint parts cannot be folded", failure);
         });
   }
 
-  private boolean takeTooMuch() {
-    long limit = Math.max(MIN_CONDENSED_BYTES, context.heap().publishing() / 4);
-    return parts.size() > 1 && parts.stream().mapToLong(WindowPart::heapBytes).sum() > limit;
+  private long heldBytes() {
+    return parts.stream().mapToLong(WindowPart::heapBytes).sum();
   }
 }

@@ -71,7 +71,8 @@ final class Hedge {
             .peers()
             .ask(
                 standby.peerAddress(),
-                new NodeFold.StandIn(window, group, WAIT_MS, Gathering.maxBytes(context, 1)),
+                new NodeFold.StandIn(
+                    window, group, WAIT_MS, FoldLimits.of(context).replyBytes(true)),
                 TIMEOUT_MS)
             .thenApplyAsync(NodeFold.Fetched::decode, context.compute()),
         part -> {

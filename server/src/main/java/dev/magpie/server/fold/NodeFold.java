@@ -45,16 +45,18 @@ public final class NodeFold {
   /** A fold that is larger than this is sent in slices, each of which fits a frame. */
   static final int SLICE_BYTES = 8 << 20;
 
-  /** Stands for any size. Only the root asks so, and only one node at a time. */
-  static final int ANY_SIZE = Integer.MAX_VALUE;
-
   /** For a large fold on a detour. The root waits longer. */
   private static final long LARGE_TIMEOUT_MS = 5000;
 
   private static final long SLICES_KEPT_MS = 30_000;
 
-  /** Asks for as many of these groups as are ready within the wait, unless their fold is larger. */
-  record Fetch(long window, List<Integer> groups, long waitMs, int maxBytes)
+  /**
+   * Asks for as many of these groups as are ready within the wait.
+   *
+   * @param large whether a fold beyond {@code maxBytes} is to be shrunk and sent, or only reported.
+   *     Only the root asks for large folds, and of one node at a time
+   */
+  record Fetch(long window, List<Integer> groups, long waitMs, int maxBytes, boolean large)
       implements Peers.BulkyRequest<Fetched> {}
 
   /** Asks a standby to make a group's part from the log. */
@@ -134,11 +136,11 @@ public final class NodeFold {
 
   /** The whole fold, unless it is too large. */
   static CompletableFuture<Fetched> fetch(
-      Context context, Errand errand, long window, long waitMs, int maxBytes, long timeoutMs) {
-    String address = errand.node().peerAddress();
+      Context context, Member node, Fetch request, long timeoutMs) {
+    String address = node.peerAddress();
     return context
         .peers()
-        .ask(address, new Fetch(window, errand.groups(), waitMs, maxBytes), timeoutMs)
+        .ask(address, request, timeoutMs)
         .thenCompose(
             first -> {
               byte[] start = first.summaries();
@@ -191,25 +193,29 @@ public final class NodeFold {
             : errandsFor(elsewhere, context.directory().view()).stream()
                 .filter(errand -> !errand.node().id().equals(context.self()))
                 .toList();
-    if (request.maxBytes() == ANY_SIZE && own.isEmpty() && errands.size() == 1) {
+    if (request.large() && own.isEmpty() && errands.size() == 1) {
       // A detour for one large fold, which is passed on as it is.
-      return fetch(
-              context, errands.get(0), request.window(), relayWaitMs, ANY_SIZE, LARGE_TIMEOUT_MS)
+      Errand errand = errands.get(0);
+      Fetch onward =
+          new Fetch(request.window(), errand.groups(), relayWaitMs, request.maxBytes(), true);
+      return fetch(context, errand.node(), onward, LARGE_TIMEOUT_MS)
           .exceptionally(failure -> new Fetched(null, 0, List.of()))
-          .thenApplyAsync(whole -> fit(whole, ANY_SIZE), context.compute());
+          .thenApplyAsync(this::firstSlice, context.compute());
     }
+    // The root's limit is lower for windows that wait, so all of them together fit here too.
+    int maxBytes = Math.min(request.maxBytes(), FoldLimits.of(context).replyBytes(true));
     for (Errand errand : errands) {
-      int maxBytes = Gathering.maxBytes(context, 1);
-      relayed.add(
-          fetch(context, errand, request.window(), relayWaitMs, maxBytes, request.waitMs()));
+      Fetch onward = new Fetch(request.window(), errand.groups(), relayWaitMs, maxBytes, false);
+      relayed.add(fetch(context, errand.node(), onward, request.waitMs()));
     }
-    return foldWithin(request.waitMs(), request.maxBytes(), own, relayed);
+    return foldWithin(request.waitMs(), request.maxBytes(), request.large(), own, relayed);
   }
 
   private CompletableFuture<Fetched> standIn(StandIn request) {
     return foldWithin(
         request.waitMs(),
         request.maxBytes(),
+        false,
         Map.of(request.group(), groups.standIn(request.group(), request.window())),
         List.of());
   }
@@ -217,6 +223,7 @@ public final class NodeFold {
   private CompletableFuture<Fetched> foldWithin(
       long waitMs,
       int maxBytes,
+      boolean large,
       Map<Integer, CompletableFuture<WindowPart>> own,
       List<CompletableFuture<Fetched>> relayed) {
     CompletableFuture<Boolean> enough =
@@ -224,13 +231,14 @@ public final class NodeFold {
             .handle((all, failed) -> true);
     loop.schedule(waitMs, () -> enough.complete(true));
     return enough.thenApplyAsync(
-        waited -> fit(foldReady(own, relayed), maxBytes), context.compute());
+        waited -> {
+          Fetched whole = foldReady(own, relayed, large ? maxBytes : Long.MAX_VALUE);
+          return large || whole.bytes() <= maxBytes ? firstSlice(whole) : whole.with(null);
+        },
+        context.compute());
   }
 
-  private Fetched fit(Fetched whole, int maxBytes) {
-    if (whole.bytes() > maxBytes) {
-      return whole.with(null);
-    }
+  private Fetched firstSlice(Fetched whole) {
     if (whole.bytes() <= SLICE_BYTES) {
       return whole;
     }
@@ -260,7 +268,9 @@ public final class NodeFold {
   }
 
   private Fetched foldReady(
-      Map<Integer, CompletableFuture<WindowPart>> own, List<CompletableFuture<Fetched>> relayed) {
+      Map<Integer, CompletableFuture<WindowPart>> own,
+      List<CompletableFuture<Fetched>> relayed,
+      long shrinkToBytes) {
     List<Integer> deferred =
         Stream.concat(
                 own.entrySet().stream()
@@ -281,7 +291,7 @@ public final class NodeFold {
         ready.size() == 1
             ? ready.get(0)
             : WindowPart.fold(ready, context.foldSettings(), Stage.NODE);
-    byte[] bytes = folded.toBytes();
+    byte[] bytes = folded.shrunkTo(shrinkToBytes).toBytes();
     return new Fetched(bytes, bytes.length, deferred);
   }
 }

@@ -4,6 +4,7 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.fold.FoldLimits;
 import dev.magpie.server.fold.Gathering;
 import dev.magpie.server.fold.SecondRound;
 import dev.magpie.server.fold.SecondRound.Narrowed;
@@ -118,7 +119,7 @@ public final class Publisher {
   private void advance() {
     long due = layout.windowOf(context.timeMs() + HEAD_START_MS - context.settings().graceMs());
     while (nextToGather < due
-        && gatherings.size() < Gathering.windowsAtOnce(context)
+        && gatherings.size() < FoldLimits.of(context).windowsAtOnce()
         && hasRoomFor(due - nextToGather)) {
       gatheredMs = loop.nowMs();
       long window = nextToGather++;

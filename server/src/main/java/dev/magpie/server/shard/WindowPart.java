@@ -26,6 +26,11 @@ public record WindowPart(Contribution summaries, WindowCounts counts, long sentB
         parts.stream().mapToLong(WindowPart::sentBytes).sum());
   }
 
+  /** See {@link Contribution#shrunkTo}. */
+  public WindowPart shrunkTo(long bytes) {
+    return new WindowPart(summaries.shrunkTo(bytes), counts, sentBytes);
+  }
+
   public long heapBytes() {
     return summaries.heapBytes() + counts.heapBytes();
   }

@@ -242,7 +242,7 @@ class MemoryScenariosTest {
         .replaceAll(
             (type, handler) ->
                 request -> {
-                  if (!request.toString().contains("maxBytes=" + Integer.MAX_VALUE)) {
+                  if (!request.toString().contains("large=true")) {
                     return handler.apply(request);
                   }
                   owner.crash();

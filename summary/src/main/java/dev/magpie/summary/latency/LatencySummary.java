@@ -115,6 +115,11 @@ public final class LatencySummary {
         looser.keepsHistogram() ? histogram : Histogram.EMPTY);
   }
 
+  /** The histogram alone. */
+  public LatencySummary withoutRanks() {
+    return relaxedTo(settings.with(Parts.HISTOGRAM_ONLY));
+  }
+
   public LatencySettings settings() {
     return settings;
   }

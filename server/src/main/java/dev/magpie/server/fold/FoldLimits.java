@@ -1,0 +1,57 @@
+package dev.magpie.server.fold;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Ownership;
+
+/**
+ * Divides the heap's share for publishing. Two fifths are for the parts of the window that is next,
+ * two fifths for those of all windows behind it, and a fifth for one large part. Replies on their
+ * way and the output of a merge are held for one step only.
+ */
+public record FoldLimits(long shareBytes, long owners) {
+  private static final int MAX_WINDOWS_AT_ONCE = 8;
+
+  /** What an ordinary part takes on the heap, and twice what it takes as bytes. */
+  private static final int ORDINARY_BYTES = 1 << 20;
+
+  /** Merging early costs a cut of the counters, so it is never done for ordinary parts. */
+  private static final long MIN_HELD_BYTES = 40L * ORDINARY_BYTES;
+
+  /** Shrinking costs the rank bound, which the reference load keeps on any heap. */
+  private static final long MIN_LARGE_PART_BYTES = 16L * ORDINARY_BYTES;
+
+  public static FoldLimits of(Context context) {
+    return new FoldLimits(
+        context.heap().publishing(),
+        context.directory().view().owners().values().stream()
+            .map(Ownership::owner)
+            .distinct()
+            .count());
+  }
+
+  /** How many windows to gather at once, while a backlog is worked off. */
+  public int windowsAtOnce() {
+    long fitting = shareBytes / 2 / replies() / ORDINARY_BYTES;
+    return (int) Math.max(2, Math.min(MAX_WINDOWS_AT_ONCE, fitting));
+  }
+
+  /** For all the parts of one window, be it the next or one that waits. */
+  long heldBytes(boolean next) {
+    long bytes = shareBytes * 2 / 5;
+    return next ? Math.max(MIN_HELD_BYTES, bytes) : bytes / (windowsAtOnce() - 1);
+  }
+
+  /** For an ordinary reply. Those of all waiting windows share a quarter, as do the next one's. */
+  int replyBytes(boolean next) {
+    long fitting = shareBytes / 4 / replies() / (next ? 1 : windowsAtOnce());
+    return (int) Math.max(ORDINARY_BYTES / 2, Math.min(NodeFold.SLICE_BYTES, fitting));
+  }
+
+  int largePartBytes() {
+    return (int) Math.min(1 << 30, Math.max(MIN_LARGE_PART_BYTES, shareBytes / 5));
+  }
+
+  private long replies() {
+    return Math.max(1, Math.min(NodeFold.FAN_IN, owners));
+  }
+}
