@@ -847,3 +847,20 @@ an early merge was running. The merged root of one window could be as large as a
 keeps only the histograms of its largest regions ([the reasons](heap-shares.md#the-root-of-a-fold)).
 **Test.** `GatheringTest`.
 **Why it was missed.** The simulation checks what the groups reserve, but nothing looked at what the publisher holds, and all its nodes share one large real heap.
+## Below a quarter of the disk reserve, the cluster could not make room
+
+**Cause.** There a storage node refused every write. But events expire by the time for which their log has been served, and a log is served only once
+its owner has written a marker and a seal. So nothing expired, and only added space helped.
+**Fix.** Below that quarter a node still takes entries that are small beside what is left, and the entries that a takeover writes back. It stores
+each of those once, however often the takeover is tried. Owners put off the checkpoints of their sessions, which could be refused and would hold up the seals behind them.
+**Test.** `SpentReserveIT` leaves 10 MB of a 64 MB reserve on all three nodes, cuts their power, and frees nothing. `CheckpointTest` covers the checkpoints.
+**Why it was missed.** Every test of full disks ended by deleting the file that had filled them.
+
+## A failed sync of the journal and a later power cut looked like damage
+
+**Cause.** After a failed sync, Linux keeps the pages readable but calls them clean. The next start synced the journal, which wrote nothing, and copied
+its last records into the ledgers' files. If the power then failed before those were indexed, the third start found bytes in a ledger's file that the journal
+could not account for. That is its proof of a damaged index. On two nodes at once, a log would have waited for an operator.
+**Fix.** The replay first writes the records that are not known to be synced over themselves, and syncs them.
+**Test.** `SkippedSyncTest` cuts the power at each sync of that replay in turn.
+**Why it was missed.** `FaultyDisk` dropped the pages of a failed sync at once. It now has a fault that keeps them readable until the power is cut.

@@ -306,7 +306,8 @@ final class GroupOwner {
     private void sealBelow(long window) {
       stamp();
       Stamp stamp = state.stamp();
-      Deque<GroupEntry> entries = state.sealBelow(window, tenure.nextIndex(), tenure.hasRoom());
+      Deque<GroupEntry> entries =
+          state.sealBelow(window, tenure.nextIndex(), tenure.hasRoom(), tenure.isNearlyFull());
       // Each part is let go once it is packed, so the heap holds one copy of the checkpoint.
       while (!entries.isEmpty()) {
         tenure.append(entries.remove().toBytes(), () -> {});

@@ -199,7 +199,7 @@ final class GroupState {
    * The entries, to go at this index, that seal all windows below the given one: a checkpoint if
    * one is due, and otherwise a bare seal.
    */
-  Deque<GroupEntry> sealBelow(long window, long index, boolean hasRoom) {
+  Deque<GroupEntry> sealBelow(long window, long index, boolean hasRoom, boolean nearlyFull) {
     sessions.setBudget(sessionBudget());
     GroupEntry.Kind seal = GroupEntry.Kind.UNTIMELY_SEAL;
     if (window > oldestOpen) {
@@ -215,7 +215,7 @@ final class GroupState {
     OpenWindows open = openWindows();
     Deque<GroupEntry> entries = new ArrayDeque<>();
     bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
-    if (!isCheckpointDue(hasRoom)) {
+    if (!isCheckpointDue(hasRoom, nearlyFull)) {
       entries.add(newEntry(seal, open, 0, List.of()));
       return entries;
     }
@@ -244,9 +244,14 @@ final class GroupState {
    *
    * <p>The disks' reserve must last until events expire. So without room a checkpoint is written
    * only if the last one keeps them from being trimmed, or so rarely that it adds under 300 bytes
-   * to each seal. A log's first checkpoint has no sessions, and is therefore always due.
+   * to each seal. On nearly full disks none is written: it could be refused, and the log would then
+   * never be served long enough for anything to expire. A log's first checkpoint has no sessions,
+   * and is therefore always due.
    */
-  private boolean isCheckpointDue(boolean hasRoom) {
+  private boolean isCheckpointDue(boolean hasRoom, boolean nearlyFull) {
+    if (!hasRoom && nearlyFull && sessions.heapBytes() > 0) {
+      return false;
+    }
     // The table's heap bounds the next checkpoint, and is the lesser once a flood has expired.
     long bytes = Math.min(checkpointBytes, sessions.heapBytes());
     boolean holdsUpTrimming =

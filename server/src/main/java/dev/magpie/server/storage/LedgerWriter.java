@@ -132,6 +132,10 @@ final class LedgerWriter {
     return count(copy -> copy.isLive() && copy.health.isFull()) == 0 || hasRoomyQuorum();
   }
 
+  boolean isNearlyFull() {
+    return count(copy -> copy.isLive() && !copy.health.isNearlyFull()) < quorum;
+  }
+
   /** The members that have not got all that was added. */
   List<String> laggards() {
     return copies.stream().filter(copy -> copy.synced < added).map(copy -> copy.node).toList();

@@ -72,6 +72,7 @@ final class SegmentWriter implements LogWriter {
   private int ticksWithoutProgress;
   private volatile @Nullable LogException failure;
   private volatile boolean hasRoom;
+  private volatile boolean nearlyFull;
   private volatile int copies;
   private volatile DurableMark mark;
 
@@ -85,6 +86,7 @@ final class SegmentWriter implements LogWriter {
     this.current = new Open(segment, ledger);
     this.mark = new DurableMark(segment.ledger(), start, segment.ledger());
     this.hasRoom = ledger.hasRoom();
+    this.nearlyFull = ledger.isNearlyFull();
     this.copies = ledger.reachedMembers();
     shared.loop().schedule(TICK_MS, this::tick);
     ledger.onChange(this::report);
@@ -120,6 +122,11 @@ final class SegmentWriter implements LogWriter {
   @Override
   public boolean hasRoom() {
     return hasRoom;
+  }
+
+  @Override
+  public boolean isNearlyFull() {
+    return nearlyFull;
   }
 
   @Override
@@ -183,6 +190,7 @@ final class SegmentWriter implements LogWriter {
       next.ledger().tick();
     }
     hasRoom = ledger.hasRoom();
+    nearlyFull = ledger.isNearlyFull();
     copies = ledger.reachedMembers();
     if (!pending.isEmpty() && ++ticksWithoutProgress > STUCK_TICKS) {
       fail("is waiting for storage node " + String.join(" or ", ledger.laggards()));

@@ -129,6 +129,10 @@ public final class Tenure {
     return writer().hasRoom();
   }
 
+  public boolean isNearlyFull() {
+    return writer().isNearlyFull();
+  }
+
   /** The tasks run in the order of their entries. */
   public void append(byte[] entry, Runnable whenDurable) {
     long index = nextIndex++;

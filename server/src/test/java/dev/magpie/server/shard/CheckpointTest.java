@@ -61,6 +61,20 @@ class CheckpointTest {
   }
 
   @Test
+  void onNearlyFullDisksEvenACheckpointThatHoldsUpTrimmingWaits() {
+    long checkpoint = owner.checkpoint();
+    for (int i = 0; i < RETAINED_WINDOWS + 10; i++) {
+      window++;
+      owner.advanceStamp(window * WINDOW_MS, window);
+      log.addAll(owner.sealBelow(window, log.size(), false, true));
+    }
+    assertThat(owner.checkpoint()).isEqualTo(checkpoint);
+
+    seal(false);
+    assertThat(owner.checkpoint()).isGreaterThan(checkpoint);
+  }
+
+  @Test
   void withoutRoomASmallTableAddsLittleToEachSealEither() {
     log.clear();
     owner = newState();
@@ -120,7 +134,7 @@ class CheckpointTest {
   private void seal(boolean hasRoom) {
     window++;
     owner.advanceStamp(window * WINDOW_MS, window);
-    log.addAll(owner.sealBelow(window, log.size(), hasRoom));
+    log.addAll(owner.sealBelow(window, log.size(), hasRoom, false));
   }
 
   private GroupState replay() {

@@ -41,7 +41,7 @@ class FollowerTest {
 
   @BeforeEach
   void followTheFirstWriter() {
-    owner.sealBelow(0, 0, true).forEach(entry -> log.append(entry.toBytes()));
+    owner.sealBelow(0, 0, true, false).forEach(entry -> log.append(entry.toBytes()));
     save("first");
     follower.catchUp(log.mark()).join();
   }
@@ -139,6 +139,11 @@ class FollowerTest {
     @Override
     public boolean hasRoom() {
       return true;
+    }
+
+    @Override
+    public boolean isNearlyFull() {
+      return false;
     }
 
     @Override

@@ -203,6 +203,11 @@ final class WatchedLogStore implements LogStore {
     }
 
     @Override
+    public boolean isNearlyFull() {
+      return writer.isNearlyFull();
+    }
+
+    @Override
     public boolean hasRoom() {
       boolean hasRoom = writer.hasRoom();
       if (!hasRoom) {

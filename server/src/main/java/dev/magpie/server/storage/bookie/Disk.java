@@ -21,12 +21,15 @@ import java.util.stream.Stream;
  * A storage node's folder, and the room that is left in it. Thread-safe.
  *
  * <p>Below the <em>reserve</em> the node says that it has no room, and only seals and results still
- * come. Below a quarter of that it refuses all writes. If something else fills the disk, deleting a
- * ballast file leaves enough to restart the store and give space back.
+ * come. Below half of it the disk is <em>nearly full</em>: it deletes a ballast file, and large
+ * checkpoints wait. Below a quarter, it takes only what keeps the logs served. Events expire only
+ * while their log is served, so that is what brings the space back.
  */
 public final class Disk implements AutoCloseable {
   private static final long MB = 1 << 20;
   private static final String PREFIX = "cluster-";
+  // Below a quarter of the reserve, an entry may take no more than one part in so many of the rest.
+  private static final int LAST_PARTS = 1024;
   private static final int FAILED_READS_ARE_DAMAGE = 5;
 
   private final Path folder;
@@ -113,16 +116,25 @@ public final class Disk implements AutoCloseable {
   }
 
   boolean isNearlyFull() {
-    return folder.toFile().getUsableSpace() < reserveBytes / 2;
+    return freeBytes.get() < reserveBytes / 2;
   }
 
   /**
    * Whether an entry may be written. It takes its size twice: in the journal, then in a ledger.
    *
+   * <p>Markers, seals and the results of empty windows are small, and so go on for longest. So do
+   * write-backs, without which no log can be taken over. The last few megabytes, which are less
+   * than the ballast gives back, are for the metadata that a trim must write.
+   *
    * @param owedBytes what is in the journal only, and must fit too, or the next replay would not
    */
-  boolean admit(int entryBytes, long owedBytes) {
-    return freeBytes.addAndGet(-2L * entryBytes) - owedBytes > reserveBytes / 4;
+  boolean admit(int entryBytes, long owedBytes, boolean isWriteBack) {
+    long floor = isWriteBack ? 0 : Math.min(reserveBytes / 4, (long) entryBytes * LAST_PARTS);
+    if (freeBytes.get() - 2L * entryBytes - owedBytes <= Math.max(floor, ballastBytes() / 8)) {
+      return false;
+    }
+    freeBytes.addAndGet(-2L * entryBytes);
+    return true;
   }
 
   /**
@@ -155,11 +167,15 @@ public final class Disk implements AutoCloseable {
     measureFree();
   }
 
+  private long ballastBytes() {
+    return Math.min(reserveBytes / 2, 32 * MB);
+  }
+
   void tendBallast() throws IOException {
     Path ballast = folder.resolve("ballast");
-    long bytes = Math.min(reserveBytes / 2, 32 * MB);
+    long bytes = ballastBytes();
     long free = folder.toFile().getUsableSpace();
-    if (free < reserveBytes / 8) {
+    if (free < reserveBytes / 2) {
       Files.deleteIfExists(ballast);
     } else if (free > reserveBytes * 5 / 4 + bytes && ballast.toFile().length() < bytes) {
       // Random, or a file system that compresses would not set the space aside.

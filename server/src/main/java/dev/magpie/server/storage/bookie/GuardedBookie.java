@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.ExitCode;
@@ -59,7 +60,7 @@ final class GuardedBookie implements Bookie, LocalStore {
           guard.append(
               LedgerEntry.ledgerOf(entry),
               LedgerEntry.idOf(entry),
-              () -> store(entry, callback, context));
+              () -> store.add(entry, false, context, answerTo(entry, callback, context)));
       if (verdict != BookieGuard.Verdict.TAKEN) {
         throw BookieException.create(
             verdict == BookieGuard.Verdict.FENCED
@@ -76,10 +77,15 @@ final class GuardedBookie implements Bookie, LocalStore {
       throws IOException, BookieException, InterruptedException {
     try {
       admit(entry, to);
-      guard.restore(
-          LedgerEntry.ledgerOf(entry),
-          LedgerEntry.idOf(entry),
-          () -> store(entry, callback, context));
+      long ledger = LedgerEntry.ledgerOf(entry);
+      long id = LedgerEntry.idOf(entry);
+      Consumer<Boolean> answer = answerTo(entry, callback, context);
+      // Each try of a takeover sends the same entries, which would use up the reserve.
+      if (!disk.hasRoom() && check(ledger, id) >= 0) {
+        store.confirm(context, answer);
+      } else {
+        guard.restore(ledger, id, () -> store.add(entry, true, context, answer));
+      }
     } finally {
       entry.release();
     }
@@ -98,7 +104,8 @@ final class GuardedBookie implements Bookie, LocalStore {
   public ByteBuf readEntry(long ledger, long entryId) throws IOException, BookieException {
     store.checkRunning();
     if (ledger == OwnFleet.REPORT_LEDGER) {
-      byte[] report = Json.toBytes(new Report(guard.trustedFrom(), disk.hasRoom()));
+      byte[] report =
+          Json.toBytes(new Report(guard.trustedFrom(), disk.hasRoom(), disk.isNearlyFull()));
       return LedgerEntry.of(ledger, entryId, -1, 0, report).writeTo(Unpooled.buffer());
     }
     if (guard.neverHad(ledger, entryId)) {
@@ -273,16 +280,12 @@ final class GuardedBookie implements Bookie, LocalStore {
     }
   }
 
-  private void store(ByteBuf entry, WriteCallback callback, Object context)
-      throws IOException, InterruptedException {
+  private static Consumer<Boolean> answerTo(ByteBuf entry, WriteCallback callback, Object context) {
     long ledger = LedgerEntry.ledgerOf(entry);
     long id = LedgerEntry.idOf(entry);
-    store.add(
-        entry,
-        context,
-        synced ->
-            callback.writeComplete(
-                synced ? BookieProtocol.EOK : BookieProtocol.EIO, ledger, id, null, context));
+    return synced ->
+        callback.writeComplete(
+            synced ? BookieProtocol.EOK : BookieProtocol.EIO, ledger, id, null, context);
   }
 
   /** Null says that the disk does not have it, which a passing failure must not be taken for. */

@@ -135,13 +135,11 @@ final class LedgerStore implements AutoCloseable {
    * @param context BookKeeper's handler of the connection, whose answers the journal then sends
    * @param whenDone hears whether the entry is synced, unless the store stops first
    */
-  synchronized void add(ByteBuf entry, Object context, Consumer<Boolean> whenDone)
+  synchronized void add(
+      ByteBuf entry, boolean isWriteBack, Object context, Consumer<Boolean> whenDone)
       throws IOException, InterruptedException {
-    checkRunning();
-    if (unwrittenBytes > MAX_UNWRITTEN_BYTES || records - checkpointed > MAX_UNINDEXED) {
-      throw new IOException("the disk is too far behind");
-    }
-    if (!disk.admit(entry.readableBytes(), unwrittenBytes)) {
+    checkKeepingUp();
+    if (!disk.admit(entry.readableBytes(), unwrittenBytes, isWriteBack)) {
       throw new IOException("the disk is full");
     }
     Pending added = new Pending(entry, records, recordOf(entry));
@@ -150,6 +148,30 @@ final class LedgerStore implements AutoCloseable {
     unwrittenBytes += added.record.writerIndex();
     bytesSinceCheckpoint += added.record.writerIndex();
     log(added.record, context, whenDone);
+  }
+
+  /** Like {@link #add}, for an entry that is served already, but may not be synced yet. */
+  synchronized void confirm(Object context, Consumer<Boolean> whenDone)
+      throws IOException, InterruptedException {
+    checkKeepingUp();
+    bytesSinceCheckpoint += HEADER_BYTES;
+    logEmptyRecord(context, whenDone);
+  }
+
+  private void checkKeepingUp() throws IOException {
+    checkRunning();
+    if (unwrittenBytes > MAX_UNWRITTEN_BYTES || records - checkpointed > MAX_UNINDEXED) {
+      throw new IOException("the disk is too far behind");
+    }
+  }
+
+  /** Gives its number. */
+  private synchronized long logEmptyRecord(Object context, Consumer<Boolean> whenDone)
+      throws InterruptedException {
+    ByteBuf record = Unpooled.buffer(HEADER_BYTES);
+    new JournalRecord(records, synced, checkpointed, 0, 0, 0).writeTo(record, tag);
+    log(record, context, whenDone);
+    return records - 1;
   }
 
   /**
@@ -365,13 +387,7 @@ final class LedgerStore implements AutoCloseable {
   /** Writes a record without an entry, waits until it is synced, and gives its number. */
   private long report() throws IOException, InterruptedException {
     CountDownLatch done = new CountDownLatch(1);
-    long number;
-    synchronized (this) {
-      number = records;
-      ByteBuf record = Unpooled.buffer(HEADER_BYTES);
-      new JournalRecord(number, synced, checkpointed, 0, 0, 0).writeTo(record, tag);
-      log(record, this, ok -> done.countDown());
-    }
+    long number = logEmptyRecord(this, ok -> done.countDown());
     while (!done.await(WRITE_EVERY_MS, MILLISECONDS)) {
       checkRunning();
     }

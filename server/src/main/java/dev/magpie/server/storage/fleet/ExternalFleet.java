@@ -113,7 +113,7 @@ public final class ExternalFleet implements Fleet {
                 free < 0
                     ? LogException.failed(node + " does not answer")
                     : completedFuture(
-                        new Report(0, free > RESERVE_BYTES && writable.contains(node))));
+                        new Report(0, free > RESERVE_BYTES && writable.contains(node), false)));
   }
 
   @Override

@@ -30,8 +30,9 @@ public interface Fleet extends AutoCloseable {
    * What a bookie says of itself.
    *
    * @param trustedFrom it takes no appends to ledgers below this id
+   * @param nearlyFull so little of its reserve is left that it may refuse a large entry
    */
-  record Report(long trustedFrom, boolean hasRoom) {}
+  record Report(long trustedFrom, boolean hasRoom, boolean nearlyFull) {}
 
   Bookies bookies();
 
