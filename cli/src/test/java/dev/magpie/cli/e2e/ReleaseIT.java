@@ -89,7 +89,7 @@ class ReleaseIT {
           "3s");
       assertThat(nodes.get(0).info().arguments().orElseThrow())
           .contains("-Xmx400m")
-          .doesNotContain("-Xms256m");
+          .doesNotContain("-Xms384m");
       assertThat(nodes.get(3).info().arguments().orElseThrow())
           .contains("-Xmx120m", "-XX:+UseSerialGC");
       assertThat(flagsOfANodeWith("api")).contains("MaxHeapSize=" + (512 << 20));
