@@ -132,7 +132,7 @@ def expire(cluster, record, magpie):
     for node in cluster.nodes:
         configure(cluster.dir / node / "node.toml", results_retention=f"{KEPT_SECONDS['window']}s")
     cluster.start()
-    with subprocess.Popen([magpie, "load", "--url", ",".join(cluster.urls()), "--rate", "500", "--sources", "40", "--duration", "100s"],
+    with subprocess.Popen([magpie, "load", "--url", ",".join(cluster.urls()), "--rate", "500", "--sources", "40", "--duration", "100s", "--batch-interval", "100ms"],
                           stdout=subprocess.DEVNULL):
         ask_about_the_past(cluster, record, 60)
         cluster.send(cluster.nodes, SIGKILL)
@@ -160,7 +160,7 @@ def small_nodes(cluster, record, magpie):
     try:
         cluster.until(lambda: set(nodes) <= {g["owner"] for g in (cluster.status("n1") or {"groups": []})["groups"]}, "small owners")
         first = int(time.time()) // 10
-        with subprocess.Popen([magpie, "load", "--url", cluster.urls()[0], "--rate", "200k", "--sources", "400", "--duration", "70s"],
+        with subprocess.Popen([magpie, "load", "--url", cluster.urls()[0], "--rate", "200k", "--sources", "400", "--duration", "70s", "--batch-interval", "100ms"],
                               stdout=subprocess.DEVNULL) as load:
             time.sleep(35)
             nodes["s5"].kill()

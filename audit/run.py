@@ -98,7 +98,7 @@ def exercise(cluster, load, topic, record, folder, faults):
     cluster.snapshot(cluster.ancient, "ancient")
     record["first"] = json.loads(fetch(cluster, url, f"/v1/windows?from=0&to={2**40}").splitlines()[0])["window"]
     client = record["client"] and subprocess.Popen(
-        [MAGPIE, "load", "--url", ",".join(cluster.urls()), "--csv", folder / "client.csv"],
+        [MAGPIE, "load", "--url", ",".join(cluster.urls()), "--csv", folder / "client.csv", "--batch-interval", "100ms"],
         stdout=subprocess.PIPE, stderr=open(folder / "client.log", "w"))
     try:
         if topic:

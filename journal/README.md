@@ -73,6 +73,7 @@ Read these first:
 | [cost](cost.md) † | How are bytes and wake-ups saved? | Zstandard, a 20 ms beat, and sockets in rounds. † Entries are now [by columns](columns.md), on [one slower beat](beat-and-warm-up.md). |
 | [columns](columns.md) † | How is the work for each event cut? | An entry holds its events by field, and each merchant once. † Older data is now [refused](upgrading.md). |
 | [beat-and-warm-up](beat-and-warm-up.md) † | And the work for each entry, and of cold code? | One beat for the cluster, and a rehearsal at the start. † [Large clusters](wake-ups.md) beat more slowly, and [real events](overload.md) end the rehearsal. |
+| [batch-interval](batch-interval.md) | How often does a client send? | Every 500 ms, and at once for the last events of a window. |
 | [cost-results](cost-results.md) | What did those two give? | A third less server CPU, and a third fewer bytes. |
 | [measured-again](measured-again.md) | Did the rules for overload cost anything? | No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy. |
 | [crowds](crowds.md) | What may a node do among a thousand? | Use trees worked out from the view, and pause longer as the cluster grows. |

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * each once. While the buffer is full, new events are dropped. {@link #stats} accounts for all.
  */
 public final class MagpieClient implements AutoCloseable {
-  public static final Duration DEFAULT_BATCH_INTERVAL = Duration.ofMillis(100);
+  public static final Duration DEFAULT_BATCH_INTERVAL = Duration.ofMillis(500);
 
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
   private static final SecureRandom SESSIONS = new SecureRandom();
@@ -60,6 +60,11 @@ public final class MagpieClient implements AutoCloseable {
     return new Builder(source, urls);
   }
 
+  /** The longest that an event waits for its batch to leave, while the cluster keeps up. */
+  public static Duration longestWait(Duration batchInterval) {
+    return batchInterval.plusMillis(Rhythm.slackMs(batchInterval.toMillis()));
+  }
+
   /** Records a request that ended just now. See {@link #record(long, String, String, long)}. */
   public boolean record(String merchant, String region, long latencyUs) {
     return record(System.currentTimeMillis(), merchant, region, latencyUs);
@@ -85,6 +90,8 @@ public final class MagpieClient implements AutoCloseable {
     }
     if (admission == Outbox.Admission.FILLED) {
       onLoop(sender::advance);
+    } else if (admission == Outbox.Admission.STRAGGLER) {
+      onLoop(sender::straggled);
     } else if (admission == Outbox.Admission.DROPPED) {
       String reason = closing.get() ? "it is closed" : "its buffer is full";
       Warnings.DROPPED.warn("{} drops events: {}", settings.source(), reason);
@@ -193,7 +200,11 @@ public final class MagpieClient implements AutoCloseable {
       return this;
     }
 
-    /** How often a batch is sent: every 100 ms. One is also sent at each window's end. */
+    /**
+     * How often a batch is sent: every 500 ms. One is also sent at each window's end, so results
+     * come no later for a long interval. It saves CPU on both sides, but a process that dies loses
+     * the events that it has not sent.
+     */
     public Builder batchInterval(Duration interval) {
       batchIntervalMs = positive("the batch interval", interval.toMillis());
       return this;

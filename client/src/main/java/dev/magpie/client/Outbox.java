@@ -22,6 +22,8 @@ final class Outbox {
     ACCEPTED,
     /** Accepted, and a batch is now full. */
     FILLED,
+    /** Accepted, and it is the first straggler since the last cut. */
+    STRAGGLER,
     DROPPED
   }
 
@@ -62,6 +64,7 @@ final class Outbox {
   private final Deque<Draft> ready = new ArrayDeque<>();
   private @Nullable Draft open;
   private @Nullable Draft spare;
+  private long stragglersBeforeMs = Long.MIN_VALUE;
   private boolean closed;
 
   private long accepted;
@@ -110,11 +113,15 @@ final class Outbox {
     bufferedBytes += open.add(timeMs, name, 0, length, region, latencyUs);
     accepted++;
     pending++;
-    if (open.events.size() < FULL_EVENTS && open.bytes < FULL_BYTES) {
-      return Admission.ACCEPTED;
+    if (open.events.size() >= FULL_EVENTS || open.bytes >= FULL_BYTES) {
+      cut();
+      return Admission.FILLED;
     }
-    cut();
-    return Admission.FILLED;
+    if (timeMs < stragglersBeforeMs) {
+      stragglersBeforeMs = Long.MIN_VALUE;
+      return Admission.STRAGGLER;
+    }
+    return Admission.ACCEPTED;
   }
 
   /** The usual name needs no allocation. False if this one is not valid ASCII. */
@@ -131,8 +138,17 @@ final class Outbox {
     return allBits < 0x80;
   }
 
-  /** Makes everything that was accepted so far ready to be taken. */
-  synchronized void cut() {
+  /**
+   * Makes everything that was accepted so far ready to be taken.
+   *
+   * @param stragglersBeforeMs see {@link Rhythm#stragglersBeforeMs}
+   */
+  synchronized void cut(long stragglersBeforeMs) {
+    this.stragglersBeforeMs = stragglersBeforeMs;
+    cut();
+  }
+
+  private void cut() {
     if (open != null) {
       ready.add(open);
       open = null;

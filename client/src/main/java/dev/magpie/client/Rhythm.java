@@ -3,18 +3,21 @@ package dev.magpie.client;
 import java.util.random.RandomGenerator;
 
 /**
- * Says when to cut a batch: at a steady interval, and just after each window's end. Each client has
- * a phase of its own, so that a fleet does not send all at once.
+ * Says when to cut a batch: at a steady interval, and just after each window's end, so that no
+ * result waits for the interval. Each client draws a phase of its own for either, so that a fleet
+ * does not send all at once.
  */
 final class Rhythm {
   // Phases are multiples of this, so that clients that share a thread also share its wake-ups.
   private static final long STEP_MS = 5;
-  private static final int STEPS_AFTER_WINDOW = 4;
+  // The cut at a window's end falls in this span. The result waits for the last client's.
+  private static final long FIRST_AFTER_WINDOW_MS = 10;
+  private static final long LAST_AFTER_WINDOW_MS = 30;
 
   // Receipts that take longer than this are a sign of a busy cluster.
   private static final long PROMPT_MS = 200;
   // For this long, events of the last window may still be recorded, and must not miss its seal.
-  private static final long WINDOW_START_MS = 300;
+  private static final long WINDOW_START_MS = 400;
 
   private final long intervalMs;
   private final long phaseMs;
@@ -24,8 +27,17 @@ final class Rhythm {
 
   Rhythm(long intervalMs, RandomGenerator random) {
     this.intervalMs = intervalMs;
-    phaseMs = random.nextLong(intervalMs) / STEP_MS * STEP_MS;
-    afterWindowMs = (1 + random.nextInt(STEPS_AFTER_WINDOW)) * STEP_MS;
+    phaseMs = toStep(random.nextLong(intervalMs));
+    afterWindowMs = toStep(random.nextLong(FIRST_AFTER_WINDOW_MS, LAST_AFTER_WINDOW_MS + STEP_MS));
+  }
+
+  private static long toStep(long timeMs) {
+    return timeMs / STEP_MS * STEP_MS;
+  }
+
+  /** A regular cut that is this near to the one at a window's end is left out. */
+  static long slackMs(long intervalMs) {
+    return intervalMs / 10;
   }
 
   void learnWindow(long lengthMs) {
@@ -39,8 +51,7 @@ final class Rhythm {
    * @param waitedMs how long the oldest batch has been without a receipt
    */
   boolean shouldCut(long nowMs, long wallClockMs, long waitedMs) {
-    boolean atTurn = windowMs > 0 && Math.floorMod(wallClockMs, windowMs) < WINDOW_START_MS;
-    if (!atTurn && waitedMs > PROMPT_MS && nowMs - lastCutMs < waitedMs / 2) {
+    if (!atTurn(wallClockMs) && waitedMs > PROMPT_MS && nowMs - lastCutMs < waitedMs / 2) {
       return false;
     }
     lastCutMs = nowMs;
@@ -49,10 +60,34 @@ final class Rhythm {
 
   /** The first cut after now, by the monotonic clock. */
   long nextCutMs(long nowMs, long wallClockMs) {
-    long waitMs = intervalMs - Math.floorMod(nowMs - phaseMs, intervalMs);
-    if (windowMs > 0) {
-      waitMs = Math.min(waitMs, windowMs - Math.floorMod(wallClockMs - afterWindowMs, windowMs));
+    long regularInMs = intervalMs - Math.floorMod(nowMs - phaseMs, intervalMs);
+    if (windowMs == 0) {
+      return nowMs + regularInMs;
     }
-    return nowMs + waitMs;
+    long sinceEndCutMs = Math.floorMod(wallClockMs - afterWindowMs, windowMs);
+    long endCutInMs = windowMs - sinceEndCutMs;
+    if (sinceEndCutMs + regularInMs < slackMs(intervalMs)) {
+      regularInMs += intervalMs;
+    }
+    return nowMs + (endCutInMs - regularInMs < slackMs(intervalMs) ? endCutInMs : regularInMs);
+  }
+
+  /**
+   * An event that is dated before this time, and is recorded from now on, is a straggler: its
+   * window has ended, and would be sealed before the next regular cut.
+   */
+  long stragglersBeforeMs(long wallClockMs) {
+    return atTurn(wallClockMs)
+        ? wallClockMs - Math.floorMod(wallClockMs, windowMs)
+        : Long.MIN_VALUE;
+  }
+
+  /** The cut for a straggler. The wait grows, so a steady trickle of them costs few batches. */
+  long stragglerCutMs(long nowMs, long wallClockMs) {
+    return toStep(nowMs + 2 * STEP_MS + Math.floorMod(wallClockMs, windowMs) / 5);
+  }
+
+  private boolean atTurn(long wallClockMs) {
+    return windowMs > 0 && Math.floorMod(wallClockMs, windowMs) < WINDOW_START_MS;
   }
 }

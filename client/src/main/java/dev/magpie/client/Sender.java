@@ -98,6 +98,12 @@ final class Sender implements Host.Guest {
     completeFlushes();
   }
 
+  /** An event of a window that has ended is in the outbox. */
+  void straggled() {
+    cutAtMs = Math.min(cutAtMs, rhythm.stragglerCutMs(host.nowMs(), host.wallClockMs()));
+    advance();
+  }
+
   /** Gives up on whatever is not settled. */
   void stop() {
     stopped = true;
@@ -274,7 +280,7 @@ final class Sender implements Host.Guest {
     while (link != null && !overloaded && nextSequence - settledBelow() < MAX_UNSETTLED) {
       if (cutDue) {
         cutDue = false;
-        outbox.cut();
+        outbox.cut(rhythm.stragglersBeforeMs(host.wallClockMs()));
       }
       if (!outbox.hasReady()) {
         return;

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +44,13 @@ class SenderTest {
     }
 
     void record(String region) {
-      outbox.add(host.nowMs(), "m", region, recorded++);
+      record(host.nowMs(), region);
+    }
+
+    void record(long timeMs, String region) {
+      if (outbox.add(timeMs, "m", region, recorded++) == Outbox.Admission.STRAGGLER) {
+        sender.straggled();
+      }
     }
 
     void load(long durationMs) {
@@ -93,6 +100,8 @@ class SenderTest {
   void aHealthyClusterGetsTenBatchesASecondAndNoRetry() {
     World world = new World();
     world.a.roundTripMs = 80;
+    // Past the extra cuts that follow the greeting and a window's end.
+    world.host.run(100);
     world.load(9_000);
     world.assertAllSavedOnce();
     assertThat(world.a.batches).isBetween(87, 92);
@@ -121,6 +130,40 @@ class SenderTest {
         .filteredOn(stored -> stored.atMs() > 9_000)
         .extracting(stored -> stored.atMs() / 25 * 25)
         .containsExactly(10_000L, 20_000L);
+  }
+
+  @Test
+  void aFleetSpreadsItsBatchesOverTheIntervalAndEndsEachWindowTogether() {
+    int[] byPhase = new int[5];
+    for (int seed = 0; seed < 500; seed++) {
+      World world = new World(seed, 500);
+      world.load(12_000);
+      List<Long> times = world.host.stored.values().stream().map(s -> s.atMs() - 1).toList();
+      byPhase[(int) (times.get(5) % 500 / 100)]++;
+      assertThat(times).filteredOn(ms -> ms >= 10_010 && ms <= 10_030).hasSize(1);
+      for (int i = 3; i < times.size(); i++) {
+        assertThat(times.get(i) - times.get(i - 1)).isBetween(50L, 550L);
+      }
+    }
+    assertThat(IntStream.of(byPhase)).allMatch(clients -> clients > 70 && clients < 130);
+  }
+
+  @Test
+  void eventsThatAreRecordedAfterTheirWindowsEndDoNotWaitForTheInterval() {
+    for (int lagMs = 40; lagMs <= 350; lagMs += 10) {
+      World world = new World(lagMs, 5_000);
+      world.host.run(9_000);
+      while (world.host.nowMs() < 12_000) {
+        world.record(world.host.nowMs() - lagMs, "r");
+        world.host.run(1);
+      }
+      world.assertAllSavedOnce();
+      long sentByMs = 10_015 + lagMs * 6L / 5;
+      assertThat(world.host.stored.values())
+          .hasSizeLessThan(18)
+          .filteredOn(stored -> stored.batch().earliestMs() < 10_000)
+          .allMatch(stored -> stored.atMs() <= sentByMs);
+    }
   }
 
   @Test

@@ -50,7 +50,7 @@ public final class LoadCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description =
           "Sends this file instead (- is standard input), at its own pace, moved by whole windows"
-              + " to now. The options for generated load then have no effect.")
+              + " to now. Of the options for generated load, only --batch-interval then counts.")
   private @Nullable Path csv;
 
   @Option(
@@ -72,7 +72,7 @@ public final class LoadCommand implements Callable<Integer> {
     LoadReport report =
         csv == null
             ? Load.run(target, plan, Durations.parseMs(warmup), durationMs, progress)
-            : Load.send(target, csv, plan.part(), progress);
+            : Load.send(target, csv, plan.part(), plan.batchInterval(), progress);
     spec.commandLine().getOut().println(Json.MAPPER.writeValueAsString(report));
     return report.ok() ? 0 : 1;
   }

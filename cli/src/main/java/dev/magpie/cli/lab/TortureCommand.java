@@ -3,6 +3,7 @@ package dev.magpie.cli.lab;
 import dev.magpie.lab.disk.FaultyDisk;
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Part;
+import dev.magpie.lab.load.Surges;
 import dev.magpie.lab.torture.nemesis.FaultKind;
 import dev.magpie.lab.torture.nemesis.Sandbox;
 import dev.magpie.lab.torture.nemesis.Torture;
@@ -14,6 +15,7 @@ import dev.magpie.summary.FoldSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -90,6 +92,12 @@ public final class TortureCommand implements Callable<Integer> {
       description = "For the record, the report and the nodes' logs (torture).")
   private Path out = Path.of("torture");
 
+  @Option(
+      names = "--batch-interval",
+      paramLabel = "D",
+      description = "How often each source sends (100ms, so that a fault finds batches under way).")
+  private String batchInterval = "100ms";
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter err = spec.commandLine().getErr();
@@ -140,7 +148,12 @@ public final class TortureCommand implements Callable<Integer> {
             Durations.parseLimitMs(retention));
     LoadPlan load =
         new LoadPlan(
-            LoadPlan.parseRate(rate), Mix.REFERENCE.withSources(sources), seed, Part.WHOLE);
+            LoadPlan.parseRate(rate),
+            Mix.REFERENCE.withSources(sources),
+            seed,
+            Part.WHOLE,
+            Surges.NONE,
+            Duration.ofMillis(Durations.parseMs(batchInterval)));
     long durationMs = duration == null ? 0 : Durations.parseMs(duration);
     return new Torture(nodes, voters, settings, load, kinds, durationMs, secure, out);
   }

@@ -1,10 +1,12 @@
 package dev.magpie.cli.lab;
 
+import dev.magpie.client.MagpieClient;
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Part;
 import dev.magpie.lab.load.Surges;
 import dev.magpie.lab.traffic.Mix;
 import dev.magpie.protocol.Durations;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -63,10 +65,21 @@ final class TrafficOptions {
           "For a quarter of each such time, triples the rate, and gives 60%% to a new merchant.")
   private @Nullable String surgeEvery;
 
+  @Option(
+      names = "--batch-interval",
+      paramLabel = "D",
+      description = "How often each source sends a batch (500ms, as the Java client does).")
+  private @Nullable String batchInterval;
+
   LoadPlan plan(Part part) {
     Surges surges = surgeEvery == null ? Surges.NONE : new Surges(Durations.parseMs(surgeEvery));
     Mix mix = new Mix(sources, regions, merchants, exponent, hotShare, newKeyShare, latency);
-    return new LoadPlan(LoadPlan.parseRate(rate), mix, seed == null ? newSeed : seed, part, surges);
+    Duration interval =
+        batchInterval == null
+            ? MagpieClient.DEFAULT_BATCH_INTERVAL
+            : Duration.ofMillis(Durations.parseMs(batchInterval));
+    return new LoadPlan(
+        LoadPlan.parseRate(rate), mix, seed == null ? newSeed : seed, part, surges, interval);
   }
 
   void demandSeedFor(Part part) {

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The commands load and bench. Nothing here asserts a speed. */
 @EndToEnd
 class LoadIT {
-  private static final String SMALL = "--rate 5k --sources 20 --duration 2s";
+  private static final String SMALL = "--rate 5k --sources 20 --duration 2s --batch-interval 100ms";
 
   private static Cli run(String line, Object... more) throws Exception {
     return Cli.run(Stream.concat(Stream.of(line.split(" ")), Stream.of(more)).toArray());

@@ -28,6 +28,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -96,7 +97,10 @@ class RetriesIT {
       startIn(first, cluster, layout);
       try (ReceiptLosingProxy proxy = new ReceiptLosingProxy(node.url());
           MagpieClient client =
-              MagpieClient.builder("api", proxy.url()).discoverNodes(false).build()) {
+              MagpieClient.builder("api", proxy.url())
+                  .discoverNodes(false)
+                  .batchInterval(Duration.ofMillis(100))
+                  .build()) {
         long timeMs = layout.startOf(first);
         IntStream.range(0, 1000).forEach(i -> client.record(timeMs, "once", "eu", 5));
         CompletableFuture<ClientStats> flushed = client.flush();

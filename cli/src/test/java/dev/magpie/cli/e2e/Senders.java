@@ -36,6 +36,7 @@ final class Senders implements AutoCloseable {
     for (int source = 0; source < SOURCES; source++) {
       clients.add(
           Keyring.client(traffic.sourceName(source), urls)
+              .batchInterval(Duration.ofMillis(100))
               .listener(
                   (batch, outcome) -> {
                     if (outcome instanceof Outcome.Saved saved) {

@@ -54,8 +54,8 @@ public final class Bench {
   }
 
   public BenchReport run(BenchPlan plan, @Nullable NodeFaults faults) throws InterruptedException {
-    AckTimes times = new AckTimes();
-    Stalls stalls = new Stalls();
+    AckTimes times = new AckTimes(plan.load().batchInterval());
+    Stalls stalls = new Stalls(plan.load().batchInterval());
     int tallyThreads = (int) (1 + plan.load().rate() / TALLY_RATE_PER_THREAD);
     ExecutorService background = Executors.newCachedThreadPool();
     try (ResultFeed feed = ResultFeed.live(target.readerUrls());
@@ -64,6 +64,7 @@ public final class Bench {
             new Fleet(
                 target.ingestUrls(),
                 plan.load().mix().sources(),
+                plan.load().batchInterval(),
                 both(both(times, stalls), tally));
         Pacer pacer = new Pacer(plan.load(), fleet)) {
       Schedule schedule = Schedule.after(System.currentTimeMillis(), layout, plan);
@@ -108,6 +109,7 @@ public final class Bench {
           plan.load().seed(),
           plan.load().rate(),
           fleet.size(),
+          plan.load().batchInterval().toMillis(),
           target.nodes().size(),
           layout.spread(),
           score.windows(),

@@ -13,6 +13,7 @@ public record BenchReport(
     long seed,
     long rate,
     int sources,
+    long batchIntervalMs,
     int nodes,
     int spread,
     Windows windows,

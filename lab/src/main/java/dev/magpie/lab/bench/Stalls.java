@@ -3,6 +3,7 @@ package dev.magpie.lab.bench;
 import dev.magpie.client.BatchListener;
 import dev.magpie.client.Outcome;
 import dev.magpie.client.SentBatch;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -13,11 +14,20 @@ final class Stalls implements BatchListener {
   private static final long STALL_MS = 250;
   private static final long STEP_MS = 100;
 
-  /** Later stalls may come from the node's return, or from the catching up. */
-  private static final long FAULT_REACH_MS = 300;
+  /**
+   * Every source sends within one batch interval of a fault. Stalls that begin later than this
+   * after that may come from the node's return, or from the catching up.
+   */
+  private static final long SLACK_MS = 200;
+
+  private final long reachMs;
 
   // By the step of time in which the batch was first sent.
   private final NavigableMap<Long, Set<String>> stalled = new TreeMap<>();
+
+  Stalls(Duration batchInterval) {
+    reachMs = batchInterval.toMillis() + SLACK_MS;
+  }
 
   @Override
   public void settled(SentBatch batch, Outcome outcome) {
@@ -31,7 +41,7 @@ final class Stalls implements BatchListener {
   }
 
   synchronized long sourcesHeldUpAt(long faultMs) {
-    return stalled.subMap(faultMs / STEP_MS, (faultMs + FAULT_REACH_MS) / STEP_MS).values().stream()
+    return stalled.subMap(faultMs / STEP_MS, (faultMs + reachMs) / STEP_MS).values().stream()
         .flatMap(Set::stream)
         .distinct()
         .count();

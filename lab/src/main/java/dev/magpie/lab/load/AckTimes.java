@@ -4,6 +4,7 @@ import dev.magpie.client.BatchListener;
 import dev.magpie.client.MagpieClient;
 import dev.magpie.client.Outcome;
 import dev.magpie.client.SentBatch;
+import java.time.Duration;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -11,18 +12,22 @@ import org.HdrHistogram.Histogram;
  * generator too, counts in full. Each batch weighs as much as it has events.
  */
 public final class AckTimes implements BatchListener {
-  // When all is well, no event waits longer than this for its batch to leave.
-  private static final long DUE_WITHIN_MS =
-      MagpieClient.DEFAULT_BATCH_INTERVAL.toMillis() + Pacer.TICK_MS;
-
+  private final Duration batchInterval;
   private final Histogram fromDue = Timings.histogram();
   private final Histogram fromEvent = Timings.histogram();
   private long fromMs = Long.MIN_VALUE;
   private long toMs = Long.MAX_VALUE;
 
+  public AckTimes(Duration batchInterval) {
+    this.batchInterval = batchInterval;
+  }
+
   /** How long a batch that is settled now has waited since it should have been sent. */
-  public static long sinceDueMs(SentBatch batch, long nowMs) {
-    return Math.max(batch.tookMs(), nowMs - batch.earliestMs() - DUE_WITHIN_MS);
+  public static long sinceDueMs(SentBatch batch, Duration batchInterval, long nowMs) {
+    // When all is well, no event waits longer than this for its batch to leave.
+    long dueMs =
+        batch.earliestMs() + MagpieClient.longestWait(batchInterval).toMillis() + Pacer.TICK_MS;
+    return Math.max(batch.tookMs(), nowMs - dueMs);
   }
 
   /** From now on, takes only batches whose oldest event lies in {@code [startMs, endMs)}. */
@@ -36,7 +41,7 @@ public final class AckTimes implements BatchListener {
     long oldestMs = batch.earliestMs();
     if (outcome instanceof Outcome.Saved && fromMs <= oldestMs && oldestMs < toMs) {
       long nowMs = System.currentTimeMillis();
-      fromDue.recordValueWithCount(sinceDueMs(batch, nowMs), batch.size());
+      fromDue.recordValueWithCount(sinceDueMs(batch, batchInterval, nowMs), batch.size());
       fromEvent.recordValueWithCount(Math.max(0, nowMs - oldestMs), batch.size());
     }
   }

@@ -21,14 +21,16 @@ public final class Fleet implements AutoCloseable {
   private static final int POLL_MS = 2;
 
   private final List<String> urls;
+  private final Duration batchInterval;
   private final BatchListener listener;
   private final ClientThreads threads;
   private final List<MagpieClient> clients = new ArrayList<>();
   private final long connectDeadline =
       System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CONNECT_WITHIN_MS);
 
-  public Fleet(List<URI> nodes, int sources, BatchListener listener) {
+  public Fleet(List<URI> nodes, int sources, Duration batchInterval, BatchListener listener) {
     urls = nodes.stream().map(URI::toString).toList();
+    this.batchInterval = batchInterval;
     this.listener = listener;
     int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     threads = new ClientThreads(Math.min(most, 1 + sources / SOURCES_PER_THREAD));
@@ -46,6 +48,7 @@ public final class Fleet implements AutoCloseable {
     MagpieClient client =
         Keyring.client(source, urls)
             .threads(threads)
+            .batchInterval(batchInterval)
             .listener(listener)
             .bufferBytes(Math.max(MIN_BUFFER_BYTES, bufferBytes))
             .build();

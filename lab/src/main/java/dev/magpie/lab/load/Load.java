@@ -23,16 +23,17 @@ public final class Load {
   private static final long LEAD_MS = 100;
 
   private final Layout layout;
-  private final AckTimes times = new AckTimes();
+  private final AckTimes times;
   private final Fleet fleet;
   private final Consumer<String> progress;
   private long startMs;
   private long reportedMs;
   private long reportedSaved;
 
-  private Load(Target target, int sources, Consumer<String> progress) {
+  private Load(Target target, int sources, Duration batchInterval, Consumer<String> progress) {
     layout = target.settings().layout();
-    fleet = new Fleet(target.ingestUrls(), sources, times);
+    times = new AckTimes(batchInterval);
+    fleet = new Fleet(target.ingestUrls(), sources, batchInterval, times);
     this.progress = progress;
   }
 
@@ -43,7 +44,9 @@ public final class Load {
   public static LoadReport run(
       Target target, LoadPlan plan, long warmupMs, long durationMs, Consumer<String> progress)
       throws InterruptedException {
-    Load load = new Load(target, plan.mix().sources() / plan.part().count(), progress);
+    Load load =
+        new Load(
+            target, plan.mix().sources() / plan.part().count(), plan.batchInterval(), progress);
     try (Fleet fleet = load.fleet;
         Pacer pacer = new Pacer(plan, fleet)) {
       long startMs = load.begin(System.currentTimeMillis() / Pacer.TICK_MS * Pacer.TICK_MS);
@@ -60,10 +63,11 @@ public final class Load {
    * Sends a file's events at their own pace, moved by whole windows so that the earliest is due as
    * soon as possible. If any row is bad, nothing is sent.
    */
-  public static LoadReport send(Target target, Path csv, Part part, Consumer<String> progress)
+  public static LoadReport send(
+      Target target, Path csv, Part part, Duration batchInterval, Consumer<String> progress)
       throws IOException, InterruptedException {
     try (EventFile file = EventFile.survey(csv, part)) {
-      Load load = new Load(target, file.shares().size(), progress);
+      Load load = new Load(target, file.shares().size(), batchInterval, progress);
       try (Fleet fleet = load.fleet) {
         Map<String, MagpieClient> clients = new HashMap<>();
         for (Map.Entry<String, Double> source : file.shares().entrySet()) {

@@ -1,22 +1,31 @@
 package dev.magpie.lab.load;
 
+import dev.magpie.client.MagpieClient;
 import dev.magpie.lab.traffic.Mix;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Generated load. The rate, in events a second, and the mix are those of all parts together. */
-public record LoadPlan(long rate, Mix mix, long seed, Part part, Surges surges) {
+/**
+ * Generated load. The rate, in events a second, and the mix are those of all parts together. Each
+ * source's client sends a batch in every {@code batchInterval}.
+ */
+public record LoadPlan(
+    long rate, Mix mix, long seed, Part part, Surges surges, Duration batchInterval) {
   private static final Pattern RATE = Pattern.compile("(\\d{1,10}(?:\\.\\d{1,6})?)([km]?)");
 
   public LoadPlan {
     if (rate < 1) {
       throw new IllegalArgumentException("the rate must be at least one event a second");
     }
+    if (batchInterval.toMillis() < 1) {
+      throw new IllegalArgumentException("the batch interval must be more than zero");
+    }
   }
 
   public LoadPlan(long rate, Mix mix, long seed, Part part) {
-    this(rate, mix, seed, part, Surges.NONE);
+    this(rate, mix, seed, part, Surges.NONE, MagpieClient.DEFAULT_BATCH_INTERVAL);
   }
 
   /** Reads {@code 3000000}, {@code 500k} or {@code 1.5M}. */
@@ -30,6 +39,6 @@ public record LoadPlan(long rate, Mix mix, long seed, Part part, Surges surges) 
   }
 
   public LoadPlan withRate(long eventsPerSecond) {
-    return new LoadPlan(eventsPerSecond, mix, seed, part, surges);
+    return new LoadPlan(eventsPerSecond, mix, seed, part, surges, batchInterval);
   }
 }

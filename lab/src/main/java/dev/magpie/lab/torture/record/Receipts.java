@@ -12,6 +12,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ public final class Receipts implements BatchListener {
   }
 
   private final Layout layout;
+  private final Duration batchInterval;
   private final Notebook notebook;
   private final TreeMap<Long, Cells> unwritten = new TreeMap<>();
   private final Histogram lastSecond = Timings.histogram();
@@ -41,7 +43,8 @@ public final class Receipts implements BatchListener {
   private long silenceMs;
   private volatile boolean abandoning;
 
-  public Receipts(Layout layout, Notebook notebook) {
+  public Receipts(Layout layout, Duration batchInterval, Notebook notebook) {
+    this.batchInterval = batchInterval;
     this.layout = layout;
     this.notebook = notebook;
   }
@@ -135,7 +138,7 @@ public final class Receipts implements BatchListener {
 
   private synchronized void time(SentBatch batch, Receipt receipt) {
     long nowMs = notebook.nowMs();
-    lastSecond.recordValueWithCount(AckTimes.sinceDueMs(batch, nowMs), batch.size());
+    lastSecond.recordValueWithCount(AckTimes.sinceDueMs(batch, batchInterval, nowMs), batch.size());
     redated += receipt.redated().size();
     silenceMs = lastReceiptMs == 0 ? 0 : Math.max(silenceMs, nowMs - lastReceiptMs);
     lastReceiptMs = nowMs;

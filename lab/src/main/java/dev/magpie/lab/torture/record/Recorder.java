@@ -50,9 +50,11 @@ public final class Recorder implements AutoCloseable {
     layout = target.settings().layout();
     long seed = plan.seed() + plan.part().number();
     awaitFirstResult(target);
-    receipts = new Receipts(layout, notebook);
+    receipts = new Receipts(layout, plan.batchInterval(), notebook);
     List<URI> seedNodes = shuffled(target.ingestUrls(), seed).stream().limit(SEED_NODES).toList();
-    fleet = new Fleet(seedNodes, plan.mix().sources() / plan.part().count(), receipts);
+    fleet =
+        new Fleet(
+            seedNodes, plan.mix().sources() / plan.part().count(), plan.batchInterval(), receipts);
     pacer = new Pacer(plan, fleet);
     Duties.Span span = duties.span();
     long startMs = span == null ? notebook.nowMs() : awaitStart(span.startMs());
@@ -68,7 +70,7 @@ public final class Recorder implements AutoCloseable {
     Traffic traffic = new Traffic(plan.mix(), plan.seed());
     httpSenders = new HttpSenders(layout, seedNodes, receipts, notebook);
     httpSenders.start(traffic, seed);
-    wrongClocks = new WrongClocks(layout, seedNodes, receipts);
+    wrongClocks = new WrongClocks(layout, seedNodes, plan.batchInterval(), receipts);
     wrongClocks.start(traffic.generator(-plan.part().number()), notebook);
     pacer.start(
         System.currentTimeMillis(),

@@ -20,12 +20,14 @@ final class WrongClocks {
   private final Map<Long, MagpieClient> byErrorMs = new TreeMap<>();
   private volatile boolean stopping;
 
-  WrongClocks(Layout layout, List<URI> urls, BatchListener listener) {
+  WrongClocks(Layout layout, List<URI> urls, Duration batchInterval, BatchListener listener) {
     long windowMs = layout.windowMs();
     for (long errorMs : List.of(-3 * HOUR_MS, -windowMs / 2, windowMs * 3 / 2, 3 * HOUR_MS)) {
       String source = Receipts.ODD_SOURCE + "clock" + errorMs;
       List<String> nodes = urls.stream().map(URI::toString).toList();
-      byErrorMs.put(errorMs, Keyring.client(source, nodes).listener(listener).build());
+      byErrorMs.put(
+          errorMs,
+          Keyring.client(source, nodes).batchInterval(batchInterval).listener(listener).build());
     }
   }
 

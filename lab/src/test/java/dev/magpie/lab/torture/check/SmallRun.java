@@ -18,6 +18,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.WindowResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -114,7 +115,7 @@ final class SmallRun {
     ClusterSettings settings =
         new ClusterSettings(LAYOUT, "auto", "auto", 500, partialAfterMs, RETENTION_MS);
     facts.add(new Fact.Began(LAYOUT.startOf(FIRST), settings, Part.WHOLE, 1));
-    Receipts receipts = new Receipts(LAYOUT, new Notebook(facts::add, line -> {}));
+    Receipts receipts = new Receipts(LAYOUT, Duration.ZERO, new Notebook(facts::add, line -> {}));
     acknowledged.forEach(receipts::acknowledged);
     unanswered.forEach(batch -> receipts.unanswered(batch, false));
     receipts.writeBefore(Long.MAX_VALUE);
