@@ -2,10 +2,7 @@ package dev.magpie.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +40,9 @@ public final class Batch implements BatchHead {
   static final int STAMPED_VERSION = 2;
   static final int WATERMARKED_VERSION = 3;
 
-  // Saved digests depend on this function, and on digestWith.
-  private static final Hasher64 HASH = Hashing.komihash5_0();
-
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  private static final long NO_TEXT = 0xE7037ED1A0FF28DBL;
 
   private final byte[] bytes;
   private final BatchId id;
@@ -83,8 +79,11 @@ public final class Batch implements BatchHead {
       throw tooLarge();
     }
     String[] names = new String[regionCount];
+    long[] regionHashes = new long[regionCount];
     for (int i = 0; i < names.length; i++) {
-      names[i] = in.name("region");
+      RegionName region = RegionName.read(in, bytes);
+      names[i] = region.text();
+      regionHashes[i] = region.hash();
     }
     regions = List.of(names);
     size = in.count();
@@ -92,7 +91,7 @@ public final class Batch implements BatchHead {
     if (size > MAX_EVENTS) {
       throw tooLarge();
     }
-    Survey survey = checkEvents(given == null);
+    Survey survey = checkEvents(regionHashes);
     earliestMs = survey.earliestMs;
     latestMs = survey.latestMs;
     label = given != null ? given : labelOf(id, stampMs, watermarkMs, survey);
@@ -193,48 +192,52 @@ public final class Batch implements BatchHead {
     return parse(builder.toBytes(id, 0));
   }
 
-  /** The digest takes each event's own values, so no choice of the encoder can change it. */
-  private Survey checkEvents(boolean withDigest) {
-    long[] regionHashes = new long[withDigest ? regions.size() : 0];
-    Arrays.setAll(regionHashes, i -> HASH.hashCharsToLong(regions.get(i)));
+  /**
+   * The digest takes each event's own values, so no choice of the encoder can change it. Digests
+   * are saved, so a change to it is a change of format.
+   */
+  private Survey checkEvents(long[] regionHashes) {
     long earliest = Long.MAX_VALUE;
     long latest = Long.MIN_VALUE;
     long digest = 0;
     Cursor event = cursor();
     while (event.next()) {
-      if (!Names.isValid(bytes, event.merchantOffset, event.merchantLength)) {
-        throw Refusal.invalid("merchant", Names.RULE);
-      }
-      Event.checkNumbers(event.timeMs, event.latencyUs);
-      earliest = Math.min(earliest, event.timeMs);
-      latest = Math.max(latest, event.timeMs);
-      if (withDigest) {
-        digest = digestWith(digest, event, regionHashes[event.regionIndex]);
-      }
+      long timeMs = event.timeMs;
+      Event.checkNumbers(timeMs, event.latencyUs);
+      earliest = Math.min(earliest, timeMs);
+      latest = Math.max(latest, timeMs);
+      long numbers = (regionHashes[event.regionIndex] + timeMs) * GOLDEN_RATIO + event.latencyUs;
+      digest = checkMerchant(event.merchantOffset, event.merchantLength, digest + numbers);
     }
-    if (event.in.hasMore()) {
+    if (event.position < bytes.length) {
       throw ByteSource.malformed("bytes follow the last event");
     }
     return new Survey(earliest, latest, (int) mix(digest));
   }
 
-  private long digestWith(long earlier, Cursor event, long regionHash) {
-    long digest = mix(earlier + event.timeMs);
-    // A latency has 40 bits, which leaves room for the name's length.
-    digest = mix(digest + regionHash + event.latencyUs + ((long) event.merchantLength << 48));
-    // The name's last word may overlap the one before. If the name is short it begins in the bytes
-    // before the name, of which there are always enough, and those are shifted out.
-    int lastWord = event.merchantOffset + event.merchantLength - Long.BYTES;
-    for (int at = event.merchantOffset; at < lastWord; at += Long.BYTES) {
-      digest = mix(digest + Words.get(bytes, at));
+  /** Returns the digest with the name mixed in, from the same reading of its bytes. */
+  private long checkMerchant(int offset, int length, long digest) {
+    long first = Words.ofName(bytes, offset, length, 0);
+    long second = Words.ofName(bytes, offset, length, Long.BYTES);
+    long third = Words.ofName(bytes, offset, length, 2 * Long.BYTES);
+    long bits = first | second | third;
+    // The constant is not well-formed text, so no name makes a factor zero.
+    long start = Words.fold(first ^ NO_TEXT, second ^ GOLDEN_RATIO) + length;
+    long hash = Words.fold(third ^ NO_TEXT, start + digest);
+    for (int at = Words.USUAL_NAME_BYTES; at < length; at += Long.BYTES) {
+      long word = Words.ofName(bytes, offset, length, at);
+      bits |= word;
+      hash = mix(hash + word);
     }
-    int foreignBits = Byte.SIZE * Math.max(0, Long.BYTES - event.merchantLength);
-    return mix(digest + (Words.get(bytes, lastWord) >>> foreignBits));
+    boolean isPlain = (bits & Words.TOP_BITS) == 0 && length >= 1 && length <= Names.MAX_BYTES;
+    if (!isPlain && !Names.isValid(bytes, offset, length)) {
+      throw Refusal.invalid("merchant", Names.RULE);
+    }
+    return hash;
   }
 
-  /** Folds the halves of a 128-bit product, so that every bit can change every other. */
   private static long mix(long bits) {
-    return (bits * GOLDEN_RATIO) ^ Math.multiplyHigh(bits, GOLDEN_RATIO);
+    return Words.fold(bits, GOLDEN_RATIO);
   }
 
   /** The encoded form itself, not a copy. */
@@ -300,7 +303,11 @@ public final class Batch implements BatchHead {
 
   /** Walks the events without allocating. It starts before the first. */
   public final class Cursor {
-    private final ByteSource in = new ByteSource(bytes, eventsOffset);
+    private static final long FIRST_TWO_TOP_BITS = 0x8080;
+
+    private final int regionCount = regions.size();
+    private final int lastWord = bytes.length - Long.BYTES;
+    private int position = eventsOffset;
     private int index = -1;
     private int merchantOffset;
     private int merchantLength;
@@ -310,20 +317,41 @@ public final class Batch implements BatchHead {
 
     private Cursor() {}
 
+    // The cursor passes itself to no other method, so that the JIT can keep it in registers.
     public boolean next() {
       if (index + 1 == size) {
         return false;
       }
       index++;
-      merchantLength = in.count();
-      merchantOffset = in.skip(merchantLength);
-      long region = in.unsigned();
-      if (region < 0 || region >= regions.size()) {
+      int length = position < bytes.length ? bytes[position] : -1;
+      int numbers = position + 1 + length;
+      long word = length >= 0 && numbers <= lastWord ? Words.get(bytes, numbers) : -1;
+      int latency = (int) (word >>> Short.SIZE);
+      int ends = ~latency & (int) Words.TOP_BITS;
+      long region;
+      long step;
+      if ((word & FIRST_TWO_TOP_BITS) == 0 && ends != 0) {
+        // The usual event. Its latency's length is as good as random, so nothing branches on it.
+        merchantOffset = position + 1;
+        region = word & 0xFF;
+        step = word >>> Byte.SIZE & 0xFF;
+        latencyUs = Words.varintIn(latency, ends);
+        position = numbers + 3 + (Integer.numberOfTrailingZeros(ends) >>> 3);
+      } else {
+        ByteSource in = new ByteSource(bytes, position);
+        length = in.count();
+        merchantOffset = in.skip(length);
+        region = in.unsigned();
+        step = in.unsigned();
+        latencyUs = in.unsigned();
+        position = in.position();
+      }
+      if (region < 0 || region >= regionCount) {
         throw ByteSource.malformed("an event's region is not listed");
       }
+      merchantLength = length;
       regionIndex = (int) region;
-      timeMs += in.signed();
-      latencyUs = in.unsigned();
+      timeMs += (step >>> 1) ^ -(step & 1);
       return true;
     }
 

@@ -72,9 +72,9 @@ public final class ByteSink {
     return raw(other.bytes, 0, other.size);
   }
 
-  /** Whether the bytes in {@code [from, to)} equal those of the other array. */
-  public boolean holds(int from, int to, byte[] other, int offset, int length) {
-    return Arrays.equals(bytes, from, to, other, offset, offset + length);
+  /** The array itself, which begins with the bytes so far. The next write may replace it. */
+  public byte[] array() {
+    return bytes;
   }
 
   public int size() {

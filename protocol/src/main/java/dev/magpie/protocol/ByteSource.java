@@ -29,8 +29,7 @@ public final class ByteSource {
       return byteByByte();
     }
     position += (Integer.numberOfTrailingZeros(ends) + 1) >>> 3;
-    int own = (int) word & (ends ^ (ends - 1));
-    return (own & 0x7F) | (own >>> 1 & 0x3F80) | (own >>> 2 & 0x1FC000) | (own >>> 3 & 0xFE00000);
+    return Words.varintIn((int) word, ends);
   }
 
   private long byteByByte() {

@@ -1,10 +1,5 @@
 package dev.magpie.protocol;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-
 /** Sources, sessions, merchants and regions are named by 1 to 128 bytes of well-formed UTF-8. */
 public final class Names {
   public static final int MAX_BYTES = 128;
@@ -37,12 +32,28 @@ public final class Names {
     return Words.isAscii(bytes, offset, length) || isUtf8(bytes, offset, length);
   }
 
+  /** By table 3-7 of the Unicode standard. The JDK's decoder would take ten times as long. */
   private static boolean isUtf8(byte[] bytes, int offset, int length) {
-    try {
-      UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length));
-      return true;
-    } catch (CharacterCodingException malformed) {
-      return false;
+    int end = offset + length;
+    for (int at = offset; at < end; ) {
+      int first = bytes[at++] & 0xFF;
+      if (first < 0x80) {
+        continue;
+      }
+      int followers = first < 0xE0 ? 1 : first < 0xF0 ? 2 : 3;
+      if (first < 0xC2 || first > 0xF4 || followers > end - at) {
+        return false;
+      }
+      // The second byte rules out overlong forms, surrogates, and points above U+10FFFF.
+      int lowest = first == 0xE0 ? 0xA0 : first == 0xF0 ? 0x90 : 0x80;
+      int highest = first == 0xED ? 0x9F : first == 0xF4 ? 0x8F : 0xBF;
+      for (; followers > 0; followers--, lowest = 0x80, highest = 0xBF) {
+        int next = bytes[at++] & 0xFF;
+        if (next < lowest || next > highest) {
+          return false;
+        }
+      }
     }
+    return true;
   }
 }

@@ -5,21 +5,46 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Reads and writes eight bytes at a time, the first of them lowest. */
-final class Words {
+public final class Words {
   /** The top bit of each byte. */
   static final long TOP_BITS = 0x8080_8080_8080_8080L;
+
+  /** Most names fit three words, so those are read without a loop. See {@link #ofName}. */
+  public static final int USUAL_NAME_BYTES = 3 * Long.BYTES;
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Words() {}
 
-  static long get(byte[] bytes, int offset) {
+  public static long get(byte[] bytes, int offset) {
     return (long) WORDS.get(bytes, offset);
   }
 
-  static void set(byte[] bytes, int offset, long word) {
+  public static void set(byte[] bytes, int offset, long word) {
     WORDS.set(bytes, offset, word);
+  }
+
+  /**
+   * The word that begins {@code at} bytes into a name, or its last word if that one would pass its
+   * end. A name of under eight bytes is all in each of its words. Nothing here branches on the
+   * length, but seven bytes of the array must come before the name.
+   */
+  public static long ofName(byte[] bytes, int offset, int length, int at) {
+    int last = length - Long.BYTES;
+    return get(bytes, offset + Math.min(at, last)) >>> (Byte.SIZE * Math.max(0, -last));
+  }
+
+  /** Folds the halves of a 128-bit product, so that every bit can change every other. */
+  public static long fold(long a, long b) {
+    return (a * b) ^ Math.multiplyHigh(a, b);
+  }
+
+  /** The number that four bytes begin with. {@code ends} has those top bits that they lack. */
+  static int varintIn(int bytes, int ends) {
+    int own = bytes & (ends ^ (ends - 1));
+    int pairs = (own & 0x007F007F) | (own >>> 1 & 0x3F803F80);
+    return (pairs & 0xFFFF) | (pairs >>> 16 << 14);
   }
 
   static boolean isAscii(byte[] bytes, int offset, int length) {

@@ -2,6 +2,7 @@ package dev.magpie.summary;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.latency.LatencyRecorder;
@@ -33,9 +34,14 @@ public final class ShardRecorder {
       this.latencies = new LatencyRecorder(owner.settings.latency());
     }
 
-    /** Records half of an event. See {@link #addCount}. */
-    public void addLatency(long micros) {
-      latencies.add(micros);
+    /** Records half of each of these events. See {@link #newCountQueue}. */
+    public void addLatencies(long[] micros, int from, int to) {
+      latencies.addAll(micros, from, to);
+    }
+
+    /** See {@link LatencyRecorder#prefetch}. */
+    public int prefetch() {
+      return latencies.prefetch();
     }
   }
 
@@ -78,20 +84,16 @@ public final class ShardRecorder {
       throw new IllegalArgumentException("a latency must be in [0, 2^40): " + latencyMicros);
     }
     counters.add(merchant, offset, length);
-    region.addLatency(latencyMicros);
+    region.latencies.add(latencyMicros);
   }
 
   /**
-   * Counts events whose latencies are given to {@link Region#addLatency}, for callers that have
-   * grouped them by merchant. A recorder whose two halves differ in number cannot be sealed.
+   * For callers that group events by merchant, and give their latencies to {@link
+   * Region#addLatencies}. A recorder whose two halves differ in number cannot be sealed, so the
+   * queue must be released first.
    */
-  public void addCount(byte[] merchant, int offset, int length, int events) {
-    counters.add(merchant, offset, length, events);
-  }
-
-  /** See {@link CounterTable#prefetch}. */
-  public void prefetch() {
-    counters.prefetch();
+  public CountQueue newCountQueue() {
+    return new CountQueue(counters);
   }
 
   /** One event, for callers that can spare an allocation and a lookup for each event. */

@@ -82,7 +82,6 @@ final class Admission {
 
   /** Gives back what seals, results and measuring have set free. */
   void settle() {
-    state.setAllowance(memory.allowance());
     lease.resize(heldBytes());
   }
 

@@ -145,7 +145,6 @@ final class Follower {
 
   /** Once measured and without the sealed window, the state takes no more than it was charged. */
   private void reserve(GroupState state, long readBytes) {
-    state.setAllowance(memory.allowance());
     long besides = readBytes + partBytes;
     if (state.heapBytes() > memory.allowance() || !lease.tryResize(state.heapBytes() + besides)) {
       state.measure();

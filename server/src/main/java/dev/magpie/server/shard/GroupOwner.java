@@ -299,8 +299,7 @@ final class GroupOwner {
     }
 
     private void append(List<Batch> batches, OpenWindows open) {
-      GroupEntry entry = state.entryOf(batches, open);
-      tenure.append(entry.toBytes(), () -> state.summarise(entry.columns(), entry));
+      state.append(batches, open, entry -> tenure.append(entry.toBytes(), () -> {}));
     }
 
     private void sealBelow(long window) {

@@ -17,14 +17,16 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * What a group's log implies: the saved batches, the open windows and their summaries. It makes the
  * log's next entries, and whoever replays them gets the same state. Not thread-safe.
  *
- * <p>The sessions and the oldest open window run ahead with the entries that are being appended, so
- * that appends can overlap. That is safe because nothing is answered before those entries are
- * durable, and the state is thrown away if one fails. Summaries hold durable events only.
+ * <p>An owner's state runs ahead with the entries that are being appended, so that appends can
+ * overlap. That is safe because nothing is answered before those entries are durable, and the state
+ * is thrown away if one fails. A window's summaries are released only once its seal is durable, and
+ * so is every entry that has events of it.
  */
 final class GroupState {
   /**
@@ -41,7 +43,6 @@ final class GroupState {
   private final Context context;
   private final FoldSettings foldSettings;
   private final int group;
-  private long maxBacklogBytes;
 
   private final NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
   // Invariant: the windows from this one on have all their durable events in the recorders.
@@ -185,14 +186,19 @@ final class GroupState {
     return new OpenWindows(oldestOpen, Math.max(oldestOpen, context.currentWindow() + 1));
   }
 
-  /** The entry for batches that were added to the sessions with these open windows. */
-  GroupEntry entryOf(List<Batch> batches, OpenWindows open) {
+  /**
+   * Gives the log an entry of batches that were added to the sessions with these open windows. It
+   * is summarised while the log writes it, and while its events are still in the cache.
+   */
+  void append(List<Batch> batches, OpenWindows open, Consumer<GroupEntry> log) {
     for (Batch batch : batches) {
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
-    GroupEntry entry = newEntry(GroupEntry.Kind.BATCHES, open, 0, Columns.encode(batches));
+    Columns columns = Columns.of(batches);
+    GroupEntry entry = newEntry(GroupEntry.Kind.BATCHES, open, 0, columns.items());
     bytesSinceCheckpoint += entry.itemBytes();
-    return entry;
+    log.accept(entry);
+    summarise(columns, entry);
   }
 
   /**
@@ -271,8 +277,8 @@ final class GroupState {
     return checkpoint;
   }
 
-  /** Adds the batches of a durable entry to their windows. */
-  void summarise(Columns columns, GroupEntry entry) {
+  /** Adds the batches of an entry to their windows. */
+  private void summarise(Columns columns, GroupEntry entry) {
     for (long window = Math.max(recordedFrom, entry.open().oldest());
         window <= entry.reached();
         window++) {
@@ -281,10 +287,6 @@ final class GroupState {
     // Also those beyond what is reached. A batch that only spans a window was charged to it, and
     // that charge cannot be lowered until its recorder has seen the batch.
     recorders.values().forEach(recorder -> recorder.add(columns, entry.open()));
-    if (recorders.values().stream().mapToLong(WindowRecorder::backlogBytes).sum()
-        > maxBacklogBytes) {
-      recorders.values().forEach(WindowRecorder::catchUp);
-    }
   }
 
   /** The recorders of the windows in which the batch may have events. */
@@ -310,16 +312,11 @@ final class GroupState {
 
   /** An upper bound on what this takes, until its windows' parts are made. */
   long heapBytes() {
-    long bytes = maxBacklogBytes + sessions.heapBytes();
+    long bytes = sessions.heapBytes();
     for (WindowRecorder recorder : recorders.values()) {
       bytes += recorder.charge().bytes();
     }
     return bytes;
-  }
-
-  /** Lets durable entries wait for a run of summarising, in a small part of the allowance. */
-  void setAllowance(long bytes) {
-    maxBacklogBytes = Math.min(WindowRecorder.RUN_BYTES, bytes / 16);
   }
 
   /** Lowers {@link #heapBytes} as far as it will go. */

@@ -101,7 +101,7 @@ public final class Rehearsal {
               Stamp.NONE,
               0,
               0,
-              Columns.encode(batches));
+              Columns.of(batches).items());
       recorder.add(GroupEntry.parse(entry.toBytes()).columns(), OPEN);
       if (needless.getAsBoolean()) {
         break;

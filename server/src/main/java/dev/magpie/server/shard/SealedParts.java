@@ -199,7 +199,7 @@ final class SealedParts {
         entry -> {
           reached.accumulateAndGet(entry.reached(), Math::max);
           recorder.add(entry.columns(), entry.open());
-          long bytes = recorder.charge().bytes() + recorder.backlogBytes();
+          long bytes = recorder.charge().bytes();
           if (bytes > memory.allowance() || !lease.tryResize(bytes + memory.readBytes())) {
             recorder.measure();
             lease.resizeOrFail(recorder.charge().bytes() + memory.readBytes());

@@ -5,6 +5,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Names;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.ShardRecorder;
+import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.latency.LatencyRecorder;
 import java.nio.ByteBuffer;

@@ -11,7 +11,7 @@ import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.ShardTable;
-import java.util.ArrayList;
+import dev.magpie.summary.counter.CountQueue;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -20,19 +20,25 @@ import java.util.function.Consumer;
 
 /** Summarises one window of one group, shard by shard. Not thread-safe. */
 final class WindowRecorder {
-  /**
-   * Entries are summarised in runs of about this many events, a few milliseconds of work. Between
-   * two entries the summaries would drop out of the processor's cache.
-   */
-  private static final int RUN_EVENTS = 40_000;
-
-  /** Or of so many bytes, which that many ordinary events do not reach. */
-  static final int RUN_BYTES = 1_500_000;
-
-  private record Waiting(Columns columns, OpenWindows open) {}
-
   /** A region in each shard that has seen it. They share the one copy of its name. */
-  private record Handles(String name, ShardRecorder.Region[] byShard) {}
+  static final class Handles {
+    private final String name;
+    private final ShardRecorder[] shards;
+    private final ShardRecorder.Region[] byShard;
+
+    private Handles(String name, ShardRecorder[] shards) {
+      this.name = name;
+      this.shards = shards;
+      this.byShard = new ShardRecorder.Region[shards.length];
+    }
+
+    ShardRecorder.Region in(int shard) {
+      if (byShard[shard] == null) {
+        byShard[shard] = shards[shard].region(name);
+      }
+      return byShard[shard];
+    }
+  }
 
   private final Layout layout;
   private final FoldSettings foldSettings;
@@ -42,12 +48,9 @@ final class WindowRecorder {
   private final CountQueue[] counts;
   // For each region, its handle in each shard that has seen it: one lookup an entry, not an event.
   private final Map<String, Handles> regions = new HashMap<>();
-  private final List<Waiting> backlog = new ArrayList<>();
   private final WindowCharge charge;
   private final SourceRoll sources;
-  private long backlogEvents;
-  private long backlogBytes;
-  // The size of the batches that were charged for, and have not yet come back from the log.
+  // The size of the batches that were charged for, and are not yet in an entry.
   private long coming;
   private boolean measured = true;
   private long redated;
@@ -59,7 +62,8 @@ final class WindowRecorder {
     this.firstShard = layout.firstShardOf(group);
     this.shards = new ShardRecorder[layout.firstShardOf(group + 1) - firstShard];
     Arrays.setAll(shards, i -> new ShardRecorder(foldSettings, firstShard + i));
-    this.counts = Arrays.stream(shards).map(CountQueue::new).toArray(CountQueue[]::new);
+    this.counts =
+        Arrays.stream(shards).map(ShardRecorder::newCountQueue).toArray(CountQueue[]::new);
     this.charge = new WindowCharge(shards.length);
     this.sources = new SourceRoll(layout);
   }
@@ -77,7 +81,7 @@ final class WindowRecorder {
     return last;
   }
 
-  /** Covers the seal too, but not {@link #backlogBytes}. */
+  /** Covers the seal too. */
   WindowCharge charge() {
     return charge;
   }
@@ -100,7 +104,7 @@ final class WindowRecorder {
   /** Records those of an entry's events that count in this window. */
   void add(Columns columns, OpenWindows open) {
     long events = 0;
-    for (Columns.Head head : columns.heads()) {
+    for (BatchHead head : columns.heads()) {
       events += mayCount(head, open) ? head.size() : 0;
     }
     if (events == 0) {
@@ -115,23 +119,42 @@ final class WindowRecorder {
       charge.addSources(columns.heads().size());
     }
     measured = false;
-    backlog.add(new Waiting(columns, open));
-    backlogEvents += events;
-    backlogBytes += columns.heapBytes();
-    if (backlogEvents >= RUN_EVENTS || backlogBytes >= RUN_BYTES) {
-      catchUp();
+    Tally tally = new Tally(columns, layout, counts);
+    int from = 0;
+    for (BatchHead head : columns.heads()) {
+      if (mayCount(head, open)) {
+        add(head, from, columns.events().timesMs, open, tally);
+      }
+      from += head.size();
+    }
+    tally.finish(region -> handlesOf(columns.regions().get(region)));
+  }
+
+  /** Takes the batch whose events begin at this index of the entry. */
+  private void add(BatchHead head, int from, long[] timesMs, OpenWindows open, Tally tally) {
+    int rowStart = layout.rowStartOf(head.id().source()) - firstShard;
+    int to = from + head.size();
+    int skipped = 0;
+    if (head.earliestMs() < layout.startOf(window) || head.latestMs() >= layout.endOf(window)) {
+      for (int i = from; i < to; i++) {
+        long own = layout.windowOf(timesMs[i]);
+        if (open.place(own) != window) {
+          tally.add(rowStart, from, i);
+          from = i + 1;
+          skipped++;
+        } else if (own != window) {
+          redated++;
+        }
+      }
+    }
+    tally.add(rowStart, from, to);
+    if (skipped < head.size()) {
+      sources.add(head.id());
     }
   }
 
-  long backlogBytes() {
-    return backlogBytes;
-  }
-
-  void catchUp() {
-    backlog.forEach(entry -> summarise(entry.columns(), entry.open()));
-    backlog.clear();
-    backlogEvents = 0;
-    backlogBytes = 0;
+  private Handles handlesOf(String region) {
+    return regions.computeIfAbsent(region, name -> new Handles(name, shards));
   }
 
   /** Lowers the charge as far as it will go. That visits every latency recorder. */
@@ -144,33 +167,7 @@ final class WindowRecorder {
   }
 
   private void flush() {
-    catchUp();
     Arrays.stream(counts).forEach(CountQueue::release);
-  }
-
-  private void summarise(Columns columns, OpenWindows open) {
-    long startMs = layout.startOf(window);
-    long endMs = layout.endOf(window);
-    Tally tally = new Tally(columns);
-    Columns.Cursor event = columns.cursor();
-    for (Columns.Head head : columns.heads()) {
-      int rowStart = layout.rowStartOf(head.id().source()) - firstShard;
-      boolean counts = false;
-      for (event.enter(head); event.next(); ) {
-        if (event.timeMs < startMs || event.timeMs >= endMs) {
-          if (open.place(layout.windowOf(event.timeMs)) != window) {
-            continue;
-          }
-          redated++;
-        }
-        tally.add(rowStart, event);
-        counts = true;
-      }
-      if (counts) {
-        sources.add(head.id());
-      }
-    }
-    tally.finish();
   }
 
   /** False only if none of the batch's events counts in this window. */
@@ -178,74 +175,6 @@ final class WindowRecorder {
     return open.contains(window)
         && ((head.earliestMs() < layout.endOf(window) && head.latestMs() >= layout.startOf(window))
             || (window == open.oldest() && open.redatesAny(head, layout)));
-  }
-
-  /** Adds up an entry's events by merchant, so that a counter table is searched once for each. */
-  private final class Tally {
-    private final Columns columns;
-    private final ShardRecorder.Region[][] handles;
-    // By merchant: its column, and how many of its events wait to be counted, in which shard.
-    private final int[] columnOf;
-    private final int[] waiting;
-    private final int[] waitingFor;
-
-    Tally(Columns columns) {
-      this.columns = columns;
-      handles = new ShardRecorder.Region[columns.regions().size()][];
-      columnOf = new int[columns.merchantCount()];
-      for (int i = 0; i < columnOf.length; i++) {
-        columnOf[i] = layout.columnOf(columns.names(), columns.offsetOf(i), columns.lengthOf(i));
-      }
-      waiting = new int[columnOf.length];
-      waitingFor = new int[columnOf.length];
-    }
-
-    void add(int rowStart, Columns.Cursor event) {
-      int merchant = event.merchant;
-      int shard = rowStart + columnOf[merchant];
-      // Only in a group of several rows. The product spares all others a branch that is random.
-      if ((long) (waitingFor[merchant] - shard) * waiting[merchant] != 0) {
-        count(merchant);
-      }
-      waitingFor[merchant] = shard;
-      waiting[merchant]++;
-      handle(event.region, shard).addLatency(event.latencyUs);
-    }
-
-    void finish() {
-      for (int merchant = 0; merchant < waiting.length; merchant++) {
-        if (waiting[merchant] > 0) {
-          count(merchant);
-        }
-      }
-    }
-
-    private void count(int merchant) {
-      counts[waitingFor[merchant]].add(
-          columns.names(),
-          columns.offsetOf(merchant),
-          columns.lengthOf(merchant),
-          waiting[merchant]);
-      waiting[merchant] = 0;
-    }
-
-    private ShardRecorder.Region handle(int region, int shard) {
-      ShardRecorder.Region[] byShard = handles[region];
-      if (byShard == null) {
-        byShard = handlesOf(region).byShard();
-        handles[region] = byShard;
-      }
-      if (byShard[shard] == null) {
-        byShard[shard] = shards[shard].region(handlesOf(region).name());
-      }
-      return byShard[shard];
-    }
-
-    private Handles handlesOf(int region) {
-      return regions.computeIfAbsent(
-          columns.regions().get(region),
-          name -> new Handles(name, new ShardRecorder.Region[shards.length]));
-    }
   }
 
   /** Complete only after the seal. */

@@ -19,7 +19,6 @@ import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.runtime.HeapShares;
-import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -243,8 +242,7 @@ class AdmissionTest {
         admission.admit(batch, open);
         state.sessions().add(batch, open);
       }
-      GroupEntry entry = state.entryOf(batches, open);
-      state.summarise(entry.columns(), entry);
+      state.append(batches, open, entry -> {});
     }
   }
 }

@@ -128,7 +128,7 @@ class CheckpointTest {
   private void save(List<Batch> batches) {
     OpenWindows open = owner.openWindows();
     batches.forEach(batch -> owner.sessions().add(batch, open));
-    log.add(owner.entryOf(batches, open));
+    owner.append(batches, open, log::add);
   }
 
   private void seal(boolean hasRoom) {

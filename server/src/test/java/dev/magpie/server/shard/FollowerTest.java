@@ -67,7 +67,7 @@ class FollowerTest {
 
   private void save(String session) {
     Batch batch = batchOf(session);
-    log.append(owner.entryOf(List.of(batch), owner.openWindows()).toBytes());
+    owner.append(List.of(batch), owner.openWindows(), entry -> log.append(entry.toBytes()));
   }
 
   private static @Nullable OpenWindows datingOf(Sessions sessions, String session) {

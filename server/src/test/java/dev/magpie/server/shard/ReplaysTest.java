@@ -48,6 +48,6 @@ class ReplaysTest {
         Stamp.NONE,
         0,
         0,
-        Columns.encode(List.of(batch)));
+        Columns.of(List.of(batch)).items());
   }
 }

@@ -102,7 +102,7 @@ class WindowChargeTest {
       expect(careful, batch, careful.growthOf(batch, OPEN));
       long charged = careful.charge().bytes();
       for (WindowRecorder recorder : List.of(neverMeasured, careful, replay)) {
-        recorder.add(new Columns(Columns.encode(List.of(batch))), OPEN);
+        recorder.add(Columns.of(List.of(batch)), OPEN);
       }
       replay.measure();
       assertThat(replay.charge().bytes())
@@ -113,7 +113,7 @@ class WindowChargeTest {
         for (WindowRecorder recorder : List.of(neverMeasured, careful, replay)) {
           assertThat(sizeOf(recorder))
               .as("after %d events", sent)
-              .isLessThanOrEqualTo(recorder.charge().bytes() + recorder.backlogBytes());
+              .isLessThanOrEqualTo(recorder.charge().bytes());
         }
       }
       careful.measure();
@@ -132,8 +132,7 @@ class WindowChargeTest {
   }
 
   @Test
-  void aBatchAndAnEntryCoverTheirNames() {
-    List<Batch> batches = new ArrayList<>();
+  void aBatchCoversItsNames() {
     for (int i = 0; i < 200; i++) {
       List<Event> events = new ArrayList<>();
       for (int region = 0; region < i; region++) {
@@ -141,11 +140,7 @@ class WindowChargeTest {
       }
       Batch batch = Batch.of(new BatchId(wide(i), wide(i), i), events);
       assertThat(sizeOf(batch)).isLessThanOrEqualTo(batch.heapBytes());
-      batches.add(batch);
     }
-    Columns columns = new Columns(Columns.encode(batches));
-
-    assertThat(sizeOf(columns)).isLessThanOrEqualTo(columns.heapBytes());
   }
 
   private static void expect(WindowRecorder recorder, Batch batch, Growth growth) {

@@ -28,7 +28,7 @@ class WindowRecorderTest {
 
     List<WeakReference<Columns>> entries = new ArrayList<>();
     for (int i = 0; i < 400; i++) {
-      Columns columns = new Columns(Columns.encode(List.of(batch)));
+      Columns columns = Columns.of(List.of(batch));
       entries.add(new WeakReference<>(columns));
       recorder.add(columns, new OpenWindows(0, 1));
     }

@@ -1,5 +1,7 @@
 package dev.magpie.server.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.luben.zstd.Zstd;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.BatchLabel;
@@ -20,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -276,10 +279,10 @@ final class Model {
       scheduler.reach(Rare.SEAL_WITHOUT_A_CHECKPOINT);
     }
     long lastWindow = UNSAVED;
-    scheduler.check(version == 4, Promise.SAVED_ONCE, () -> "an entry of version " + version);
-    List<ByteSource> items = new ArrayList<>();
+    scheduler.check(version == 5, Promise.SAVED_ONCE, () -> "an entry of version " + version);
+    List<byte[]> items = new ArrayList<>();
     while (in.hasMore()) {
-      items.add(unpack(in, kind == 0));
+      items.add(unpack(in.sized(), kind == 0));
     }
     if (kind == 0) {
       for (Piece piece : piecesIn(items)) {
@@ -289,9 +292,10 @@ final class Model {
     group.lastWindows.add(lastWindow);
   }
 
-  private ByteSource unpack(ByteSource in, boolean batches) {
+  private byte[] unpack(byte[] packed, boolean batches) {
+    ByteSource in = new ByteSource(packed);
     int size = (int) in.unsigned();
-    byte[] stored = in.sized();
+    byte[] stored = Arrays.copyOfRange(packed, in.skip(0), packed.length);
     if (stored.length != size) {
       scheduler.reach(batches ? Rare.PACKED_BATCHES : Rare.PACKED_CHECKPOINT);
     }
@@ -300,37 +304,50 @@ final class Model {
         item.length == size && size <= LogStore.MAX_ENTRY_BYTES,
         Promise.SAVED_ONCE,
         () -> "an item of " + size + " bytes, unpacked to " + item.length + ", is unreadable");
-    return new ByteSource(item);
+    return item;
   }
 
-  private List<Piece> piecesIn(List<ByteSource> columns) {
+  private List<Piece> piecesIn(List<byte[]> items) {
+    List<ByteSource> columns = items.stream().map(ByteSource::new).toList();
+    IntUnaryOperator byteOf = column -> items.get(column)[columns.get(column).skip(1)] & 0xFF;
     List<String> regions = new ArrayList<>();
-    while (columns.get(1).hasMore()) {
-      regions.add(columns.get(1).text());
+    while (columns.get(2).hasMore()) {
+      regions.add(columns.get(2).text());
     }
-    columns.get(2).unsigned(); // The number of merchants.
     List<String> merchants = new ArrayList<>();
+    byte[] name = {};
+    int region = -1;
+    int usualRegion = 0;
     List<Piece> pieces = new ArrayList<>();
-    long earliestMs = 0;
-    for (ByteSource heads = columns.get(0); heads.hasMore(); ) {
-      BatchId id = new BatchId(heads.text(), heads.text(), heads.unsigned());
+    long latestMs = 0;
+    for (ByteSource senders = columns.get(0), heads = columns.get(1); senders.hasMore(); ) {
+      BatchId id = new BatchId(senders.text(), senders.text(), heads.unsigned());
       heads.unsigned(); // What is settled.
       long size = heads.unsigned();
-      if (size > 0) {
-        earliestMs += heads.signed();
-        heads.unsigned(); // The latest time.
-      }
+      latestMs += size > 0 ? heads.signed() : 0;
+      long timeMs = size > 0 ? latestMs - heads.unsigned() : 0;
       boolean withdrawal = BatchLabel.readFrom(heads, 0).withdrawal();
       List<Event> events = new ArrayList<>();
-      for (long timeMs = earliestMs; events.size() < size; ) {
-        int number = (int) columns.get(3).unsigned();
+      while (events.size() < size) {
+        int number = byteOf.applyAsInt(5);
+        number = number < 128 ? number : (255 - number) * 256 + byteOf.applyAsInt(6);
         if (number == 0) {
-          merchants.add(columns.get(2).text());
+          int shared = byteOf.applyAsInt(3);
+          name = Arrays.copyOf(name, byteOf.applyAsInt(3));
+          for (int at = shared; at < name.length; at++) {
+            name[at] = (byte) byteOf.applyAsInt(4);
+          }
+          merchants.add(new String(name, UTF_8));
           number = merchants.size();
         }
-        String region = regions.get((int) columns.get(4).unsigned());
-        timeMs += columns.get(5).signed();
-        events.add(new Event(timeMs, merchants.get(number - 1), region, columns.get(6).unsigned()));
+        int control = byteOf.applyAsInt(7);
+        timeMs += control % 16 == 15 ? columns.get(10).signed() : control % 16;
+        long high = control / 16 % 4 == 3 ? columns.get(11).unsigned() : control / 16 % 4;
+        long latencyUs = byteOf.applyAsInt(8) + 256L * byteOf.applyAsInt(9) + 65_536 * high;
+        int regionBefore = region;
+        region = control >= 64 ? (int) columns.get(12).unsigned() : usualRegion;
+        usualRegion = region == regionBefore ? region : usualRegion;
+        events.add(new Event(timeMs, merchants.get(number - 1), regions.get(region), latencyUs));
       }
       pieces.add(new Piece(id, events, withdrawal));
     }

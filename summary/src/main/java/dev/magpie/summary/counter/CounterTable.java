@@ -37,8 +37,9 @@ public final class CounterTable {
   private final Floors floors;
   // By entry: the highest floor when the key arrived. Empty while the table is exact.
   private long[] missed = {};
-  private int survivors;
   private long total;
+  // For a key that comes by itself.
+  private long[] packed = {};
 
   @SuppressWarnings("UnusedVariable") // Java has no prefetch, and drops a read that goes nowhere.
   private long swept;
@@ -69,21 +70,44 @@ public final class CounterTable {
 
   /** Has the effect of counting this many events of the key, one after the other. */
   public void add(byte[] key, int offset, int length, int events) {
-    if (events < 1) {
-      throw new IllegalArgumentException("cannot count " + events + " events");
+    if (packed.length == 0) {
+      packed = new long[KeyWords.MAX_WORDS];
     }
-    if (!store.increment(key, offset, length, events)) {
-      addAbsent(key, offset, length, events);
-    }
-    total += events;
+    KeyWords.pack(key, offset, length, events, packed, 0);
+    add(packed, 0);
   }
 
-  /**
-   * Brings the table into the processor's cache, before some thousand additions. Reading all of it
-   * in order takes as long as a few hundred misses at random.
-   */
-  public void prefetch() {
-    swept = store.sweep();
+  /** Counts the keys that {@link KeyWords} has packed into this many words, in order. */
+  void addAll(long[] words, int used) {
+    for (int at = 0; at < used; at += KeyWords.wordsOf(KeyWords.lengthIn(words[at]))) {
+      add(words, at);
+    }
+  }
+
+  private void add(long[] words, int at) {
+    int events = (int) (words[at] >>> KeyWords.LENGTH_BITS);
+    total += events;
+    int hash = KeyHash.SECRET.of(words, at);
+    if (store.increment(words, at, hash, events)) {
+      return;
+    }
+    long floor = floors.highest();
+    int left = isExact() ? events : floors.absorb(KeyHash.PUBLIC.of(words, at), events);
+    if (left == 0) {
+      return;
+    }
+    while (!store.hasRoomFor(KeyWords.lengthIn(words[at]))) {
+      evictLighterHalf();
+    }
+    int entry = store.append(words, at, hash, floor + left);
+    if (!isExact()) {
+      missed[entry] = floor;
+    }
+  }
+
+  /** Brings the table into the processor's cache, by reading it in order. */
+  void prefetch() {
+    swept = store.sweep() + floors.sweep();
   }
 
   public long total() {
@@ -177,36 +201,13 @@ public final class CounterTable {
     return floors.highest() == 0;
   }
 
-  private void addAbsent(byte[] key, int offset, int length, int events) {
-    long floor = floors.highest();
-    int left = isExact() ? events : floors.absorb(KeyHash.PUBLIC.of(key, offset, length), events);
-    if (left == 0) {
-      return;
-    }
-    while (!store.hasRoomFor(length)) {
-      evictLighterHalf();
-    }
-    int entry = store.append(key, offset, length);
-    store.setCount(entry, floor + left);
-    if (!isExact()) {
-      missed[entry] = floor;
-    }
-  }
-
   private void evictLighterHalf() {
     if (isExact()) {
       missed = new long[capacity];
     }
-    Cut cut = new Cut(store.size(), store::count, store.size() / 2);
-    survivors = 0;
-    store.retain(
-        entry -> {
-          if (cut.keeps(store.count(entry))) {
-            missed[survivors++] = missed[entry];
-            return true;
-          }
-          floors.raise(store.hash(entry, KeyHash.PUBLIC), store.count(entry));
-          return false;
-        });
+    store.dropLightest(
+        store.size() - store.size() / 2,
+        entry -> floors.raise(store.hash(entry, KeyHash.PUBLIC), store.count(entry)),
+        missed);
   }
 }

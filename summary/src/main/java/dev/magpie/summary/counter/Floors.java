@@ -46,6 +46,15 @@ final class Floors {
     return events - absorbed;
   }
 
+  /** Reads a byte of each cache line. */
+  int sweep() {
+    int sum = 0;
+    for (int i = 0; i < cells.length; i += KeyStore.CACHE_LINE_BYTES) {
+      sum += cells[i];
+    }
+    return sum;
+  }
+
   long highest() {
     return highest;
   }

@@ -1,7 +1,7 @@
 package dev.magpie.summary.counter;
 
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -10,17 +10,15 @@ import java.util.stream.IntStream;
  * <p>Entries are numbered in order of arrival. Only the index depends on the hash, and it compares
  * whole keys, so a collision changes neither a count nor that order.
  *
- * <p>An entry is half a cache line: {@code count << 8 | length}, then the three words of {@link
- * KeyWords}. Tails are stored apart.
+ * <p>An entry is half a cache line: a key as {@link KeyWords} packs it. Tails are stored apart.
  */
 final class KeyStore {
   static final int MAX_CAPACITY = 1 << 20;
+  static final int CACHE_LINE_BYTES = 64;
 
-  private static final int STRIDE = 4;
-  private static final int LENGTH_BITS = 8;
-  private static final int LENGTH_MASK = 0xFF;
+  private static final int STRIDE = KeyWords.HEAD_WORDS;
+  private static final int LENGTH_BITS = KeyWords.LENGTH_BITS;
   private static final int ENTRY_MASK = 2 * MAX_CAPACITY - 1;
-  private static final int CACHE_LINE_BYTES = 64;
   private static final int FIRST_ROOM = 8;
 
   private final int capacity;
@@ -40,17 +38,16 @@ final class KeyStore {
   }
 
   /**
-   * Adds to the key's count if it is here.
+   * Adds to a packed key's count if it is here.
    *
+   * @param hash the key's {@link KeyHash#SECRET} one
    * @return whether it is
    */
-  boolean increment(byte[] key, int offset, int length, long events) {
-    int hash = KeyHash.SECRET.of(key, offset, length);
+  boolean increment(long[] key, int from, int hash, long events) {
     int mask = index.length - 1;
-    for (int probe = hash; index[probe & mask] != 0; probe++) {
-      int slot = index[probe & mask];
+    for (int probe = hash, slot; (slot = index[probe & mask]) != 0; probe++) {
       int entry = (slot & ENTRY_MASK) - 1;
-      if (((slot ^ hash) & ~ENTRY_MASK) == 0 && holds(entry, key, offset, length)) {
+      if (((slot ^ hash) & ~ENTRY_MASK) == 0 && holds(entry, key, from)) {
         entries[entry * STRIDE] += events << LENGTH_BITS;
         return true;
       }
@@ -70,59 +67,109 @@ final class KeyStore {
     return sum;
   }
 
-  boolean holds(int entry, byte[] key, int offset, int length) {
+  boolean holds(int entry, long[] key, int from) {
     int at = entry * STRIDE;
     long difference =
-        ((entries[at] & LENGTH_MASK) ^ length)
-            | (entries[at + 1] ^ KeyWords.first(key, offset, length))
-            | (entries[at + 2] ^ KeyWords.second(key, offset, length))
-            | (entries[at + 3] ^ KeyWords.last(key, offset, length));
-    return difference == 0 && (!KeyWords.hasTail(length) || holdsTail(entry, key, offset, length));
+        KeyWords.lengthIn(entries[at] ^ key[from])
+            | (entries[at + 1] ^ key[from + 1])
+            | (entries[at + 2] ^ key[from + 2])
+            | (entries[at + 3] ^ key[from + 3]);
+    return difference == 0 && (!KeyWords.hasTail(length(entry)) || holdsTail(entry, key, from));
   }
 
   boolean hasRoomFor(int length) {
     return size < capacity && tailsUsed + KeyWords.tailWords(length) <= tailCapacity;
   }
 
-  /** Adds a key that is absent and has room, with a count of zero, and returns its entry. */
-  int append(byte[] key, int offset, int length) {
+  /** Adds a packed key that is absent and has room, and returns its entry. */
+  int append(long[] key, int from, int hash, long count) {
     if (size == room()) {
       grow();
     }
     int entry = size;
     int at = entry * STRIDE;
-    entries[at] = length;
-    entries[at + 1] = KeyWords.first(key, offset, length);
-    entries[at + 2] = KeyWords.second(key, offset, length);
-    entries[at + 3] = KeyWords.last(key, offset, length);
+    int length = KeyWords.lengthIn(key[from]);
+    entries[at] = count << LENGTH_BITS | length;
+    entries[at + 1] = key[from + 1];
+    entries[at + 2] = key[from + 2];
+    entries[at + 3] = key[from + 3];
     if (KeyWords.hasTail(length)) {
-      appendTail(entry, key, offset, KeyWords.tailWords(length));
+      appendTail(entry, key, from + STRIDE, KeyWords.tailWords(length));
     }
     size++;
-    link(entry);
+    link(entry, hash);
     return entry;
   }
 
-  /** Asks about each entry once, in order, and renumbers those that stay without reordering. */
-  void retain(IntPredicate stays) {
-    int kept = 0;
+  /**
+   * Drops this many entries, and renumbers the others without reordering. Of equal counts, the
+   * later ones stay.
+   *
+   * @param dropped is told of each entry first
+   * @param beside empty, or a value for each entry, which moves with it
+   */
+  void dropLightest(int leaving, IntConsumer dropped, long[] beside) {
+    // The index is made again anyway. Until then it lists those that stay, and from `size` on those
+    // that leave. Which is which is as good as random, so they are parted without a branch.
+    long threshold = countOfRank(leaving);
+    int ties = leaving - entriesBelow(threshold);
+    for (int entry = 0, left = 0; entry < size; entry++) {
+      long excess = count(entry) - threshold;
+      int isTie = (int) (~(excess | -excess) >>> 63);
+      ties -= isTie;
+      index[entry - left] = entry;
+      index[size + left] = entry;
+      left += (int) (excess >>> 63) | (isTie & ~ties >>> 31);
+    }
+    for (int i = 0; i < leaving; i++) {
+      dropped.accept(index[size + i]);
+    }
+    size -= leaving;
     tailsUsed = 0;
-    Arrays.fill(index, 0);
-    for (int entry = 0; entry < size; entry++) {
-      if (stays.test(entry)) {
-        int tailWords = KeyWords.tailWords(length(entry));
-        if (tailWords > 0) {
-          System.arraycopy(tails, tailStarts[entry], tails, tailsUsed, tailWords);
-          tailStarts[kept] = tailsUsed;
-          tailsUsed += tailWords;
-        }
-        for (int word = 0; word < STRIDE; word++) {
-          entries[kept * STRIDE + word] = entries[entry * STRIDE + word];
-        }
-        link(kept++);
+    for (int to = 0; to < size; to++) {
+      int entry = index[to];
+      if (beside.length > 0) {
+        beside[to] = beside[entry];
+      }
+      int tailWords = KeyWords.tailWords(length(entry));
+      if (tailWords > 0) {
+        System.arraycopy(tails, tailStarts[entry], tails, tailsUsed, tailWords);
+        tailStarts[to] = tailsUsed;
+        tailsUsed += tailWords;
+      }
+      for (int word = 0; word < STRIDE; word++) {
+        entries[to * STRIDE + word] = entries[entry * STRIDE + word];
       }
     }
-    size = kept;
+    Arrays.fill(index, 0);
+    linkAll();
+  }
+
+  /** The rank-th lowest count, from 1. Counts are usually small, so it gallops up to it. */
+  private long countOfRank(int rank) {
+    long low = 0;
+    long high = 0;
+    while (entriesBelow(high + 1) < rank) {
+      low = high + 1;
+      high = 2 * high + 1;
+    }
+    while (low < high) {
+      long middle = low + (high - low) / 2;
+      if (entriesBelow(middle + 1) < rank) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  int entriesBelow(long count) {
+    int below = 0;
+    for (int entry = 0; entry < size; entry++) {
+      below += (int) ((count(entry) - count) >>> 63);
+    }
+    return below;
   }
 
   int size() {
@@ -181,8 +228,13 @@ final class KeyStore {
         + (long) Integer.BYTES * (slotsFor(capacity) + capacity);
   }
 
-  private void link(int entry) {
-    int hash = hash(entry, KeyHash.SECRET);
+  private void linkAll() {
+    for (int entry = 0; entry < size; entry++) {
+      link(entry, hash(entry, KeyHash.SECRET));
+    }
+  }
+
+  private void link(int entry, int hash) {
     int mask = index.length - 1;
     int probe = hash;
     while (index[probe & mask] != 0) {
@@ -195,12 +247,10 @@ final class KeyStore {
     int room = Math.min(capacity, Math.max(FIRST_ROOM, 4 * size));
     entries = Arrays.copyOf(entries, room * STRIDE);
     index = new int[slotsFor(room)];
-    for (int entry = 0; entry < size; entry++) {
-      link(entry);
-    }
+    linkAll();
   }
 
-  private void appendTail(int entry, byte[] key, int offset, int words) {
+  private void appendTail(int entry, long[] key, int from, int words) {
     if (tailStarts.length < room()) {
       tailStarts = Arrays.copyOf(tailStarts, room());
     }
@@ -209,13 +259,13 @@ final class KeyStore {
     }
     tailStarts[entry] = tailsUsed;
     for (int i = 0; i < words; i++) {
-      tails[tailsUsed++] = KeyWords.tail(key, offset, i);
+      tails[tailsUsed++] = key[from + i];
     }
   }
 
-  private boolean holdsTail(int entry, byte[] key, int offset, int length) {
-    for (int i = 0; i < KeyWords.tailWords(length); i++) {
-      if (tails[tailStarts[entry] + i] != KeyWords.tail(key, offset, i)) {
+  private boolean holdsTail(int entry, long[] key, int from) {
+    for (int i = 0; i < KeyWords.tailWords(length(entry)); i++) {
+      if (tails[tailStarts[entry] + i] != key[from + STRIDE + i]) {
         return false;
       }
     }
@@ -223,7 +273,7 @@ final class KeyStore {
   }
 
   private int length(int entry) {
-    return (int) entries[entry * STRIDE] & LENGTH_MASK;
+    return KeyWords.lengthIn(entries[entry * STRIDE]);
   }
 
   /** The least power of two that is at least twice the room. */

@@ -11,6 +11,8 @@ import java.util.Arrays;
  * <p>Every key has three: its bytes 0-7, 8-15, and its last eight. They overlap in a shorter key,
  * so all lengths from 8 to 24 take the same straight-line code. What a longer key has in between is
  * its <i>tail</i>. A key of under eight bytes is all in the first word.
+ *
+ * <p>A <i>packed</i> key is {@code count << 8 | length}, then the three words, then any tail.
  */
 final class KeyWords {
   private static final VarHandle WORDS =
@@ -18,7 +20,38 @@ final class KeyWords {
   private static final int TAIL_OFFSET = 2 * Long.BYTES;
   static final int MAX_TAIL_WORDS = tailWords(CounterTable.MAX_KEY_BYTES);
 
+  /** Those of a packed key that come before its tail. */
+  static final int HEAD_WORDS = 4;
+
+  static final int MAX_WORDS = HEAD_WORDS + MAX_TAIL_WORDS;
+  static final int LENGTH_BITS = 8;
+
   private KeyWords() {}
+
+  /** The size of a packed key. */
+  static int wordsOf(int length) {
+    return HEAD_WORDS + tailWords(length);
+  }
+
+  /** Takes the first word of a packed key. */
+  static int lengthIn(long header) {
+    return (int) header & ((1 << LENGTH_BITS) - 1);
+  }
+
+  static void pack(byte[] key, int offset, int length, int events, long[] words, int at) {
+    if (events < 1) {
+      throw new IllegalArgumentException("cannot count " + events + " events");
+    }
+    words[at] = (long) events << LENGTH_BITS | length;
+    words[at + 1] = first(key, offset, length);
+    words[at + 2] = second(key, offset, length);
+    words[at + 3] = last(key, offset, length);
+    if (hasTail(length)) {
+      for (int i = 0; i < tailWords(length); i++) {
+        words[at + HEAD_WORDS + i] = tail(key, offset, i);
+      }
+    }
+  }
 
   /** Also checks the length, so it is read before the others. */
   static long first(byte[] key, int offset, int length) {

@@ -10,6 +10,7 @@ import java.util.List;
 public final class MisraGriesTable {
   private final int capacity;
   private final KeyStore store;
+  private final long[] packed = new long[KeyWords.MAX_WORDS];
   private long decrements;
   private long total;
 
@@ -28,9 +29,11 @@ public final class MisraGriesTable {
 
   /** Counts one event. The key has 1 to 128 bytes. */
   public void add(byte[] key, int offset, int length) {
-    if (!store.increment(key, offset, length, 1)) {
+    KeyWords.pack(key, offset, length, 1, packed, 0);
+    int hash = KeyHash.SECRET.of(packed, 0);
+    if (!store.increment(packed, 0, hash, 1)) {
       if (store.hasRoomFor(length)) {
-        store.setCount(store.append(key, offset, length), 1);
+        store.append(packed, 0, hash, 1);
       } else {
         decrementAll();
       }
@@ -55,10 +58,9 @@ public final class MisraGriesTable {
 
   private void decrementAll() {
     decrements++;
-    store.retain(
-        entry -> {
-          store.setCount(entry, store.count(entry) - 1);
-          return store.count(entry) > 0;
-        });
+    for (int entry = 0; entry < store.size(); entry++) {
+      store.setCount(entry, store.count(entry) - 1);
+    }
+    store.dropLightest(store.entriesBelow(1), entry -> {}, new long[0]);
   }
 }

@@ -61,6 +61,29 @@ public final class LatencyRecorder {
     lowBits[pending++] = (int) micros;
   }
 
+  /** Has the effect of adding these values one by one. */
+  public void addAll(long[] micros, int from, int to) {
+    while (from < to) {
+      add(micros[from++]);
+      // As many more as the buffer has room for.
+      int[] buffer = lowBits;
+      int at = pending;
+      int end = Math.min(to, from + buffer.length - at);
+      for (; from < end && micros[from] >>> Integer.SIZE == 0; from++) {
+        buffer[at++] = (int) micros[from];
+      }
+      pending = at;
+    }
+  }
+
+  /**
+   * Reads what the next value will touch. A loop of such calls overlaps their cache misses, as long
+   * as it does something with the results.
+   */
+  public int prefetch() {
+    return lowBits[pending & (lowBits.length - 1)];
+  }
+
   public long count() {
     return flushed + pending;
   }

@@ -41,7 +41,7 @@ class CounterTableTest {
         singly.add(key, 0, key.length);
       }
       if (i % 500 == 0) {
-        assertThat(atOnce).usingRecursiveComparison().isEqualTo(singly);
+        assertThat(atOnce).usingRecursiveComparison().ignoringFields("packed").isEqualTo(singly);
       }
     }
   }
@@ -85,6 +85,31 @@ class CounterTableTest {
     assertThat(table.summarize(0, 1, ALL).maxError()).isOne();
   }
 
+  private static long[] packed(byte[] key) {
+    long[] words = new long[KeyWords.MAX_WORDS];
+    KeyWords.pack(key, 0, key.length, 1, words, 0);
+    return words;
+  }
+
+  @Test
+  void aQueueChangesNothingButTheTime() {
+    CounterTable direct = new CounterTable(500);
+    CounterTable queued = new CounterTable(500);
+    CountQueue queue = new CountQueue(queued);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < 50_000; i++) {
+      int rank = random.nextInt(1 << random.nextInt(14));
+      byte[] key = bytes(rank + "-".repeat(rank % 120));
+      int events = 1 + random.nextInt(3);
+      direct.add(key, 0, key.length, events);
+      queue.add(key, 0, key.length, events);
+    }
+    queue.release();
+
+    assertThat(queued.summarize(0, 1, ALL).toBytes())
+        .isEqualTo(direct.summarize(0, 1, ALL).toBytes());
+  }
+
   /** Asks the comparison itself, since a hash collision is what would make it matter. */
   @Test
   void tellsApartKeysThatDifferInAnyOneByteOrOnlyInLength() {
@@ -92,17 +117,17 @@ class CounterTableTest {
       byte[] key = new byte[length];
       new SplittableRandom(length).nextBytes(key);
       KeyStore store = new KeyStore(2, 2 * KeyWords.MAX_TAIL_WORDS);
-      int zeros = store.append(new byte[length], 0, length);
-      int entry = store.append(key, 0, length);
+      int zeros = store.append(packed(new byte[length]), 0, 0, 1);
+      int entry = store.append(packed(key), 0, 0, 1);
       assertThat(store.key(entry)).isEqualTo(key);
-      assertThat(store.holds(entry, key, 0, length)).isTrue();
-      assertThat(store.holds(zeros, new byte[128], 0, length % 128 + 1)).isFalse();
+      assertThat(store.holds(entry, packed(key), 0)).isTrue();
+      assertThat(store.holds(zeros, packed(new byte[length % 128 + 1]), 0)).isFalse();
       int hash = KeyHash.PUBLIC.of(key, 0, length);
       assertThat(store.hash(entry, KeyHash.PUBLIC)).isEqualTo(hash);
       for (int i = 0; i < length; i++) {
         byte[] other = key.clone();
         other[i] ^= (byte) 0x80;
-        assertThat(store.holds(entry, other, 0, length)).isFalse();
+        assertThat(store.holds(entry, packed(other), 0)).isFalse();
         assertThat(KeyHash.PUBLIC.of(other, 0, length)).isNotEqualTo(hash);
       }
     }

@@ -3,134 +3,104 @@ package dev.magpie.server.shard.entry;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchHead;
-import dev.magpie.protocol.BatchId;
-import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.TokenLimits;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
- * The batches of one entry, stored field by field. A merchant's name is there once, however many
- * events it has, so it is compressed, routed and counted once. Immutable.
+ * The batches of one entry, stored field by field: first their {@link Heads}, then the names of
+ * their regions, then their {@link Events}. A merchant's name is as a rule there once, however many
+ * events it has, so it is compressed, routed and counted once. The events stay packed until they
+ * are asked for. No entry depends on another. Immutable.
  *
- * <pre>
- * heads         = (source session sequence sequence-settledBelow size [span] label)*
- * span          = earliestStep latest-earliest   unless the batch has no events
- * regionNames   = name*        in order of first mention
- * merchantNames = count name*  likewise
- * merchants     = number*      for each event: 0 for the next new name, else 1 + the name's index
- * regions       = index*
- * times         = step*        signed: from the event before, or from its batch's earliest time
- * latencies     = number*
- * </pre>
- *
- * An event takes at most three bytes more than in its batch, so a full entry still fits the log.
+ * <p>An event takes at most seven bytes more than in its batch, so a full entry still fits the log.
  */
 public final class Columns {
-  // The order is part of the format.
-  private static final int HEADS = 0;
-  private static final int REGION_NAMES = 1;
-  private static final int MERCHANT_NAMES = 2;
-  private static final int MERCHANTS = 3;
-  private static final int REGIONS = 4;
-  private static final int TIMES = 5;
-  private static final int LATENCIES = 6;
+  private static final int REGION_NAMES = 2;
 
   /** The most that a label takes beside its token's name. */
   private static final int LABEL_BYTES = 26;
 
-  public record Head(
-      BatchId id, long settledBelow, BatchLabel label, int size, long earliestMs, long latestMs)
-      implements BatchHead {}
+  /** An event counts for at least this, which bounds the arrays of an entry's {@link Events}. */
+  private static final int MIN_EVENT_BYTES = 16;
 
-  private final List<byte[]> columns;
-  private final List<Head> heads = new ArrayList<>();
-  private final List<String> regions = new ArrayList<>();
-  private final int[] nameOffsets;
-  private final int[] nameLengths;
+  static final Columns NONE = new Columns(List.of(), List.of(), List.of());
 
-  /** Reads what {@link #encode} made. */
-  public Columns(List<byte[]> columns) {
-    this.columns = columns;
-    long earliestMs = 0;
-    for (ByteSource in = open(HEADS); in.hasMore(); ) {
-      BatchId id = new BatchId(in.text(), in.text(), in.unsigned());
-      long settledBelow = id.sequence() - in.unsigned();
-      int size = (int) in.unsigned();
-      long fromMs = Long.MAX_VALUE;
-      long toMs = Long.MIN_VALUE;
-      if (size > 0) {
-        earliestMs += in.signed();
-        fromMs = earliestMs;
-        toMs = earliestMs + in.unsigned();
-      }
-      heads.add(
-          new Head(id, settledBelow, BatchLabel.readFrom(in, earliestMs), size, fromMs, toMs));
-    }
-    for (ByteSource in = open(REGION_NAMES); in.hasMore(); ) {
-      regions.add(in.text());
-    }
-    ByteSource names = open(MERCHANT_NAMES);
-    nameOffsets = new int[names.count()];
-    nameLengths = new int[nameOffsets.length];
-    for (int i = 0; i < nameOffsets.length; i++) {
-      nameLengths[i] = names.count();
-      nameOffsets[i] = names.skip(nameLengths[i]);
-    }
+  private final List<byte[]> items;
+  private final List<? extends BatchHead> heads;
+  private final List<String> regions;
+
+  private Columns(List<byte[]> items, List<? extends BatchHead> heads, List<String> regions) {
+    this.items = items;
+    this.heads = heads;
+    this.regions = regions;
   }
 
   /** What a batch counts for when an entry is filled. */
   public static int bytesOf(Batch batch) {
-    return batch.bytes().length + LABEL_BYTES + batch.label().token().length();
+    return Math.max(batch.bytes().length, MIN_EVENT_BYTES * batch.size())
+        + LABEL_BYTES
+        + batch.label().token().length();
   }
 
-  public static List<byte[]> encode(List<Batch> batches) {
-    int events = batches.stream().mapToInt(Batch::size).sum();
-    ByteSink heads = new ByteSink(48 * batches.size());
-    Map<String, Integer> regionNames = new LinkedHashMap<>();
-    NameIndex merchantNames = new NameIndex(events);
-    ByteSink merchants = new ByteSink(2 * events + 16);
-    ByteSink regions = new ByteSink(events + 16);
-    ByteSink times = new ByteSink(events + 16);
-    ByteSink latencies = new ByteSink(3 * events + 16);
-    long earliestMs = 0;
+  public static Columns of(List<Batch> batches) {
+    Events events = Events.ofThisThread();
+    events.clear(
+        batches.stream().mapToInt(Batch::size).sum(),
+        batches.stream().mapToInt(batch -> batch.bytes().length).sum());
+    List<String> regions = new ArrayList<>();
+    Map<String, Integer> regionNumbers = new HashMap<>();
     for (Batch batch : batches) {
-      BatchId id = batch.id();
-      heads.text(id.source()).text(id.session()).unsigned(id.sequence());
-      heads.unsigned(id.sequence() - batch.settledBelow()).unsigned(batch.size());
+      // No window is charged for the regions that an empty batch lists.
       if (batch.size() > 0) {
-        heads.signed(batch.earliestMs() - earliestMs);
-        heads.unsigned(batch.latestMs() - batch.earliestMs());
-        earliestMs = batch.earliestMs();
-      }
-      batch.label().writeTo(heads, earliestMs);
-      int[] regionIndexes = new int[batch.regions().size()];
-      for (int i = 0; i < regionIndexes.length; i++) {
-        regionIndexes[i] =
-            regionNames.computeIfAbsent(batch.regions().get(i), name -> regionNames.size());
-      }
-      long timeMs = earliestMs;
-      for (Batch.Cursor event = batch.cursor(); event.next(); timeMs = event.timeMs()) {
-        merchants.unsigned(
-            merchantNames.add(batch.bytes(), event.merchantOffset(), event.merchantLength()));
-        regions.unsigned(regionIndexes[event.regionIndex()]);
-        times.signed(event.timeMs() - timeMs);
-        latencies.unsigned(event.latencyUs());
+        events.add(batch, numbersOf(batch.regions(), regions, regionNumbers));
       }
     }
-    ByteSink regionList = new ByteSink(256);
-    regionNames.keySet().forEach(regionList::text);
-    return Stream.of(heads, regionList, merchantNames.list(), merchants, regions, times, latencies)
-        .map(ByteSink::toBytes)
-        .toList();
+    ByteSink regionNames = new ByteSink(256);
+    regions.forEach(regionNames::text);
+
+    List<byte[]> items = new ArrayList<>();
+    Heads.pack(batches, items);
+    items.add(Packing.pack(regionNames));
+    events.pack(batches, items);
+    events.source = items;
+    return new Columns(items, batches, regions);
   }
 
-  public List<Head> heads() {
+  /** Lists and numbers those names that are new. */
+  private static int[] numbersOf(
+      List<String> names, List<String> listed, Map<String, Integer> numbers) {
+    int[] found = new int[names.size()];
+    for (int i = 0; i < found.length; i++) {
+      Integer known = numbers.get(names.get(i));
+      found[i] = known != null ? known : listed.size();
+      if (known == null) {
+        numbers.put(names.get(i), listed.size());
+        listed.add(names.get(i));
+      }
+    }
+    return found;
+  }
+
+  /** Reads what {@link #items} gave. */
+  public static Columns parse(List<byte[]> items) {
+    List<String> regions = new ArrayList<>();
+    for (ByteSource in = new ByteSource(Packing.unpack(items.get(REGION_NAMES))); in.hasMore(); ) {
+      regions.add(in.text());
+    }
+    return new Columns(items, Heads.unpack(items.get(0), items.get(1)), regions);
+  }
+
+  /** The packed columns. */
+  public List<byte[]> items() {
+    return items;
+  }
+
+  public List<? extends BatchHead> heads() {
     return heads;
   }
 
@@ -138,92 +108,42 @@ public final class Columns {
     return regions;
   }
 
-  /** An upper bound on what this holds on the heap. A name may take twice its bytes as a string. */
-  public long heapBytes() {
-    return 500
-        + columns.stream().mapToLong(column -> column.length).sum()
-        + 2L * (columns.get(HEADS).length + columns.get(REGION_NAMES).length)
-        + 260L * heads.size()
-        + 56L * regions.size()
-        + 8L * nameOffsets.length;
-  }
-
-  public int merchantCount() {
-    return nameOffsets.length;
-  }
-
-  /** The array in which the merchants' names lie. */
-  public byte[] names() {
-    return columns.get(MERCHANT_NAMES);
-  }
-
-  public int offsetOf(int merchant) {
-    return nameOffsets[merchant];
-  }
-
-  public int lengthOf(int merchant) {
-    return nameLengths[merchant];
-  }
-
-  public Cursor cursor() {
-    return new Cursor();
+  /**
+   * Valid until this thread turns to another entry's events. If the thread has just made this
+   * entry, they are still at hand and nothing is unpacked.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public Events events() {
+    Events events = Events.ofThisThread();
+    if (events.source != items && !heads.isEmpty()) {
+      events.unpack(heads, items.listIterator(REGION_NAMES + 1));
+      events.source = items;
+    }
+    return events;
   }
 
   /** The batches again, with the same names and events. */
   public List<Batch> batches() {
     List<Batch> batches = new ArrayList<>();
     BatchBuilder builder = new BatchBuilder();
-    Cursor event = cursor();
-    for (Head head : heads) {
-      for (event.enter(head); event.next(); ) {
-        int merchant = event.merchant;
-        String region = regions.get(event.region);
+    Events events = events();
+    NameIndex names = events.names;
+    int i = 0;
+    for (BatchHead head : heads) {
+      for (int end = i + head.size(); i < end; i++) {
+        int merchant = events.merchants[i];
         builder.add(
-            event.timeMs, names(), offsetOf(merchant), lengthOf(merchant), region, event.latencyUs);
+            events.timesMs[i],
+            names.bytes(),
+            names.offsetOf(merchant),
+            names.lengthOf(merchant),
+            regions.get(events.regions[i]),
+            events.latenciesUs[i]);
       }
       byte[] bytes = builder.toBytes(head.id(), head.settledBelow());
       batches.add(Batch.parsePiece(bytes, head.label(), TokenLimits.NONE));
       builder.clear();
     }
     return batches;
-  }
-
-  private ByteSource open(int column) {
-    return new ByteSource(columns.get(column));
-  }
-
-  /** Walks all events without allocating. Enter each batch in turn, and read it to its end. */
-  public final class Cursor {
-    private final ByteSource merchantColumn = open(MERCHANTS);
-    private final ByteSource regionColumn = open(REGIONS);
-    private final ByteSource timeColumn = open(TIMES);
-    private final ByteSource latencyColumn = open(LATENCIES);
-    private int mentioned;
-    private int left;
-
-    // The current event. The first two are indexes.
-    public int merchant;
-    public int region;
-    public long timeMs;
-    public long latencyUs;
-
-    public void enter(Head head) {
-      left = head.size();
-      timeMs = head.earliestMs();
-    }
-
-    public boolean next() {
-      if (left == 0) {
-        return false;
-      }
-      left--;
-      int known = (int) merchantColumn.unsigned() - 1;
-      merchant = known < 0 ? mentioned : known;
-      mentioned += known >>> 31;
-      region = (int) regionColumn.unsigned();
-      timeMs += timeColumn.signed();
-      latencyUs = latencyColumn.unsigned();
-      return true;
-    }
   }
 }

@@ -20,7 +20,7 @@ import java.util.List;
  * @param stamp decides when the events expire
  * @param timeMs the cluster's time when the entry was made
  * @param behind if this is the entry that seals some windows, how many sources were still awaited
- * @param items the {@link Columns} of some batches, or one part of a checkpoint
+ * @param items the {@link Columns} of some batches, which stay packed, or one part of a checkpoint
  */
 public record GroupEntry(
     Kind kind,
@@ -45,28 +45,20 @@ public record GroupEntry(
   /** An entry is closed at this size, which leaves room below the log's limit for a large batch. */
   public static final int FULL_BYTES = 1 << 20;
 
-  /** Each item is packed by itself, if that makes it smaller. */
-  private static final int VERSION = 4;
-
-  /** Less than this is not worth the compressor's start. */
-  private static final int MIN_PACKED_BYTES = 256;
+  private static final int VERSION = 5;
 
   @SuppressWarnings("EnumOrdinal")
   public byte[] toBytes() {
-    List<byte[]> stored = items.stream().map(GroupEntry::pack).toList();
+    List<byte[]> stored =
+        kind == Kind.BATCHES
+            ? items
+            : items.stream().map(item -> Packing.pack(item, item.length)).toList();
     ByteSink out = new ByteSink(128 + sizeOf(stored)).unsigned(VERSION).unsigned(kind.ordinal());
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
     stamp.writeTo(out);
     out.signed(timeMs).unsigned(behind);
-    for (int i = 0; i < items.size(); i++) {
-      out.unsigned(items.get(i).length).sized(stored.get(i));
-    }
+    stored.forEach(out::sized);
     return out.toBytes();
-  }
-
-  private static byte[] pack(byte[] plain) {
-    byte[] packed = plain.length < MIN_PACKED_BYTES ? plain : Packing.pack(plain);
-    return packed.length < plain.length ? packed : plain;
   }
 
   public static GroupEntry parse(byte[] bytes) {
@@ -75,7 +67,7 @@ public record GroupEntry(
 
     List<byte[]> items = new ArrayList<>();
     while (in.hasMore()) {
-      items.add(unpack(in));
+      items.add(head.kind == Kind.BATCHES ? in.sized() : Packing.unpack(in.sized()));
     }
 
     return new GroupEntry(
@@ -87,12 +79,6 @@ public record GroupEntry(
         head.timeMs,
         head.behind,
         items);
-  }
-
-  private static byte[] unpack(ByteSource in) {
-    long plainSize = in.unsigned();
-    byte[] stored = in.sized();
-    return stored.length == plainSize ? stored : Packing.unpack(stored, plainSize);
   }
 
   /** The entry without its items, which spares unpacking them. */
@@ -118,8 +104,9 @@ public record GroupEntry(
         List.of());
   }
 
+  /** Their size when they are unpacked. */
   public int itemBytes() {
-    return sizeOf(items);
+    return kind == Kind.BATCHES ? items.stream().mapToInt(Packing::plainSize).sum() : sizeOf(items);
   }
 
   private static int sizeOf(List<byte[]> items) {
@@ -128,6 +115,6 @@ public record GroupEntry(
 
   /** The entry's batches, of which the other kinds have none. */
   public Columns columns() {
-    return new Columns(kind == Kind.BATCHES ? items : Columns.encode(List.of()));
+    return kind == Kind.BATCHES ? Columns.parse(items) : Columns.NONE;
   }
 }

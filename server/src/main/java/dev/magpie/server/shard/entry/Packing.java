@@ -5,10 +5,13 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
 import dev.magpie.server.log.LogStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Compresses with Zstandard. The library is given memory outside the heap: while it works on an
@@ -20,6 +23,13 @@ public final class Packing {
   // A column gains by its symbols' frequencies. Looking hard for repeats only costs time.
   private static final int MIN_MATCH = 7;
   private static final int HASH_BITS = 9;
+
+  /** Less than this is not worth the compressor's start. */
+  private static final int MIN_PACKED_BYTES = 256;
+
+  // A sample of random bytes has 162 values on average, and one with seven random bits has 111.
+  private static final int SAMPLE = 256;
+  private static final int RANDOM_DISTINCT = 140;
 
   // Setting one up costs as much as packing a small column.
   private static final ThreadLocal<ZstdCompressCtx> PACKER =
@@ -37,44 +47,90 @@ public final class Packing {
     Native.load();
   }
 
-  static byte[] pack(byte[] plain) {
-    int room = (int) Zstd.compressBound(plain.length);
-    ByteBuf memory = PooledByteBufAllocator.DEFAULT.directBuffer(plain.length + room);
+  static byte[] pack(ByteSink plain) {
+    return pack(plain.array(), plain.size());
+  }
+
+  /** The size, and then the array's first bytes: compressed if that makes them fewer. */
+  static byte[] pack(byte[] plain, int size) {
+    if (size < MIN_PACKED_BYTES) {
+      return keep(plain, size);
+    }
+    int room = (int) Zstd.compressBound(size);
+    ByteBuf memory = PooledByteBufAllocator.DEFAULT.directBuffer(size + room);
     try {
-      ByteBuffer both = memory.writeBytes(plain).nioBuffer(0, plain.length + room);
-      int size =
-          PACKER.get().compressDirectByteBuffer(both, plain.length, room, both, 0, plain.length);
-      return copyOf(both, plain.length, size);
+      ByteBuffer both = memory.writeBytes(plain, 0, size).nioBuffer(0, size + room);
+      int packed = PACKER.get().compressDirectByteBuffer(both, size, room, both, 0, size);
+      if (packed >= size) {
+        return keep(plain, size);
+      }
+      byte[] item = newItem(size, packed);
+      both.get(size, item, item.length - packed, packed);
+      return item;
     } finally {
       memory.release();
     }
   }
 
-  /** Fails unless exactly {@code plainSize} bytes come out. */
-  static byte[] unpack(byte[] packed, long plainSize) {
-    if (plainSize < 0 || plainSize > LogStore.MAX_ENTRY_BYTES) {
+  /** As {@link #pack}, but spares the compressor if a sample shows that it would gain little. */
+  static byte[] packUnlessRandom(byte[] plain, int size) {
+    boolean[] seen = new boolean[1 << Byte.SIZE];
+    int distinct = 0;
+    for (int i = 0, step = size / SAMPLE; step > 0 && i < SAMPLE; i++) {
+      int value = plain[i * step] & 0xFF;
+      distinct += seen[value] ? 0 : 1;
+      seen[value] = true;
+    }
+    return distinct >= RANDOM_DISTINCT ? keep(plain, size) : pack(plain, size);
+  }
+
+  /** As {@link #pack}, for bytes that are as good as random. */
+  static byte[] keep(byte[] plain, int size) {
+    byte[] item = newItem(size, size);
+    System.arraycopy(plain, 0, item, item.length - size, size);
+    return item;
+  }
+
+  private static byte[] newItem(int plainSize, int storedSize) {
+    ByteSink prefix = new ByteSink(16).unsigned(plainSize);
+    return Arrays.copyOf(prefix.array(), prefix.size() + storedSize);
+  }
+
+  static int plainSize(byte[] item) {
+    long size = new ByteSource(item).unsigned();
+    if (size < 0 || size > LogStore.MAX_ENTRY_BYTES) {
       throw damaged();
     }
-    int size = packed.length;
-    int room = (int) plainSize;
+    return (int) size;
+  }
+
+  static byte[] unpack(byte[] item) {
+    return unpack(item, new byte[plainSize(item)]);
+  }
+
+  /** Fills the start of the array. Fails unless exactly the stated number of bytes comes out. */
+  static byte[] unpack(byte[] item, byte[] plain) {
+    ByteSource in = new ByteSource(item);
+    int room = (int) in.unsigned();
+    int from = in.skip(0);
+    int size = item.length - from;
+    if (size == room) {
+      System.arraycopy(item, from, plain, 0, size);
+      return plain;
+    }
     ByteBuf memory = PooledByteBufAllocator.DEFAULT.directBuffer(size + room);
     try {
-      ByteBuffer both = memory.writeBytes(packed).nioBuffer(0, size + room);
+      ByteBuffer both = memory.writeBytes(item, from, size).nioBuffer(0, size + room);
       if (UNPACKER.get().decompressDirectByteBuffer(both, size, room, both, 0, size) != room) {
         throw damaged();
       }
-      return copyOf(both, size, room);
+      both.get(size, plain, 0, room);
+      return plain;
     } catch (ZstdException e) {
       throw damaged();
     } finally {
       memory.release();
     }
-  }
-
-  private static byte[] copyOf(ByteBuffer buffer, int offset, int length) {
-    byte[] copy = new byte[length];
-    buffer.get(offset, copy);
-    return copy;
   }
 
   private static IllegalStateException damaged() {

@@ -6,6 +6,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Names;
 import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.log.LogStore;
 import java.util.ArrayList;
@@ -14,6 +15,8 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColumnsTest {
   private final Random random = new Random(5);
@@ -26,19 +29,68 @@ class ColumnsTest {
           Stream.generate(() -> batchOf(1 + random.nextInt(300), () -> anyEvent(merchants)))
               .limit(random.nextInt(8))
               .toList();
-      Columns columns = new Columns(Columns.encode(batches));
-      assertThat(columns.batches())
-          .map(Batch::bytes)
-          .containsExactlyElementsOf(batches.stream().map(Batch::bytes).toList());
-      assertThat(columns.heads())
-          .containsExactlyElementsOf(batches.stream().map(ColumnsTest::headOf).toList());
-      assertThat((long) columns.merchantCount())
-          .isEqualTo(
-              batches.stream()
-                  .flatMap(batch -> batch.events().stream().map(Event::merchant))
-                  .distinct()
-                  .count());
+      assertComeBack(batches);
     }
+  }
+
+  @Test
+  void moreNamesThanCanBeFoundAgainComeBack() {
+    assertComeBack(
+        Stream.generate(() -> batchOf(Batch.MAX_EVENTS, () -> eventOf("" + random.nextInt(70_000))))
+            .limit(2)
+            .toList());
+  }
+
+  /** An entry of two events has few slots, so many of these pairs meet in one. */
+  @Test
+  void namesThatDifferInOneByteOrOnlyInLengthAreKeptApart() {
+    for (int length = 2; length <= Names.MAX_BYTES; length++) {
+      String name = "\0".repeat(length);
+      for (int at = 0; at < length; at++) {
+        assertApart(name, name.substring(0, at));
+        for (char other = 1; other < 8; other++) {
+          assertApart(name, name.substring(0, at) + other + name.substring(at + 1));
+        }
+      }
+    }
+  }
+
+  private static void assertApart(String name, String other) {
+    if (!other.isEmpty()) {
+      Batch batch = Batch.of(new BatchId("s", "t", 0), List.of(eventOf(name), eventOf(other)));
+      assertThat(Columns.of(List.of(batch)).events().names.count()).isEqualTo(2);
+    }
+  }
+
+  /** A name is listed again only if another has taken its slot since. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"%d", "m-%08d", "acct_%016x", "%040d", "%d-and-a-long-tail-after-the-number"})
+  void fewNamesAreListedTwice(String form) {
+    Batch batch = batchOf(10_000, () -> eventOf(form.formatted(random.nextInt(1000))));
+
+    assertThat(Columns.of(List.of(batch)).events().names.count()).isBetween(999, 1400);
+  }
+
+  @Test
+  void headsAreReadWithoutTheEvents() {
+    Batch batch = batchOf(1000, () -> anyEvent(100));
+    List<byte[]> headsAndRegions = Columns.of(List.of(batch)).items().subList(0, 3);
+
+    assertThat(Columns.parse(headsAndRegions).heads().get(0)).isEqualTo(headOf(batch));
+  }
+
+  private static void assertComeBack(List<Batch> batches) {
+    // Another list, so that the events are really unpacked.
+    Columns columns = Columns.parse(new ArrayList<>(Columns.of(batches).items()));
+    assertThat(columns.batches())
+        .map(Batch::bytes)
+        .containsExactlyElementsOf(batches.stream().map(Batch::bytes).toList());
+    assertThat(columns.heads()).isEqualTo(batches.stream().map(ColumnsTest::headOf).toList());
+  }
+
+  private static Event eventOf(String merchant) {
+    return new Event(0, merchant, "r", 0);
   }
 
   @Test
@@ -53,7 +105,7 @@ class ColumnsTest {
     }
     batches.add(
         batchOf(Batch.MAX_EVENTS, () -> new Event(0, "%037d".formatted(random.nextInt()), "r", 0)));
-    assertThat(Columns.encode(batches).stream().mapToInt(column -> column.length).sum())
+    assertThat(Columns.of(batches).items().stream().mapToInt(Packing::plainSize).sum())
         .isLessThan(LogStore.MAX_ENTRY_BYTES - 1024);
   }
 
@@ -75,8 +127,8 @@ class ColumnsTest {
     return Batch.parse(builder.toBytes(id, random.nextLong(sequence + 1)));
   }
 
-  private static Columns.Head headOf(Batch batch) {
-    return new Columns.Head(
+  private static Heads.Head headOf(Batch batch) {
+    return new Heads.Head(
         batch.id(),
         batch.settledBelow(),
         batch.label(),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.retention.Stamp;
 import java.util.Arrays;
@@ -32,7 +33,7 @@ class GroupEntryTest {
 
   @Test
   void theStoredFormStaysAsItIs() {
-    byte[] stored = {4, 2, 14, 16, 16, 6, 9, 10, 22, 2, 2, 2, 42, 43};
+    byte[] stored = {5, 2, 14, 16, 16, 6, 9, 10, 22, 2, 3, 2, 42, 43};
     assertSame(GroupEntry.parse(stored), entryOf(new byte[] {42, 43}));
     assertThat(entryOf(new byte[] {42, 43}).toBytes()).isEqualTo(stored);
   }
@@ -44,12 +45,15 @@ class GroupEntryTest {
 
   @Test
   void aWrongSizeOrATornBodyIsDamage() {
-    byte[] packed = Packing.pack(NAMES);
+    byte[] item = Packing.pack(NAMES, NAMES.length);
+    int prefix = new ByteSink(0).unsigned(NAMES.length).size();
     for (long size : new long[] {-1, 0, NAMES.length - 1, NAMES.length + 1, 1 << 30, 1L << 40}) {
-      assertThatThrownBy(() -> Packing.unpack(packed, size)).hasMessageContaining("damaged");
+      byte[] wrong =
+          new ByteSink(0).unsigned(size).raw(item, prefix, item.length - prefix).toBytes();
+      assertThatThrownBy(() -> Packing.unpack(wrong)).hasMessageContaining("damaged");
     }
-    byte[] torn = Arrays.copyOf(packed, packed.length - 1);
-    assertThatThrownBy(() -> Packing.unpack(torn, NAMES.length)).hasMessageContaining("damaged");
+    byte[] torn = Arrays.copyOf(item, item.length - 1);
+    assertThatThrownBy(() -> Packing.unpack(torn)).hasMessageContaining("damaged");
   }
 
   private static GroupEntry entryOf(byte[]... items) {

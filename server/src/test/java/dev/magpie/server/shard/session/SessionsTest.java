@@ -278,7 +278,7 @@ class SessionsTest {
   void aWithdrawalTakesItsNameAndNoOtherThroughTheLogAndACheckpoint() {
     List<Batch> entry =
         List.of(batch("s", 5, 0, 3), withdrawalOf(batch("s", 6, 0, 10)), batch("s", 7, 0, 10));
-    new Columns(Columns.encode(entry)).heads().forEach(head -> sessions.add(head, OPEN));
+    Columns.parse(Columns.of(entry).items()).heads().forEach(head -> sessions.add(head, OPEN));
     age(1);
 
     assertThat(entry.stream().map(batch -> datingOf(batch)))
@@ -294,12 +294,12 @@ class SessionsTest {
         List.of(batch("s", 5, 2, 3), withdrawalOf(batch("s", 6, 0, 10)), batch("s", 7, 2, 10));
     entry.forEach(batch -> sessions.add(batch, OPEN));
 
-    assertThat(hexOf(Columns.encode(entry)))
+    assertThat(hexOf(Columns.of(entry).items()))
         .isEqualTo(
-            "056170692d310173050301c0fc150000b563a6ca0000056170692d310173060600029b7e4c18c0a23300056170692d310173070501c0a23300009b7e4c180000 0172 01016d 0001 0000 0000 0101");
+            "18056170692d310173056170692d310173056170692d310173 28050301c0fc15000067a158ae000006060002d29bca5fc0a23300070501c0a2330000d29bca5f0000 020172 020001 016d 020001 00 020000 020101 020000 00 00 00");
     assertThat(hexOf(sessions.checkpoint()))
         .isEqualTo(
-            "001416050000060000010080080200056170692d310173020006c0cf24000303b563a6ca02019b7e4c1801019b7e4c1800");
+            "001416050000060000010080080200056170692d310173020006c0cf2400030367a158ae0201d29bca5f0101d29bca5f00");
   }
 
   @Test

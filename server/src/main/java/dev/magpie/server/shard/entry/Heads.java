@@ -1,0 +1,69 @@
+package dev.magpie.server.shard.entry;
+
+import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.BatchLabel;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stores what an entry says of each of its batches, apart from their events. Text and numbers pack
+ * better apart, so there are two columns:
+ *
+ * <pre>
+ * senders = (source session)*
+ * numbers = (sequence sequence-settledBelow size [span] label)*
+ * span    = latestStep latest-earliest   unless the batch has no events
+ * </pre>
+ */
+final class Heads {
+  record Head(
+      BatchId id, long settledBelow, BatchLabel label, int size, long earliestMs, long latestMs)
+      implements BatchHead {}
+
+  private Heads() {}
+
+  /** Adds the packed columns to the list. */
+  static void pack(List<? extends BatchHead> heads, List<byte[]> columns) {
+    ByteSink senders = new ByteSink(32 * heads.size());
+    ByteSink numbers = new ByteSink(24 * heads.size());
+    long latestMs = 0;
+    for (BatchHead head : heads) {
+      BatchId id = head.id();
+      senders.text(id.source()).text(id.session());
+      numbers.unsigned(id.sequence()).unsigned(id.sequence() - head.settledBelow());
+      numbers.unsigned(head.size());
+      if (head.size() > 0) {
+        numbers.signed(head.latestMs() - latestMs).unsigned(head.latestMs() - head.earliestMs());
+        latestMs = head.latestMs();
+      }
+      head.label().writeTo(numbers, latestMs);
+    }
+    columns.add(Packing.pack(senders));
+    columns.add(Packing.pack(numbers));
+  }
+
+  static List<Head> unpack(byte[] senderColumn, byte[] numberColumn) {
+    ByteSource senders = new ByteSource(Packing.unpack(senderColumn));
+    ByteSource numbers = new ByteSource(Packing.unpack(numberColumn));
+    List<Head> heads = new ArrayList<>();
+    long latestMs = 0;
+    while (senders.hasMore()) {
+      BatchId id = new BatchId(senders.text(), senders.text(), numbers.unsigned());
+      long settledBelow = id.sequence() - numbers.unsigned();
+      int size = (int) numbers.unsigned();
+      long fromMs = Long.MAX_VALUE;
+      long toMs = Long.MIN_VALUE;
+      if (size > 0) {
+        latestMs += numbers.signed();
+        fromMs = latestMs - numbers.unsigned();
+        toMs = latestMs;
+      }
+      BatchLabel label = BatchLabel.readFrom(numbers, latestMs);
+      heads.add(new Head(id, settledBelow, label, size, fromMs, toMs));
+    }
+    return heads;
+  }
+}
