@@ -5,6 +5,7 @@ import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.counter.Recount;
 import dev.magpie.summary.counter.Shortlist;
 import dev.magpie.summary.counter.TopKeys;
+import dev.magpie.summary.latency.LatencyPool;
 import dev.magpie.summary.latency.LatencySettings.Parts;
 import dev.magpie.summary.latency.LatencySummary;
 import dev.magpie.summary.tree.MergePlan;
@@ -89,12 +90,11 @@ public final class Contribution {
     long[] weights = ordered.stream().mapToLong(Contribution::events).toArray();
     MergePlan plan = settings.latencyShape().plan(weights);
     RegionLatencies.Fold latencies =
-        foldLatencies(
+        RegionLatencies.fold(
             ordered.stream().map(Contribution::latencies).toList(),
             plan,
-            stage,
-            MAX_UNPACKED_BYTES,
-            region -> {});
+            mergeAt(stage),
+            MAX_UNPACKED_BYTES);
     return new Contribution(
         settings,
         parts.get(0).window,
@@ -105,8 +105,8 @@ public final class Contribution {
   }
 
   /**
-   * Gives the same as sealing each recorder and folding those at {@link Stage#GROUP}, but never
-   * holds more than one region's latencies as summaries.
+   * Seals a group's recorders and folds them at {@link Stage#GROUP}. That has the guarantees of
+   * sealing each by itself, at a fraction of the work, and it takes one region at a time.
    *
    * @param recorders at least one, with these settings, and in the order of their shards
    * @param whenFolded is told of each region whose latencies are no longer needed
@@ -119,14 +119,17 @@ public final class Contribution {
     long[] weights = recorders.stream().mapToLong(ShardRecorder::events).toArray();
     MergePlan plan = settings.latencyShape().plan(weights);
     RegionLatencies.Fold latencies =
-        foldLatencies(
-            recorders.stream().map(ShardRecorder::latencies).toList(),
+        RegionLatencies.seal(
+            recorders,
             plan,
-            Stage.GROUP,
+            mergeAt(Stage.GROUP),
+            new LatencyPool(settings.latency(), Stage.GROUP.slackSpent(1)),
             maxUnpackedBytes(recorders.size()),
             whenFolded);
     List<Folded<CounterSummary>> counters =
-        recorders.stream().map(one -> Folded.leaf(one.counts(), 0, Gauge.COUNTERS)).toList();
+        ShardRecorder.countsOf(recorders, MERGE_KEEP).stream()
+            .map(counts -> Folded.leaf(counts, 0, Gauge.COUNTERS))
+            .toList();
     return new Contribution(
         settings,
         window,
@@ -147,18 +150,8 @@ public final class Contribution {
         Gauge.COUNTERS);
   }
 
-  private static RegionLatencies.Fold foldLatencies(
-      List<? extends LatencySource> parts,
-      MergePlan plan,
-      Stage stage,
-      long maxUnpackedBytes,
-      Consumer<String> whenFolded) {
-    return RegionLatencies.fold(
-        parts,
-        plan,
-        (inputs, share) -> LatencySummary.merge(alike(inputs), stage.slackSpent(share)),
-        maxUnpackedBytes,
-        whenFolded);
+  private static MergePlan.Merge<LatencySummary> mergeAt(Stage stage) {
+    return (inputs, share) -> LatencySummary.merge(alike(inputs), stage.slackSpent(share));
   }
 
   /** A region that has lost its ranks in one part, by {@link #shrunkTo}, loses them in all. */

@@ -122,8 +122,7 @@ public final class RangeSummary {
                 settings.latencyShape().plan(weights),
                 (inputs, share) ->
                     RegionLatencies.mergeWithin(inputs, rankErrorAfter(below + share)),
-                Contribution.MAX_UNPACKED_BYTES,
-                region -> {})
+                Contribution.MAX_UNPACKED_BYTES)
             .root());
   }
 

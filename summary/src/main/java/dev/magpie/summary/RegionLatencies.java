@@ -1,5 +1,7 @@
 package dev.magpie.summary;
 
+import dev.magpie.summary.latency.LatencyPool;
+import dev.magpie.summary.latency.LatencyRecorder;
 import dev.magpie.summary.latency.LatencySettings;
 import dev.magpie.summary.latency.LatencySettings.Parts;
 import dev.magpie.summary.latency.LatencySummary;
@@ -8,9 +10,9 @@ import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -18,6 +20,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Contribution#MAX_UNPACKED_BYTES} are held as objects, which is all of them in an ordinary window,
  * and a fold works through one region at a time.
  */
-final class RegionLatencies implements LatencySource {
+final class RegionLatencies {
   /** What is measured of one node of a merge tree, over all its regions. */
   record Size(long tuples, double rankError) {
     static final Size NONE = new Size(0, 0);
@@ -43,6 +46,8 @@ final class RegionLatencies implements LatencySource {
 
   /** {@code sizes} has the plan's leaves, and then the outputs of its steps. */
   record Fold(RegionLatencies root, List<Size> sizes) {}
+
+  private record Node(int number, Supplier<Optional<LatencySummary>> summary) {}
 
   /** Exactly one of the two is there. */
   private record Held(@Nullable LatencySummary summary, byte @Nullable [] packed) {
@@ -67,62 +72,106 @@ final class RegionLatencies implements LatencySource {
     summaries.forEach(this::put);
   }
 
-  /**
-   * Runs the plan for each region in turn.
-   *
-   * @param whenFolded is told of each region that the parts will not be asked about again
-   */
+  /** Runs the plan for each region in turn. */
   static Fold fold(
-      List<? extends LatencySource> parts,
+      List<RegionLatencies> parts,
       MergePlan plan,
       MergePlan.Merge<LatencySummary> merge,
-      long maxUnpackedBytes,
-      Consumer<String> whenFolded) {
+      long maxUnpackedBytes) {
     SortedSet<String> names = new TreeSet<>();
-    parts.forEach(part -> names.addAll(part.regions()));
-    List<Size> sizes = new ArrayList<>(Collections.nCopies(plan.nodes(), Size.NONE));
+    parts.forEach(part -> names.addAll(part.byName.keySet()));
+    Size[] sizes = noSizes(plan);
     RegionLatencies root = new RegionLatencies();
     for (String name : names) {
-      foldRegion(name, parts, plan, merge, sizes)
-          .ifPresent(summary -> root.put(name, summary, maxUnpackedBytes, () -> pack(summary)));
-      whenFolded.accept(name);
+      LatencySummary summary =
+          foldRegion(leaf -> parts.get(leaf).summaryOf(name), plan, merge, sizes).orElseThrow();
+      sizes[plan.nodes() - 1] = sizes[plan.nodes() - 1].plus(summary);
+      root.put(name, summary, maxUnpackedBytes, () -> pack(summary));
     }
-    return new Fold(root, sizes);
+    return new Fold(root, List.of(sizes));
   }
 
-  /** A leaf is made only for its step, so a chain holds two summaries however long it is. */
-  private static Optional<LatencySummary> foldRegion(
-      String name,
-      List<? extends LatencySource> parts,
+  /**
+   * The same for the shards of a group. Their GK summaries go through the plan, and what is exact
+   * joins at its root.
+   *
+   * @param whenFolded is told of each region that is done
+   */
+  static Fold seal(
+      List<ShardRecorder> shards,
       MergePlan plan,
       MergePlan.Merge<LatencySummary> merge,
-      List<Size> sizes) {
-    List<Supplier<Optional<LatencySummary>>> leaves = new ArrayList<>();
-    for (LatencySource part : parts) {
-      int node = leaves.size();
-      leaves.add(() -> measured(part.summaryOf(name), node, sizes));
+      LatencyPool pool,
+      long maxUnpackedBytes,
+      Consumer<String> whenFolded) {
+    NavigableMap<String, List<LatencyRecorder>> regions =
+        new TreeMap<>(ShardRecorder.latenciesOf(shards));
+    Size[] sizes = noSizes(plan);
+    RegionLatencies root = new RegionLatencies();
+    while (!regions.isEmpty()) {
+      String name = regions.firstKey();
+      List<LatencyRecorder> recorders = regions.pollFirstEntry().getValue();
+      boolean anyFlushed = false;
+      for (int leaf = 0; leaf < recorders.size(); leaf++) {
+        LatencyRecorder recorder = recorders.get(leaf);
+        anyFlushed |= recorder.count() > recorder.pending();
+        if (leaf < plan.nodes() - 1 && pool.keepsRanks()) {
+          sizes[leaf] = new Size(sizes[leaf].tuples + recorder.pending(), sizes[leaf].rankError);
+        }
+      }
+      LatencySummary summary =
+          pool.finish(
+              recorders,
+              anyFlushed
+                  ? foldRegion(leaf -> recorders.get(leaf).flushedRanks(), plan, merge, sizes)
+                  : Optional.empty());
+      sizes[plan.nodes() - 1] = sizes[plan.nodes() - 1].plus(summary);
+      root.put(name, summary, maxUnpackedBytes, () -> pack(summary));
+      whenFolded.accept(name);
     }
-    int[] nextNode = {parts.size()};
+    return new Fold(root, List.of(sizes));
+  }
+
+  private static Size[] noSizes(MergePlan plan) {
+    return Collections.nCopies(plan.nodes(), Size.NONE).toArray(Size[]::new);
+  }
+
+  /**
+   * A leaf is made only for its step, so a chain holds two summaries however long it is. Measures
+   * every node but the root.
+   */
+  private static Optional<LatencySummary> foldRegion(
+      IntFunction<Optional<LatencySummary>> leaf,
+      MergePlan plan,
+      MergePlan.Merge<LatencySummary> merge,
+      Size[] sizes) {
+    List<Node> leaves = new ArrayList<>();
+    for (int i = 0; i < plan.leaves(); i++) {
+      int number = i;
+      leaves.add(new Node(number, () -> leaf.apply(number)));
+    }
+    int[] next = {plan.leaves()};
     return plan.execute(
             leaves,
             (inputs, share) -> {
               List<LatencySummary> present = new ArrayList<>(inputs.size());
-              inputs.forEach(input -> input.get().ifPresent(present::add));
+              for (Node input : inputs) {
+                Optional<LatencySummary> summary = input.summary.get();
+                if (summary.isPresent()) {
+                  present.add(summary.get());
+                  sizes[input.number] = sizes[input.number].plus(summary.get());
+                }
+              }
               // A region that only one input has gains nothing here, and keeps its slack for later.
               Optional<LatencySummary> merged =
-                  present.size() < 2
-                      ? present.stream().findAny()
-                      : Optional.of(merge.apply(present, share));
-              measured(merged, nextNode[0]++, sizes);
-              return () -> merged;
+                  present.isEmpty()
+                      ? Optional.empty()
+                      : Optional.of(
+                          present.size() == 1 ? present.get(0) : merge.apply(present, share));
+              return new Node(next[0]++, () -> merged);
             })
+        .summary
         .get();
-  }
-
-  private static Optional<LatencySummary> measured(
-      Optional<LatencySummary> summary, int node, List<Size> sizes) {
-    summary.ifPresent(present -> sizes.set(node, sizes.get(node).plus(present)));
-    return summary;
   }
 
   /** Compresses to an ε that is at least every part's. A region keeps ranks if all parts have. */
@@ -133,13 +182,7 @@ final class RegionLatencies implements LatencySource {
     return LatencySummary.merge(parts.stream().map(part -> part.relaxedTo(looser)).toList());
   }
 
-  @Override
-  public Collection<String> regions() {
-    return byName.keySet();
-  }
-
-  @Override
-  public Optional<LatencySummary> summaryOf(String region) {
+  private Optional<LatencySummary> summaryOf(String region) {
     return Optional.ofNullable(byName.get(region)).map(Held::get);
   }
 

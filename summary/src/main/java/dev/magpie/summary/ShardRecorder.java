@@ -7,11 +7,13 @@ import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.latency.LatencyRecorder;
 import dev.magpie.summary.latency.LatencySummary;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -167,19 +169,32 @@ public final class ShardRecorder {
     return counters.summarize(shard % columns, columns, CounterTable.DEFAULT_KEEP);
   }
 
-  LatencySource latencies() {
-    return new LatencySource() {
-      @Override
-      public Collection<String> regions() {
-        return regions.keySet();
-      }
+  /** Each shard's counts, less the keys that their merge is sure to cut. */
+  static List<CounterSummary> countsOf(List<ShardRecorder> shards, int mergeKeep) {
+    int columns = shards.get(0).settings.columns();
+    int[] columnOf = shards.stream().mapToInt(one -> one.shard % columns).toArray();
+    return Arrays.stream(columnOf).distinct().count() < shards.size()
+        ? shards.stream().map(ShardRecorder::counts).toList()
+        : CounterTable.summarizeDisjoint(
+            shards.stream().map(one -> one.counters).toList(),
+            columnOf,
+            columns,
+            CounterTable.DEFAULT_KEEP,
+            mergeKeep);
+  }
 
-      @Override
-      public Optional<LatencySummary> summaryOf(String name) {
-        return Optional.ofNullable(regions.get(name))
-            .filter(region -> region.latencies.count() > 0)
-            .map(region -> region.latencies.summarize());
+  /** For each region with events, its recorder in each shard, which may be an empty one. */
+  static Map<String, List<LatencyRecorder>> latenciesOf(List<ShardRecorder> shards) {
+    List<LatencyRecorder> none = Collections.nCopies(shards.size(), new LatencyRecorder());
+    Map<String, List<LatencyRecorder>> byRegion = new HashMap<>();
+    for (int i = 0; i < shards.size(); i++) {
+      for (Map.Entry<String, Region> region : shards.get(i).regions.entrySet()) {
+        LatencyRecorder recorder = region.getValue().latencies;
+        if (recorder.count() > 0) {
+          byRegion.computeIfAbsent(region.getKey(), name -> new ArrayList<>(none)).set(i, recorder);
+        }
       }
-    };
+    }
+    return byRegion;
   }
 }

@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.counter.CounterTable;
+import dev.magpie.summary.counter.KeyCount;
 import dev.magpie.summary.latency.LatencyRecorder;
 import dev.magpie.summary.latency.LatencySettings;
 import dev.magpie.summary.latency.LatencySummary;
@@ -61,6 +64,35 @@ class ContributionTest {
     Percentile top = fold(shrunk, small.seal(7)).answer(1, 1).regions().get(0).percentiles().get(0);
     assertThat(top.lower()).isEqualTo(1 << 30);
     assertThat(top.upper()).isEqualTo((1 << 30) + (1 << 23) - 1);
+  }
+
+  /** Few merchants are light enough to tie, many are all equal, and one shard may have most. */
+  @ParameterizedTest
+  @CsvSource({"1, 16", "3, 16", "3000, 16", "3000, 1"})
+  void aGroupsSealBoundsCountsAsTightlyAsAFoldOfItsShards(int mostEvents, int firstShardsPart) {
+    Random random = new Random(mostEvents);
+    List<ShardRecorder> shards =
+        IntStream.range(0, 16).mapToObj(shard -> new ShardRecorder(SETTINGS, shard)).toList();
+    for (int merchant = 0; merchant < 30_000; merchant++) {
+      ShardRecorder shard =
+          shards.get(random.nextInt(firstShardsPart + 1) == 0 ? 0 : merchant % 16);
+      for (int left = 1 + mostEvents / (1 + random.nextInt(mostEvents)); left > 0; left--) {
+        shard.add("m" + merchant, "r", 1);
+      }
+    }
+
+    CounterSummary together = Contribution.seal(shards, SETTINGS, 7, region -> {}).counters();
+    CounterSummary apart =
+        fold(shards.stream().map(shard -> shard.seal(7)).toArray(Contribution[]::new)).counters();
+
+    assertThat(together.size()).isEqualTo(apart.size()).isEqualTo(Contribution.MERGE_KEEP);
+    assertThat(together.maxError()).isEqualTo(apart.maxError());
+    assertThat(together.top(4096).entries())
+        .extracting(KeyCount::lower, KeyCount::upper)
+        .isEqualTo(
+            apart.top(4096).entries().stream()
+                .map(key -> tuple(key.lower(), key.upper()))
+                .toList());
   }
 
   @Test

@@ -41,6 +41,20 @@ class FoldPropertiesTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  void everyClaimHoldsWhenShardsAreSealedInGroups(long seed) {
+    RandomWindow window = new RandomWindow(seed, 150_000, seed % 5 == 0);
+    List<ShardRecorder> shards = window.recorders();
+    int size = 1 + window.random.nextInt(1 << window.random.nextInt(7));
+    List<Contribution> groups = new ArrayList<>();
+    for (int first = 0; first < shards.size(); first += size) {
+      List<ShardRecorder> group = shards.subList(first, Math.min(shards.size(), first + size));
+      groups.add(Contribution.seal(group, window.settings, window.window, region -> {}));
+    }
+    window.check(window.foldInStages(groups), 100);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
   void aHistogramAloneKeepsItsBoundOnValuesInAWindowAndInARange(long seed) {
     RandomWindow first = new RandomWindow(seed, 30_000, true);
     Map<String, List<Long>> latencies = new TreeMap<>();

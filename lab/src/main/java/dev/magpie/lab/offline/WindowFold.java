@@ -51,7 +51,6 @@ final class WindowFold {
   private Contribution group(int group) {
     List<ShardRecorder> members =
         shards.subList(layout.firstShardOf(group), layout.firstShardOf(group + 1));
-    return Contribution.fold(
-        members.stream().map(shard -> shard.seal(window)).toList(), settings, Stage.GROUP);
+    return Contribution.seal(members, settings, window, region -> {});
   }
 }

@@ -93,7 +93,7 @@ public final class Ceilings {
     }
     int[] reaching = found.build().toArray();
     long[] ceilings = Arrays.stream(reaching).mapToLong(this::ceilingOf).toArray();
-    Cut cut = new Cut(ceilings.length, i -> ceilings[i], limit);
+    Cut cut = new Cut(ceilings, limit);
     IntStream.Builder chosen = IntStream.builder();
     for (int i = 0; i < reaching.length; i++) {
       sortOut(reaching[i], cut.keeps(ceilings[i]), chosen, others);

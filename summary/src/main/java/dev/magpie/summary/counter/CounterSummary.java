@@ -6,7 +6,9 @@ import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -52,7 +54,7 @@ public final class CounterSummary {
     if (total > 0) {
       columns.put(column, new Column(total, floor));
     }
-    return new CounterSummary(columnCount, columns, entries.stream().sorted(Entry.BY_KEY).toList());
+    return new CounterSummary(columnCount, columns, Entry.sorted(entries));
   }
 
   /**
@@ -79,7 +81,11 @@ public final class CounterSummary {
 
   /** An upper bound on what this holds on the heap. */
   public long heapBytes() {
-    return 128 + 96L * columns.size() + entries.stream().mapToLong(e -> 72L + e.key().length).sum();
+    long bytes = 128 + 96L * columns.size();
+    for (Entry entry : entries) {
+      bytes += 72 + entry.key().length;
+    }
+    return bytes;
   }
 
   /** The number of columns that keys are divided among. */
@@ -171,7 +177,7 @@ public final class CounterSummary {
       throw new IllegalArgumentException("there is nothing to merge");
     }
     int columnCount = parts.get(0).columnCount;
-    SortedMap<Integer, Column> columns = new TreeMap<>();
+    Map<Integer, Column> columns = new HashMap<>();
     List<Entry> excesses = new ArrayList<>();
     for (CounterSummary part : parts) {
       if (part.columnCount != columnCount) {
@@ -179,12 +185,13 @@ public final class CounterSummary {
             "cannot merge summaries of " + columnCount + " and " + part.columnCount + " columns");
       }
       part.columns.forEach((id, column) -> columns.merge(id, column, Column::plus));
+      Map<Integer, Column> floors = new HashMap<>(part.columns);
       for (Entry entry : part.entries) {
-        long excess = entry.upper() - floorOf(entry, part.columns);
+        long excess = entry.upper() - floorOf(entry, floors);
         excesses.add(new Entry(entry.key(), entry.column(), entry.lower(), excess));
       }
     }
-    excesses.sort(Entry.BY_KEY);
+    excesses = Entry.sorted(excesses);
 
     // No sum below overflows: it is at most the column's total, which was added exactly.
     List<Entry> sums = new ArrayList<>();
@@ -203,26 +210,31 @@ public final class CounterSummary {
       }
       sums.add(new Entry(first.key(), first.column(), lower, upper));
     }
-    return new CounterSummary(columnCount, columns, sums);
+    return new CounterSummary(columnCount, new TreeMap<>(columns), sums);
   }
 
   /** A dropped key raises the floor of its own column, and of no other, to its upper count. */
   private CounterSummary cut(int keep) {
-    Cut cut = new Cut(entries.size(), i -> entries.get(i).upper(), keep);
-    SortedMap<Integer, Column> raised = new TreeMap<>(columns);
-    List<Entry> kept = new ArrayList<>();
+    if (entries.size() <= keep) {
+      return this;
+    }
+    long[] uppers = new long[entries.size()];
+    Arrays.setAll(uppers, i -> entries.get(i).upper());
+    Cut cut = new Cut(uppers, keep);
+    Map<Integer, Column> raised = new HashMap<>(columns);
+    List<Entry> kept = new ArrayList<>(keep);
     for (Entry entry : entries) {
       if (cut.keeps(entry.upper())) {
         kept.add(entry);
-      } else {
+      } else if (entry.upper() > floorOf(entry, raised)) {
         raised.computeIfPresent(
             entry.column(), (id, column) -> column.withFloorAtLeast(entry.upper()));
       }
     }
-    return new CounterSummary(columnCount, raised, kept);
+    return new CounterSummary(columnCount, new TreeMap<>(raised), kept);
   }
 
-  private static long floorOf(Entry entry, SortedMap<Integer, Column> columns) {
+  private static long floorOf(Entry entry, Map<Integer, Column> columns) {
     return Objects.requireNonNull(columns.get(entry.column())).floor();
   }
 }

@@ -1,8 +1,8 @@
 package dev.magpie.summary.counter;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * Counts the keys of one stream in bounded memory. It is exact until it is full; then it evicts its
@@ -122,22 +122,69 @@ public final class CounterTable {
    */
   public CounterSummary summarize(int column, int columns, int keep) {
     CounterSummary.checkKeep(keep);
-    Cut cut = new Cut(store.size(), store::count, keep);
-    long floor = Math.max(floors.highest(), cut.threshold());
-    return select(column, columns, entry -> cut.keeps(store.count(entry)), floor);
+    long[] counts = counts();
+    Cut cut = new Cut(counts, keep);
+    return select(column, columns, cut.kept(counts), cut.threshold());
   }
 
-  /** Asks about each entry once, in order. */
-  CounterSummary select(int column, int columns, IntPredicate chosen, long floor) {
-    List<Entry> entries = new ArrayList<>();
-    for (int entry = 0; entry < store.size(); entry++) {
-      if (chosen.test(entry)) {
-        long upper = store.count(entry);
-        long lower = isExact() ? upper : upper - missed[entry];
-        entries.add(new Entry(store.key(entry), column, lower, upper));
+  /**
+   * Summarises tables that share no key, for a merge that will keep {@code keepTogether} keys. No
+   * key can gain in that merge, so it is known beforehand which ones it would cut. They are left
+   * out here, before they are copied and sorted.
+   *
+   * @param columnOf a different column for each table
+   */
+  public static List<CounterSummary> summarizeDisjoint(
+      List<CounterTable> tables, int[] columnOf, int columns, int keep, int keepTogether) {
+    List<int[]> candidates = new ArrayList<>();
+    long[] dropped = new long[tables.size()];
+    long[] all = new long[tables.size() * keep];
+    int size = 0;
+    for (int t = 0; t < tables.size(); t++) {
+      long[] counts = tables.get(t).counts();
+      Cut own = new Cut(counts, keep);
+      dropped[t] = own.threshold();
+      candidates.add(own.kept(counts));
+      for (int entry : candidates.get(t)) {
+        all[size++] = counts[entry];
       }
     }
-    return CounterSummary.ofColumn(column, columns, total, floor, entries);
+    Cut common = new Cut(Arrays.copyOf(all, size), keepTogether);
+    List<CounterSummary> summaries = new ArrayList<>();
+    for (int t = 0, next = 0; t < tables.size(); t++) {
+      int[] entries = candidates.get(t);
+      int kept = 0;
+      for (int entry : entries) {
+        long count = all[next++];
+        if (common.keeps(count)) {
+          entries[kept++] = entry;
+        } else {
+          dropped[t] = Math.max(dropped[t], count);
+        }
+      }
+      summaries.add(
+          tables.get(t).select(columnOf[t], columns, Arrays.copyOf(entries, kept), dropped[t]));
+    }
+    return summaries;
+  }
+
+  /** {@code dropped} bounds the counts of the entries that are left out. */
+  CounterSummary select(int column, int columns, int[] chosen, long dropped) {
+    List<Entry> entries = new ArrayList<>(chosen.length);
+    for (int entry : chosen) {
+      long upper = store.count(entry);
+      long lower = isExact() ? upper : upper - missed[entry];
+      entries.add(new Entry(store.key(entry), column, lower, upper));
+    }
+    return CounterSummary.ofColumn(column, columns, total, Math.max(floor(), dropped), entries);
+  }
+
+  private long[] counts() {
+    long[] counts = new long[store.size()];
+    for (int entry = 0; entry < counts.length; entry++) {
+      counts[entry] = store.count(entry);
+    }
+    return counts;
   }
 
   /** The entries are numbered from 0 to this. */

@@ -1,34 +1,44 @@
 package dev.magpie.summary.counter;
 
-import java.util.function.IntToLongFunction;
+import java.util.Arrays;
 
 /**
  * Chooses the {@code keep} largest of a sequence of positive counts. Of equal counts, the later
  * ones stay. Make one, then put each count to {@link #keeps} once, in order.
  */
 final class Cut {
+  private static final int BINS_PER_OCTAVE_BITS = 5;
+  private static final int BINS = Long.SIZE << BINS_PER_OCTAVE_BITS;
+
   private final long threshold;
   private int tiesToDrop;
 
-  Cut(int size, IntToLongFunction counts, int keep) {
-    // The threshold is the least value that at most `keep` counts exceed. Galloping finds it in
-    // few passes, as it is usually small, and unlike quickselect it has no bad input.
-    long low = 0;
-    long high = 0;
-    while (countAbove(size, counts, high) > keep) {
-      low = high + 1;
-      high = 2 * high + 1;
+  /** Counting into bins finds the threshold in two passes. Only its own bin has to be sorted. */
+  Cut(long[] counts, int keep) {
+    int dropped = counts.length - keep;
+    if (dropped <= 0) {
+      threshold = 0;
+      return;
     }
-    while (low < high) {
-      long middle = low + (high - low) / 2;
-      if (countAbove(size, counts, middle) > keep) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    int[] sizes = new int[BINS];
+    for (long count : counts) {
+      sizes[binOf(count)]++;
     }
-    threshold = low;
-    tiesToDrop = countAbove(size, counts, threshold - 1) - keep;
+    int bin = 0;
+    while (dropped > sizes[bin]) {
+      dropped -= sizes[bin++];
+    }
+    long[] near = new long[sizes[bin] + 1];
+    int found = 0;
+    for (long count : counts) {
+      near[found] = count;
+      found += ((binOf(count) ^ bin) - 1) >>> 31;
+    }
+    Arrays.sort(near, 0, found);
+    threshold = near[dropped - 1];
+    while (tiesToDrop < dropped && near[dropped - 1 - tiesToDrop] == threshold) {
+      tiesToDrop++;
+    }
   }
 
   /** The largest count that is dropped, or 0 if none is. */
@@ -40,11 +50,29 @@ final class Cut {
     return count > threshold || (count == threshold && --tiesToDrop < 0);
   }
 
-  private static int countAbove(int size, IntToLongFunction counts, long value) {
-    int above = 0;
-    for (int i = 0; i < size; i++) {
-      above += counts.applyAsLong(i) > value ? 1 : 0;
+  /** In the place of {@link #keeps}: the positions of the counts that stay, in order. */
+  int[] kept(long[] counts) {
+    int[] positions = new int[counts.length + 1];
+    int size = 0;
+    int ties = tiesToDrop;
+    // Who stays is as good as random, so there is no branch on it.
+    for (int i = 0; i < counts.length; i++) {
+      long excess = counts[i] - threshold;
+      int isTie = (int) (~(excess | -excess) >>> 63);
+      ties -= isTie;
+      positions[size] = i;
+      size += (int) (-excess >>> 63) | (isTie & ties >>> 31);
     }
-    return above;
+    return Arrays.copyOf(positions, size);
+  }
+
+  /** Never falls as the count rises. Each count below 64 has a bin of its own. */
+  private static int binOf(long count) {
+    int shift =
+        Long.SIZE
+            - 1
+            - BINS_PER_OCTAVE_BITS
+            - Long.numberOfLeadingZeros(count | 1 << BINS_PER_OCTAVE_BITS);
+    return (shift << BINS_PER_OCTAVE_BITS) + (int) (count >>> shift);
   }
 }

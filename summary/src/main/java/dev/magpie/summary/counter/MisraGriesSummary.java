@@ -37,7 +37,7 @@ public final class MisraGriesSummary {
       throw new IllegalArgumentException("cannot merge summaries of different capacities");
     }
     List<Entry> all = sum.entries();
-    long taken = new Cut(all.size(), i -> all.get(i).lower(), capacity).threshold();
+    long taken = new Cut(all.stream().mapToLong(Entry::lower).toArray(), capacity).threshold();
     List<Entry> left =
         all.stream()
             .filter(entry -> entry.lower() > taken)

@@ -3,6 +3,7 @@ package dev.magpie.summary.counter;
 import dev.magpie.summary.wire.Envelope;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What whole tables know about the keys in the cells of one {@link Shortlist}. Immutable.
@@ -31,12 +32,11 @@ public final class Recount {
         asked.set(cell - firstCell);
       }
     }
-    return new Recount(
-        table.select(
-            column,
-            columns,
-            entry -> asked.get(Ceilings.cellOf(table.hash(entry), cellsPerColumn)),
-            table.floor()));
+    int[] chosen =
+        IntStream.range(0, table.size())
+            .filter(entry -> asked.get(Ceilings.cellOf(table.hash(entry), cellsPerColumn)))
+            .toArray();
+    return new Recount(table.select(column, columns, chosen, 0));
   }
 
   /** The parts are of disjoint streams, and of the same cells. */

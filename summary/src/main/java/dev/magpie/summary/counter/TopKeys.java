@@ -1,6 +1,7 @@
 package dev.magpie.summary.counter;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -26,8 +27,21 @@ public record TopKeys(List<KeyCount> entries, long unlistedUpper) {
     if (k < 1) {
       throw new IllegalArgumentException("k must be positive, not " + k);
     }
-    List<Entry> ranked = known.stream().sorted(BY_RANK).toList();
-    long[] uppers = known.stream().mapToLong(Entry::upper).sorted().toArray();
+    long[] lowers = new long[known.size()];
+    Arrays.setAll(lowers, i -> known.get(i).lower());
+    // A key that cannot reach the k-th lower count is neither listed nor a rival of one that is.
+    long bar = new Cut(lowers, k - 1).threshold();
+    long unlistedUpper = floor;
+    List<Entry> ranked = new ArrayList<>();
+    for (Entry entry : known) {
+      if (entry.upper() >= bar) {
+        ranked.add(entry);
+      } else {
+        unlistedUpper = Math.max(unlistedUpper, entry.upper());
+      }
+    }
+    ranked.sort(BY_RANK);
+    long[] uppers = ranked.stream().mapToLong(Entry::upper).sorted().toArray();
     int listed = Math.min(k, ranked.size());
     List<KeyCount> lines = new ArrayList<>();
     int above = 0;
@@ -41,7 +55,6 @@ public record TopKeys(List<KeyCount> entries, long unlistedUpper) {
       boolean certain = rivals < k && floor <= entry.lower();
       lines.add(new KeyCount(entry.key().clone(), entry.lower(), entry.upper(), certain));
     }
-    long unlistedUpper = floor;
     for (Entry entry : ranked.subList(listed, ranked.size())) {
       unlistedUpper = Math.max(unlistedUpper, entry.upper());
     }

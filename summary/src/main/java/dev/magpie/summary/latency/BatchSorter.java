@@ -4,22 +4,25 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts a batch by radix, lowest digit first: two passes if no value reaches 2^22 (four seconds),
- * and otherwise three. It never branches on a value, which makes it several times faster than a
- * comparison sort on latencies.
+ * Sorts a batch by radix, lowest digit first: two passes for all values, and a third for those that
+ * reach 2^22 (four seconds). It hardly branches on a value, which makes it several times faster
+ * than a comparison sort on latencies.
  */
 final class BatchSorter {
+  /** So many values stay in the processor's cache. */
+  static final int MAX_SIZE = 1 << 15;
+
   private static final int DIGIT_BITS = 11;
   private static final int DIGITS = 1 << DIGIT_BITS;
 
   /** Below this, clearing and summing the digit counts costs more than comparing. */
   private static final int MIN_RADIX_SIZE = 100;
 
-  private final char[] lowOffsets = new char[DIGITS];
-  private final char[] highOffsets = new char[DIGITS];
-  private final int[] afterFirstPass = new int[LatencyRecorder.BATCH];
-  private final long[] sorted = new long[LatencyRecorder.BATCH];
-  private final long[] afterThirdPass = new long[LatencyRecorder.BATCH];
+  private final int[] lowOffsets = new int[DIGITS];
+  private final int[] highOffsets = new int[DIGITS];
+  // Both grow on a thread that seals.
+  private int[] between = new int[LatencyRecorder.BATCH];
+  private long[] sorted = new long[LatencyRecorder.BATCH];
 
   /**
    * Returns an array that starts with the values, smallest first. The next call overwrites it.
@@ -28,12 +31,33 @@ final class BatchSorter {
    * @param highBits the eight bits above those, if any value has some
    */
   long[] sort(int[] lowBits, byte @Nullable [] highBits, int size) {
+    makeRoom(size);
     if (size < MIN_RADIX_SIZE || highBits != null) {
       Arrays.sort(widen(lowBits, highBits, size), 0, size);
-      return sorted;
+    } else if (sortByTwoDigits(lowBits, size) >>> (2 * DIGIT_BITS) != 0) {
+      sortByThirdDigit(size);
     }
-    int allBits = sortByTwoDigits(lowBits, size);
-    return allBits >>> (2 * DIGIT_BITS) == 0 ? sorted : sortByThirdDigit(size);
+    return sorted;
+  }
+
+  /** As {@link #sort}, but only the smallest and the largest value get their places. */
+  long[] sortEnds(int[] lowBits, byte @Nullable [] highBits, int size) {
+    makeRoom(size);
+    long[] values = widen(lowBits, highBits, size);
+    for (int i = 0; i < size; i++) {
+      order(values, 0, i);
+    }
+    for (int i = 1; i < size; i++) {
+      order(values, i, size - 1);
+    }
+    return values;
+  }
+
+  private void makeRoom(int size) {
+    if (size > sorted.length) {
+      between = new int[MAX_SIZE];
+      sorted = new long[MAX_SIZE];
+    }
   }
 
   /** As {@link #sort}, but leaves the values in their order. */
@@ -43,18 +67,6 @@ final class BatchSorter {
       sorted[i] = high << Integer.SIZE | Integer.toUnsignedLong(lowBits[i]);
     }
     return sorted;
-  }
-
-  /** As {@link #sort}, but only the smallest and the largest value get their places. */
-  long[] sortEnds(int[] lowBits, byte @Nullable [] highBits, int size) {
-    long[] values = widen(lowBits, highBits, size);
-    for (int i = 0; i < size; i++) {
-      order(values, 0, i);
-    }
-    for (int i = 1; i < size; i++) {
-      order(values, i, size - 1);
-    }
-    return values;
   }
 
   private static void order(long[] values, int low, int high) {
@@ -67,10 +79,10 @@ final class BatchSorter {
 
   /** Returns the bits that are set in any value. */
   private int sortByTwoDigits(int[] values, int size) {
-    char[] low = lowOffsets;
-    char[] high = highOffsets;
-    Arrays.fill(low, (char) 0);
-    Arrays.fill(high, (char) 0);
+    int[] low = lowOffsets;
+    int[] high = highOffsets;
+    Arrays.fill(low, 0);
+    Arrays.fill(high, 0);
     int allBits = 0;
     for (int i = 0; i < size; i++) {
       int value = values[i];
@@ -80,37 +92,46 @@ final class BatchSorter {
     }
     countsToOffsets(low, DIGITS);
     countsToOffsets(high, (allBits >>> DIGIT_BITS & (DIGITS - 1)) + 1);
-    int[] between = afterFirstPass;
+    int[] byLowDigit = between;
     for (int i = 0; i < size; i++) {
       int value = values[i];
-      between[low[value & (DIGITS - 1)]++] = value;
+      byLowDigit[low[value & (DIGITS - 1)]++] = value;
     }
     long[] to = sorted;
     for (int i = 0; i < size; i++) {
-      int value = between[i];
+      int value = byLowDigit[i];
       to[high[value >>> DIGIT_BITS & (DIGITS - 1)]++] = Integer.toUnsignedLong(value);
     }
     return allBits;
   }
 
-  private long[] sortByThirdDigit(int size) {
-    char[] offsets = lowOffsets;
-    Arrays.fill(offsets, (char) 0);
+  /** Usually few values have one. The others only close ranks. */
+  private void sortByThirdDigit(int size) {
+    long[] values = sorted;
+    int[] large = between;
+    int[] offsets = lowOffsets;
+    Arrays.fill(offsets, 0);
+    int small = 0;
     for (int i = 0; i < size; i++) {
-      offsets[(int) (sorted[i] >>> (2 * DIGIT_BITS))]++;
+      long value = values[i];
+      if (value >>> (2 * DIGIT_BITS) == 0) {
+        values[small++] = value;
+      } else {
+        large[i - small] = (int) value;
+        offsets[(int) (value >>> (2 * DIGIT_BITS))]++;
+      }
     }
     countsToOffsets(offsets, DIGITS / 2);
-    for (int i = 0; i < size; i++) {
-      afterThirdPass[offsets[(int) (sorted[i] >>> (2 * DIGIT_BITS))]++] = sorted[i];
+    for (int i = 0; i < size - small; i++) {
+      values[small + offsets[large[i] >>> (2 * DIGIT_BITS)]++] = Integer.toUnsignedLong(large[i]);
     }
-    return afterThirdPass;
   }
 
-  private static void countsToOffsets(char[] counts, int digits) {
+  private static void countsToOffsets(int[] counts, int digits) {
     int before = 0;
     for (int digit = 0; digit < digits; digit++) {
       int count = counts[digit];
-      counts[digit] = (char) before;
+      counts[digit] = before;
       before += count;
     }
   }

@@ -2,7 +2,6 @@ package dev.magpie.summary.latency;
 
 import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -23,38 +22,15 @@ final class Histogram {
 
   /** The caller has checked that the total fits a long. */
   static Histogram merge(List<Histogram> parts) {
-    Scratch scratch = Scratch.get();
-    long[] dense = scratch.cellCounts;
-    int first = Cells.COUNT;
-    int last = -1;
+    CellCounts sum = Scratch.get().cells;
     for (Histogram part : parts) {
-      short[] cells = part.cells;
-      if (cells.length > 0) {
-        first = Math.min(first, cells[0]);
-        last = Math.max(last, cells[cells.length - 1]);
-      }
-      for (int i = 0; i < cells.length; i++) {
-        dense[cells[i]] += part.counts[i];
-      }
+      part.addTo(sum);
     }
-    return drain(scratch, first, last + 1);
+    return sum.drain();
   }
 
-  /** Moves the counts of a range of cells out of the thread's dense array, and leaves zeros. */
-  static Histogram drain(Scratch scratch, int from, int to) {
-    long[] dense = scratch.cellCounts;
-    short[] cells = scratch.occupiedCells;
-    long[] counts = scratch.longs(Cells.COUNT);
-    int occupied = 0;
-    // An empty cell is overwritten by the next: no branch on whether it is occupied.
-    for (int cell = from; cell < to; cell++) {
-      long count = dense[cell];
-      dense[cell] = 0;
-      cells[occupied] = (short) cell;
-      counts[occupied] = count;
-      occupied += (int) (-count >>> 63);
-    }
-    return new Histogram(Arrays.copyOf(cells, occupied), Arrays.copyOf(counts, occupied));
+  void addTo(CellCounts sum) {
+    sum.add(cells, counts);
   }
 
   int size() {

@@ -1,7 +1,5 @@
 package dev.magpie.summary.latency;
 
-import java.util.List;
-
 /**
  * Counts batches into cells. A batch begins with its smallest value and ends with its largest. Its
  * counters are 16 bits wide and cover only the octaves seen, which keeps a typical one near 4 KB;
@@ -34,26 +32,15 @@ final class HistogramRecorder {
 
   /** All that was added and one more batch, which may be empty and is not kept. */
   Histogram summarize(long[] sorted, int size) {
-    Scratch scratch = Scratch.get();
-    long[] dense = scratch.cellCounts;
-    int from = Cells.COUNT;
-    int to = 0;
-    if (counted > 0) {
-      from = firstCell;
-      to = firstCell + counts.length;
-      for (int i = 0; i < counts.length; i++) {
-        dense[firstCell + i] = counts[i];
-      }
-    }
-    if (size > 0) {
-      from = Math.min(from, Cells.of(sorted[0]));
-      to = Math.max(to, Cells.of(sorted[size - 1]) + 1);
-      for (int i = 0; i < size; i++) {
-        dense[Cells.of(sorted[i])]++;
-      }
-    }
-    Histogram recent = Histogram.drain(scratch, from, to);
-    return earlier.size() == 0 ? recent : Histogram.merge(List.of(earlier, recent));
+    CellCounts sum = Scratch.get().cells;
+    addTo(sum);
+    sum.add(sorted, size);
+    return sum.drain();
+  }
+
+  void addTo(CellCounts sum) {
+    earlier.addTo(sum);
+    sum.add(firstCell, counts);
   }
 
   long heapBytes() {

@@ -1,6 +1,8 @@
 package dev.magpie.summary.latency;
 
+import dev.magpie.summary.latency.LatencySettings.Parts;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +101,28 @@ public final class LatencyRecorder {
         count(),
         settings.keepsRanks() ? ranks().summarize(sorted, pending) : RankSummary.EMPTY,
         settings.keepsHistogram() ? histogram().summarize(sorted, pending) : Histogram.EMPTY);
+  }
+
+  /** How many values wait in the buffer. */
+  public int pending() {
+    return pending;
+  }
+
+  /** The GK summary of the values that have left the buffer, for a {@link LatencyPool}. */
+  public Optional<LatencySummary> flushedRanks() {
+    return ranks == null
+        ? Optional.empty()
+        : Optional.of(
+            new LatencySummary(
+                settings.with(Parts.RANKS_ONLY), flushed, ranks.soFar(), Histogram.EMPTY));
+  }
+
+  /** Adds all that {@link #flushedRanks} lacks. */
+  void addTo(LatencyPool pool, CellCounts cells) {
+    pool.add(lowBits, highBits, pending);
+    if (histogram != null) {
+      histogram.addTo(cells);
+    }
   }
 
   /** The bytes in this recorder's arrays. */

@@ -124,6 +124,10 @@ public final class LatencySummary {
     return settings;
   }
 
+  RankSummary ranks() {
+    return ranks;
+  }
+
   /** The exact number of values. */
   public long count() {
     return count;

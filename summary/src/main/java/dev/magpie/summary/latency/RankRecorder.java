@@ -47,6 +47,11 @@ final class RankRecorder {
     return RankSummary.merge(all, settings.errorOfTier(tiers.size() + 1));
   }
 
+  /** All that was added, with as much slack left as it has. */
+  RankSummary soFar() {
+    return tiers.isEmpty() ? chain : summarize(new long[0], 0);
+  }
+
   long heapBytes() {
     return chain.heapBytes() + tiers.stream().mapToLong(RankSummary::heapBytes).sum();
   }

@@ -66,7 +66,7 @@ final class RankSummary {
     long[] a = steps;
     long count = count() + size;
     int joinError = count <= EXACT_COUNT ? 0 : target;
-    long[] out = Scratch.get().longs(a.length + size * STRIDE);
+    long[] out = Scratch.get().longs(0);
     int last = a.length - STRIDE;
     int at = 0;
     // Just below the steps written so far, this summary is at step i, and `next` is the largest
@@ -95,6 +95,9 @@ final class RankSummary {
         while (next + 1 < size && sorted[next + 1] == start) {
           next++;
         }
+      }
+      if (at + 2 * STRIDE > out.length) {
+        out = Arrays.copyOf(out, 2 * at);
       }
       out[at + START] = start;
       out[at + LEAST] = least;

@@ -12,10 +12,8 @@ final class Scratch {
 
   final BatchSorter sorter = new BatchSorter();
 
-  /** A count for each histogram cell. Invariant: all zero between calls. */
-  final long[] cellCounts = new long[Cells.COUNT];
-
-  final short[] occupiedCells = new short[Cells.COUNT];
+  /** Invariant: empty between calls. */
+  final CellCounts cells = new CellCounts();
 
   private final long[] longs = new long[KEPT_LONGS];
 
