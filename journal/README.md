@@ -61,6 +61,7 @@ Read these first:
 | [weighted-placement](weighted-placement.md) | How are uneven groups placed? | By weights that one node writes, seldom. |
 | [slow-machines](slow-machines.md) † | Why did 40 machines carry so little? | The slowest set the limit, so busy machines get a handicap. † Handicaps are now [planned all at once](overload.md). |
 | [overload](overload.md) | Why did overload spread? | Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. |
+| [fair-shares](fair-shares.md) | Who is refused under overload? | Whoever holds the most, by dynamic thresholds for tokens and sources. A node works on only 6 MB a core. |
 | [draining](draining.md) | When may a node's disk be erased? | When no manifest lists it, and each heeds the numbered drain. |
 
 ## Cost and scale

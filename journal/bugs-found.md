@@ -753,7 +753,7 @@ unanswered, and each receipt took an object for every event, which no limit coun
 A connection may now have only 50,000 events unanswered, refused events count for a while longer, and a receipt keeps its list in two arrays.
 In one run each, with three nodes and the flood on twelve cores, the longest wait fell from 3.2 s to 1.5 s. On four cores the flood is simply more than the nodes
 can take, and the ordinary sender still waited 11 s, or 3.2 s in one run after [listeners began to accept faster](#after-a-power-cut-many-clients-could-not-get-back-in).
-**Overload is not yet shared fairly among senders.** We also tried one read from each connection in turn,
+[Fair shares](#one-sender-could-hold-up-all-others) came later. We also tried one read from each connection in turn,
 which gave 3.6 and 7.8 s on four cores. We left it out, because thousands of clients that catch up after an outage would all be in the middle of a batch at once,
 and would fill the buffer for arriving requests. `BinaryTest` tests the limit. No earlier test sent large batches on many connections.
 
@@ -864,3 +864,17 @@ could not account for. That is its proof of a damaged index. On two nodes at onc
 **Fix.** The replay first writes the records that are not known to be synced over themselves, and syncs them.
 **Test.** `SkippedSyncTest` cuts the power at each sync of that replay in turn.
 **Why it was missed.** `FaultyDisk` dropped the pages of a failed sync at once. It now has a fault that keeps them readable until the power is cut.
+
+## One sender could hold up all others
+
+**Cause.** Every queue was bounded, but took whoever came first, which a flood always does. And a node took in 80 MB of batches, which was over a second of work on busy cores.
+**Fix.** Each token and source gets [a fair share](fair-shares.md) of each queue, a node works on only a fraction of a second of batches, and a token can have a rate limit.
+**Tests.** `FairnessScenariosTest`, `InFlightTest`, `RateLimitTest` and `TokenLimitsIT`.
+**Why it was missed.** The tests of overload had senders that were all alike, and asked only that results stay right and fresh.
+
+## The heap's shares did not add up on small heaps
+
+**Cause.** Several limits had a minimum that took no notice of its share: two of the largest bodies for each of three buffers, two parsers, two replays, and a fifth of the heap for each of two folds.
+**Fix.** The largest body and the folds now follow from their shares, connections give way to the first replay, and a node refuses a heap under 105 MB. The publisher's minimums remain.
+**Test.** `HeapSharesTest` adds up the limits that the port really gets, for every heap.
+**Why it was missed.** The percentages were added up by hand, and the minimums were in other classes.

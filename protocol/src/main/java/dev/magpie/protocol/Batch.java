@@ -131,22 +131,36 @@ public final class Batch implements BatchHead {
     return new Batch(bytes, null, TokenLimits.NONE);
   }
 
+  /** What a frame says of itself before its events. Only the source's name has been checked. */
+  public record Preview(String source, int events) {}
+
   /**
-   * As {@link #parse}, for bytes that a sender encoded. It could list thousands of regions for a
-   * few bytes each, and they cost far more to read, so that is refused before any is read.
+   * Reads a sender's frame as far as its first event, or throws a {@link Refusal}. A sender could
+   * list thousands of regions for a few bytes each, and they cost far more to parse, so that is
+   * refused here.
    */
-  public static Batch parseFrame(byte[] bytes) {
+  public static Preview preview(byte[] bytes) {
     ByteSource in = new ByteSource(bytes);
     long version = in.unsigned();
-    in.skip(in.count());
+    String source = in.name("source");
     in.skip(in.count());
     // The sequence, what is settled, and one more number with each version.
     for (long numbers = 1 + Math.min(version, WATERMARKED_VERSION); numbers > 0; numbers--) {
       in.unsigned();
     }
-    if (in.unsigned() > MAX_LISTED_REGIONS) {
+    long regions = in.unsigned();
+    if (regions > MAX_LISTED_REGIONS) {
       throw Refusal.invalid("regions", "are more than any cluster allows");
     }
+    for (; regions > 0; regions--) {
+      in.skip(in.count());
+    }
+    return new Preview(source, Math.min(MAX_EVENTS, in.count()));
+  }
+
+  /** As {@link #parse}, for bytes that a sender encoded. */
+  public static Batch parseFrame(byte[] bytes) {
+    preview(bytes);
     return parse(bytes);
   }
 

@@ -6,8 +6,11 @@ package dev.magpie.protocol;
  * @param sources how many source names they may have sessions for, in any one group
  * @param sessions how many sessions they may have, in any one group
  * @param regions how many of the cluster's regions they may have registered
+ * @param rate how many events a second they may send through any one node
  */
-public record TokenLimits(int sources, int sessions, int regions) {
+public record TokenLimits(int sources, int sessions, int regions, int rate) {
+  public static final int ANY_RATE = 0;
+
   public static final TokenLimits NONE =
       new TokenLimits(Integer.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
@@ -15,11 +18,16 @@ public record TokenLimits(int sources, int sessions, int regions) {
   public static final TokenLimits DEFAULT = new TokenLimits(100_000, 500_000, 256);
 
   public TokenLimits {
-    if (sources < 0 || sessions < 0 || regions < 0) {
+    if (sources < 0 || sessions < 0 || regions < 0 || rate < 0) {
       throw new IllegalArgumentException("a token's limits must not be negative");
     }
   }
 
+  public TokenLimits(int sources, int sessions, int regions) {
+    this(sources, sessions, regions, ANY_RATE);
+  }
+
+  /** Without the rate, which only the node that takes a batch from its sender needs. */
   public void writeTo(ByteSink out) {
     out.unsigned(sources).unsigned(sessions).unsigned(regions);
   }

@@ -64,6 +64,13 @@ public final class TokenCommand {
         description = "The most regions that it may register. At first 256.")
     private @Nullable Integer maxRegions;
 
+    @Option(
+        names = "--max-rate",
+        paramLabel = "N",
+        description =
+            "The most events a second that it may send through any one node. At first 0, for any.")
+    private @Nullable Integer maxRate;
+
     TokenFile.Entry applyTo(TokenFile.Entry token) {
       TokenLimits old = token.limits();
       return token.limitedTo(
@@ -71,7 +78,8 @@ public final class TokenCommand {
           new TokenLimits(
               requireNonNullElse(maxSources, old.sources()),
               requireNonNullElse(maxSessions, old.sessions()),
-              requireNonNullElse(maxRegions, old.regions())));
+              requireNonNullElse(maxRegions, old.regions()),
+              requireNonNullElse(maxRate, old.rate())));
     }
   }
 

@@ -108,6 +108,12 @@ class TokenLimitsIT {
           secrets.token(Scope.ADMIN));
       eventually(() -> expect("200", rig.node(1), shop, EVENTS, batch("shop-1", "c", 0, "mars")));
       expect("403", rig.node(1), shop, EVENTS, batch("api-1", "a", 2, "eu"));
+
+      Cli.ok("token", "limit", "--file", secrets.tokens(), "shop", "--max-rate", 1);
+      byte[] saved = batch("shop-1", "a", 0, "eu");
+      eventually(() -> expect("429 .*1 events a second", rig.node(1), shop, EVENTS, saved));
+      expect("200", rig.node(1), fleet, EVENTS, batch("api-1", "a", 3, "eu"));
+      eventually(() -> expect("200", rig.node(1), shop, EVENTS, saved));
     }
   }
 

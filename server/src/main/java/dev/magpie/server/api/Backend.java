@@ -44,6 +44,9 @@ public interface Backend {
   /** Saves a batch, through whichever nodes own its shards. Answers within a few seconds. */
   CompletableFuture<Receipt> save(Batch batch);
 
+  /** Throws a {@link Refusal} if {@link #save} has no room now for such a batch. */
+  default void checkRoom(String token, String source, int bytes, int events) {}
+
   /** Ends a batch's chance of being saved, and tells which of its events already are. */
   CompletableFuture<Withdrawal> withdraw(Batch batch);
 

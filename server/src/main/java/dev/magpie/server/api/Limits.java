@@ -29,23 +29,21 @@ public record Limits(
   public static final int FREE_HELD_BYTES = 4 << 10;
 
   // Beside what it holds, a connection was measured to take 2.2 KB, or 4.3 KB with TLS.
-  private static final int HEAP_BYTES_PER_CONNECTION = 4400 + FREE_HELD_BYTES;
-
-  // The largest entry unpacked, and its batches made again.
-  private static final int HEAP_BYTES_PER_REPLAY = 8_000_000;
+  static final int HEAP_BYTES_PER_CONNECTION = 4400 + FREE_HELD_BYTES;
 
   public static Limits forThisProcess() {
-    HeapShares shares = HeapShares.ofThisProcess();
+    return of(HeapShares.ofThisProcess());
+  }
 
+  static Limits of(HeapShares shares) {
     long connections = Math.min(100_000, shares.connections() / HEAP_BYTES_PER_CONNECTION);
     if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
       // Callers must not take the descriptors that storage needs.
       long descriptors = unix.getMaxFileDescriptorCount();
       connections = Math.min(connections, Math.max(descriptors / 2, descriptors - 2048));
     }
-    long bufferBytes = Math.max(shares.portBuffer(), 2L * MAX_BODY_BYTES);
-    int replays = (int) Math.max(2, Math.min(64, shares.replays() / HEAP_BYTES_PER_REPLAY));
-    return new Limits((int) connections, replays, bufferBytes, 60_000, 300_000, 5_000);
+    int replays = (int) Math.min(64, shares.replays() / HeapShares.BYTES_PER_REPLAY);
+    return new Limits((int) connections, replays, shares.portBuffer(), 60_000, 300_000, 5_000);
   }
 
   /** For what all connections together keep between two reads. */

@@ -13,6 +13,7 @@ import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.runtime.Backlog;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
@@ -22,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +39,7 @@ public final class Ingest {
   private final RegionRegistry regions;
   private final List<Courier> couriers;
   private final SizeCheck sizes;
-  private final long maxUnansweredBytes;
-  private final AtomicLong unansweredBytes = new AtomicLong();
+  private final InFlight inFlight;
   private volatile IngestNodes ingestNodes;
 
   public Ingest(
@@ -49,11 +48,11 @@ public final class Ingest {
       Groups groups,
       RegionRegistry regions,
       long maxUnansweredBytes) {
-    this.maxUnansweredBytes = maxUnansweredBytes;
     this.context = context;
     this.layout = context.layout();
     this.groups = groups;
     this.regions = regions;
+    this.inFlight = new InFlight(layout, loops.get(0), loops.size(), maxUnansweredBytes);
     this.sizes = new SizeCheck(context);
     this.ingestNodes = IngestNodes.of(context.directory().view());
     this.couriers =
@@ -63,14 +62,24 @@ public final class Ingest {
     context.peers().serve(Forward.class, forward -> forward.saveIn(groups));
   }
 
+  /** Throws the {@link Refusal} that such a batch would get, before it costs anything to parse. */
+  public void checkRoom(String token, String source, int bytes, int events) {
+    if (!inFlight.hasRoom(token, source, Backlog.weightOf(bytes, events))) {
+      throw tooMuch();
+    }
+  }
+
+  private static Refusal tooMuch() {
+    return Refusal.overloaded("this node has too much to save");
+  }
+
   /** Gives the receipt once every event is durable, or fails with a {@link Refusal}. */
   public CompletableFuture<Receipt> save(Batch batch) {
-    if (unansweredBytes.get() >= maxUnansweredBytes) {
-      return CompletableFuture.failedFuture(Refusal.overloaded("this node has too much to save"));
-    }
     List<Piece> pieces = Piece.split(batch, layout);
-    long weight = weightOf(batch, pieces);
-    unansweredBytes.addAndGet(weight);
+    InFlight.Ticket ticket = inFlight.tryAdd(batch, weightOf(batch, pieces));
+    if (ticket == null) {
+      return CompletableFuture.failedFuture(tooMuch());
+    }
     CompletableFuture<Receipt> saved =
         regions.knowsAll(batch.regions())
             ? saveOrWithdraw(batch, pieces)
@@ -78,11 +87,13 @@ public final class Ingest {
     CompletableFuture<Receipt> answer = new CompletableFuture<>();
     saved.whenComplete(
         (receipt, failure) -> {
-          unansweredBytes.addAndGet(-weight);
           if (failure == null) {
+            inFlight.remove(ticket, null);
             answer.complete(receipt);
           } else {
-            answer.completeExceptionally(Retry.asRefusal(failure));
+            Refusal refusal = Retry.asRefusal(failure);
+            inFlight.remove(ticket, refusal);
+            answer.completeExceptionally(refusal);
           }
         });
     return answer;
@@ -112,7 +123,7 @@ public final class Ingest {
       // An export cannot be withdrawn, so its exporter must not be asked to send anything again.
       throw Refusal.conflict(why).because(Reason.TOO_LARGE);
     }
-    return withdraw(batch)
+    return withdrawPieces(batch)
         .thenCompose(
             withdrawal -> {
               int saved = withdrawal.saved().size();
@@ -140,6 +151,16 @@ public final class Ingest {
 
   /** Makes sure that no more of the batch is ever saved, and tells what already is. */
   public CompletableFuture<Withdrawal> withdraw(Batch batch) {
+    InFlight.Ticket ticket = inFlight.tryAdd(batch, batch.heapBytes());
+    return ticket == null
+        ? CompletableFuture.failedFuture(tooMuch())
+        : withdrawPieces(batch)
+            .whenComplete(
+                (withdrawal, failure) ->
+                    inFlight.remove(ticket, failure == null ? null : Retry.asRefusal(failure)));
+  }
+
+  private CompletableFuture<Withdrawal> withdrawPieces(Batch batch) {
     Map<Integer, CompletableFuture<OpenWindows>> datings = new HashMap<>();
     for (Piece piece : Piece.split(batch, layout)) {
       if (piece.hasEvents() || batch.size() == 0) {

@@ -106,6 +106,7 @@ public final class Node implements AutoCloseable {
 
   /** Opens the node's ports, on which it can now say what it is waiting for. */
   public static Node start(NodeConfig config, InstantSource wall) throws IOException, JoinRefused {
+    HeapShares.ofThisProcess().checkSize();
     Identity.checkFormat(config.dataDir());
     Context.foldSettings(config.settings()); // Checks the trees' names before they are stored.
     Packing.loadLibrary();

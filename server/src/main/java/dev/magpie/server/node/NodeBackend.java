@@ -82,6 +82,11 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public void checkRoom(String token, String source, int bytes, int events) {
+    coreAs(Role.INGEST).ingest().checkRoom(token, source, bytes, events);
+  }
+
+  @Override
   public CompletableFuture<Withdrawal> withdraw(Batch batch) {
     return coreAs(Role.INGEST).ingest().withdraw(batch);
   }

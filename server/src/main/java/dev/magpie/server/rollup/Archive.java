@@ -42,7 +42,7 @@ final class Archive {
     this.context = context;
     this.loop = loop;
     this.feed = feed;
-    this.cache = cacheOf(context.heap().rollups() / 2, RangeSummary::heapBytes);
+    this.cache = cacheOf(context.heap().rollups(), RangeSummary::heapBytes);
     context
         .peers()
         .serve(CountBlocks.class, query -> completedFuture(new BlockCount(durableBlocks.get())));

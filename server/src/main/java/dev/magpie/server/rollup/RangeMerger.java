@@ -32,18 +32,21 @@ final class RangeMerger {
 
   /** Throws a {@link Refusal} if the fold, or what comes of it, would take too much memory. */
   static RangeSummary fold(List<RangeSummary> parts, Context context) {
-    long weight = weightOf(parts);
-    if (weight > 2 * MAX_WEIGHT) {
-      throw tooManyRegions();
-    }
-    if (weight > context.heap().heapBytes() / 5) {
-      throw Refusal.unavailable("this node has too little memory to fold this range");
-    }
+    checkWeight(weightOf(parts), context);
     RangeSummary all = RangeSummary.fold(parts, context.foldSettings());
     if (all.regionCount() > MAX_REGIONS) {
       throw tooManyRegions();
     }
     return all;
+  }
+
+  private static void checkWeight(long weight, Context context) {
+    if (weight > 2 * MAX_WEIGHT) {
+      throw tooManyRegions();
+    }
+    if (weight > context.heap().rangeFold()) {
+      throw Refusal.unavailable("this node has too little memory to fold this range");
+    }
   }
 
   private static Refusal tooManyRegions() {
@@ -52,7 +55,9 @@ final class RangeMerger {
 
   void add(RangeSummary part) {
     parts.add(part);
-    if (weightOf(parts) > MAX_WEIGHT) {
+    long weight = weightOf(parts);
+    checkWeight(weight, context);
+    if (weight > MAX_WEIGHT) {
       parts.add(fold());
     }
   }

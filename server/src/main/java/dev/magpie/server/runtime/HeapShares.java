@@ -4,19 +4,35 @@ package dev.magpie.server.runtime;
  * Divides a node's heap among everything that input can make grow. Each user of a share refuses or
  * evicts when it is full, so the sum holds even if all are full at once.
  *
- * <p>The shares add up to 82%. The rest is for the storage and metadata engines, for what a thread
- * holds during one step of its work, and for the collector, which needs free space to be quick.
+ * <p>The shares add up to at most 89%, for every heap from {@link #LEAST_BYTES} on. The rest is for
+ * the storage and metadata engines, for what a thread holds during one step of its work, and for
+ * the collector, which needs free space to be quick.
  *
  * @param onlyShards whether the node has no other role. It then has no engine to leave room for,
  *     and takes no batches or replays from clients, so its groups get more
  */
 public record HeapShares(long heapBytes, boolean onlyShards) {
+  /** With less, the largest frame that a client may send would not fit the port's buffer. */
+  public static final long LEAST_BYTES = 105L << 20;
+
+  /** The largest entry unpacked, and its batches made again. */
+  public static final int BYTES_PER_REPLAY = 8_000_000;
+
   public HeapShares(long heapBytes) {
     this(heapBytes, false);
   }
 
   public static HeapShares ofThisProcess() {
     return new HeapShares(Runtime.getRuntime().maxMemory());
+  }
+
+  /** Throws, with the reason, if the shares would not hold. */
+  public void checkSize() {
+    if (heapBytes < LEAST_BYTES) {
+      throw new IllegalArgumentException(
+          "a node needs a heap of at least %d MB to bound what senders can make it hold, and this one has %d MB; raise -Xmx"
+              .formatted(LEAST_BYTES >> 20, heapBytes >> 20));
+    }
   }
 
   /** The windows, sealed parts and sessions of all groups that the node runs or replays. */
@@ -52,9 +68,14 @@ public record HeapShares(long heapBytes, boolean onlyShards) {
     return percent(1);
   }
 
-  /** Stored summaries that are cached or being folded for a range. */
+  /** Stored summaries that are cached. */
   public long rollups() {
-    return percent(4);
+    return percent(2);
+  }
+
+  /** The parts of one fold for a range. Two may run at once. */
+  public long rangeFold() {
+    return Math.min(64 << 20, percent(5));
   }
 
   /** Requests that are being parsed. */
@@ -70,19 +91,24 @@ public record HeapShares(long heapBytes, boolean onlyShards) {
     return percent(2);
   }
 
-  /** What open connections hold, even when they are idle. */
+  /** What open connections hold, even when they are idle. They give way to the first replay. */
   public long connections() {
-    return percent(7);
+    return percent(11) - replays();
   }
 
   /** Saved events on their way from the logs to a reader. */
   public long replays() {
-    return percent(6);
+    return Math.max(percent(4), BYTES_PER_REPLAY);
   }
 
-  /** Of an HTTP request. Parsing one takes up to three times as much. */
+  /** Of an HTTP request. Two fit the port's buffer, and parsing one takes three times as much. */
   public int largestBody() {
-    return (int) Math.min(16 << 20, heapBytes / 30);
+    return (int) Math.min(16 << 20, percent(1));
+  }
+
+  /** How many of the largest bodies may be parsed at once. */
+  public int parsers() {
+    return (int) Math.min(4, requests() / (3L * largestBody()));
   }
 
   private long percent(int percent) {

@@ -55,7 +55,8 @@ public final class TokenFile {
   }
 
   private static final Set<String> KEYS =
-      Set.of("sha256", "scopes", "sources", "max_sources", "max_sessions", "max_regions");
+      Set.of(
+          "sha256", "scopes", "sources", "max_sources", "max_sessions", "max_regions", "max_rate");
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private TokenFile() {}
@@ -145,7 +146,8 @@ public final class TokenFile {
         new TokenLimits(
             limitOf(table, "max_sources", TokenLimits.DEFAULT.sources()),
             limitOf(table, "max_sessions", TokenLimits.DEFAULT.sessions()),
-            limitOf(table, "max_regions", TokenLimits.DEFAULT.regions()));
+            limitOf(table, "max_regions", TokenLimits.DEFAULT.regions()),
+            limitOf(table, "max_rate", TokenLimits.ANY_RATE));
     return new Entry(name, table.path("sha256").asText(), scopes, sources, limits);
   }
 
@@ -170,6 +172,9 @@ public final class TokenFile {
         toml.append("max_sources = " + entry.limits.sources() + "\n");
         toml.append("max_sessions = " + entry.limits.sessions() + "\n");
         toml.append("max_regions = " + entry.limits.regions() + "\n");
+      }
+      if (entry.limits.rate() != TokenLimits.ANY_RATE) {
+        toml.append("max_rate = " + entry.limits.rate() + "\n");
       }
     }
     Secrets.write(file, toml.toString(), Secrets.PUBLIC);

@@ -78,8 +78,8 @@ final class GroupOwner {
   /**
    * Completes with the batch's dating once it is durable, be it from this call or an earlier one.
    */
-  CompletableFuture<OpenWindows> save(Batch batch) {
-    return inbox.post(batch);
+  CompletableFuture<OpenWindows> save(Batch batch, long roomBytes) {
+    return inbox.post(batch, roomBytes);
   }
 
   /** As of the last seal. */

@@ -175,17 +175,19 @@ public final class Groups {
   /** Saves a batch whose events all belong to the group, and says how they were dated. */
   public CompletableFuture<OpenWindows> save(int group, Batch batch) {
     // The other half of the share is for the batches' copies in entries that are being written.
-    if (allUnansweredBytes.get() >= context.heap().inboxes() / 2
-        && unansweredBytes.get(group) >= OWN_INBOX_BYTES) {
+    long freeBytes = context.heap().inboxes() / 2 - allUnansweredBytes.get();
+    long ownBytes = unansweredBytes.get(group);
+    int bytes = batch.heapBytes();
+    if (freeBytes <= 0 && Math.min(bytes, ownBytes) >= OWN_INBOX_BYTES) {
       return CompletableFuture.failedFuture(
           Refusal.overloaded("this node's shards have too much to save"));
     }
-    CompletableFuture<OpenWindows> saved = ask(group, owner -> owner.save(batch));
+    long roomBytes = Math.max(OWN_INBOX_BYTES, ownBytes + freeBytes);
+    CompletableFuture<OpenWindows> saved = ask(group, owner -> owner.save(batch, roomBytes));
     if (saved.isCompletedExceptionally()) {
       return saved;
     }
     events.addAndGet(group, batch.size());
-    int bytes = batch.heapBytes();
     addUnanswered(group, bytes);
     // The room is given back before the caller hears, or a batch would keep its own withdrawal out.
     return saved.whenComplete((dating, failure) -> addUnanswered(group, -bytes));

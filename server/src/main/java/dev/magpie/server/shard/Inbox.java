@@ -3,6 +3,7 @@ package dev.magpie.server.shard;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.runtime.Backlog;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,12 +28,13 @@ final class Inbox {
   /** Roughly what a waiting batch takes beside its bytes. */
   private static final int OVERHEAD_BYTES = 300;
 
-  record Letter(Batch batch, CompletableFuture<OpenWindows> answer, long postedMs) {}
+  record Letter(
+      Batch batch, CompletableFuture<OpenWindows> answer, long postedMs, Backlog.Place place) {}
 
   private final Tenure tenure;
   private final Runnable onFirstLetter;
   private List<Letter> letters = new ArrayList<>();
-  private long unansweredBytes;
+  private final Backlog unanswered = new Backlog();
   private long limitBytes = MAX_BYTES;
   private @Nullable Refusal closed;
 
@@ -41,16 +43,19 @@ final class Inbox {
     this.onFirstLetter = onFirstLetter;
   }
 
-  synchronized CompletableFuture<OpenWindows> post(Batch batch) {
+  /** {@code roomBytes} is the most that the node has for this inbox. */
+  synchronized CompletableFuture<OpenWindows> post(Batch batch, long roomBytes) {
     if (closed != null) {
       return CompletableFuture.failedFuture(closed);
     }
-    if (unansweredBytes >= limitBytes) {
+    Backlog.Place place =
+        unanswered.tryAdd(
+            batch, batch.bytes().length + OVERHEAD_BYTES, Math.min(limitBytes, roomBytes));
+    if (place == null) {
       tenure.noteOverload();
       return CompletableFuture.failedFuture(Refusal.overloaded("a shard has too much to save"));
     }
-    Letter letter = new Letter(batch, new CompletableFuture<>(), tenure.loop().nowMs());
-    unansweredBytes += weightOf(letter);
+    Letter letter = new Letter(batch, new CompletableFuture<>(), tenure.loop().nowMs(), place);
     letters.add(letter);
     if (letters.size() == 1) {
       onFirstLetter.run();
@@ -67,23 +72,20 @@ final class Inbox {
 
   /** A wait from before {@code servingSinceMs} says nothing about the group's pace. */
   synchronized void answered(List<Letter> taken, long servingSinceMs) {
-    long bytes = taken.stream().mapToLong(Inbox::weightOf).sum();
+    long unansweredBytes = unanswered.bytes();
+    taken.forEach(letter -> unanswered.remove(letter.place()));
+    long bytes = unansweredBytes - unanswered.bytes();
     long waitedMs = tenure.loop().nowMs() - Math.max(taken.get(0).postedMs(), servingSinceMs);
     long fitting =
         waitedMs > LONGEST_WAIT_MS && unansweredBytes > MIN_BYTES
             ? unansweredBytes * LONGEST_WAIT_MS / waitedMs
             : limitBytes + bytes / 4;
     limitBytes = Math.max(MIN_BYTES, Math.min(MAX_BYTES, fitting));
-    unansweredBytes -= bytes;
   }
 
   /** Refuses all letters from now on, and returns those that were still waiting. */
   synchronized List<Letter> close(Refusal refusal) {
     closed = refusal;
     return takeAll();
-  }
-
-  private static int weightOf(Letter letter) {
-    return letter.batch().bytes().length + OVERHEAD_BYTES;
   }
 }

@@ -11,11 +11,6 @@ import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
-  private static final Batch BATCH =
-      Batch.of(
-          new BatchId("api", "session", 0),
-          Collections.nCopies(500, new Event(0, "s".repeat(128), "eu", 1)));
-
   private long nowMs;
   private final Loop loop =
       new Loop() {
@@ -62,9 +57,15 @@ class InboxTest {
     return admitted;
   }
 
+  private static Batch batchOf(String source) {
+    return Batch.of(
+        new BatchId(source, "session", 0),
+        Collections.nCopies(500, new Event(0, "s".repeat(128), "eu", 1)));
+  }
+
   private int fill() {
     int admitted = 0;
-    while (!inbox.post(BATCH).isCompletedExceptionally()) {
+    while (!inbox.post(batchOf("api-" + admitted), Long.MAX_VALUE).isCompletedExceptionally()) {
       admitted++;
     }
     return admitted;

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.magpie.protocol.Frames;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Budget;
+import dev.magpie.server.api.FairBudget;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Problems;
 import dev.magpie.server.api.http.Router;
@@ -44,7 +45,7 @@ public final class ApiServer implements AutoCloseable {
   private final Gate.Port port;
   private final RefusalCounts refusals = new RefusalCounts();
   private final Budget slots;
-  private final Budget arrivingRequests;
+  private final FairBudget arrivingRequests;
   private final Budget unreadAnswers;
   private final Budget strangersAnswers;
   private final ExecutorService workers;
@@ -76,7 +77,7 @@ public final class ApiServer implements AutoCloseable {
     this.limits = limits;
     port = new Gate.Port(listen, security, limits);
     slots = new Budget(limits.connections());
-    arrivingRequests = new Budget(limits.bufferBytes());
+    arrivingRequests = new FairBudget(limits.bufferBytes(), 7);
     unreadAnswers = new Budget(limits.bufferBytes());
     strangersAnswers = new Budget(limits.bufferBytes() / 4);
     workers =
@@ -156,7 +157,7 @@ public final class ApiServer implements AutoCloseable {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf first = (ByteBuf) message;
-      RequestBuffer buffer = new RequestBuffer(arrivingRequests);
+      RequestBuffer buffer = new RequestBuffer(arrivingRequests, connection.gate()::caller);
       connection.add(buffer);
       if (Frames.startsOpening(first.getByte(first.readerIndex()))) {
         context.pipeline().addLast(new BinarySession(connection, backend, buffer));

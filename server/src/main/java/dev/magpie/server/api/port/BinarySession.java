@@ -13,6 +13,8 @@ import dev.magpie.protocol.Reply;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Problems;
+import dev.magpie.server.runtime.Backlog;
+import dev.magpie.server.security.Grant;
 import dev.magpie.server.security.Scope;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -25,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final long HINT_PAUSE_NANOS = 1_000_000_000;
-
-  /** A refused event stays outstanding for about a thousand times as long as it took to read. */
-  private static final long REFUSAL_NANOS_PER_EVENT = 30_000;
 
   private final Connection connection;
   private final Channel channel;
@@ -112,24 +111,34 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void save(byte[] frame) {
     Batch batch;
+    Batch.Preview preview = null;
     try {
-      batch = connection.gate().grant().admit(Fingerprint.checkAbsent(Batch.parseFrame(frame)));
+      Grant grant = connection.gate().grant();
+      preview = Batch.preview(frame);
+      grant.checkRate();
+      backend.checkRoom(grant.token(), preview.source(), frame.length, preview.events());
+      batch = grant.admit(Fingerprint.checkAbsent(Batch.parse(frame)));
     } catch (Refusal refusal) {
       long sequence = Frames.sequenceOf(frame);
       if (sequence == Frames.NO_SEQUENCE) {
         throw refusal;
       }
-      send(new Reply.Refused(sequence, refusal, null));
+      String hint = preview != null && refusal.retryable() ? hintFor(preview.source()) : null;
+      send(new Reply.Refused(sequence, refusal, hint));
+      if (preview != null) {
+        addOutstanding(preview.events());
+        releaseLater(preview.events());
+      }
       return;
     }
     BatchId id = batch.id();
+    int events = batch.size();
     CompletableFuture<Receipt> saving;
     try {
       saving = backend.save(batch);
     } catch (RuntimeException failure) {
       saving = CompletableFuture.failedFuture(failure);
     }
-    int events = batch.size();
     inFlight++;
     addOutstanding(events);
     saving.whenCompleteAsync(
@@ -148,11 +157,14 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
     } else if (failure == null) {
       addOutstanding(-events);
     } else {
-      channel
-          .eventLoop()
-          .schedule(() -> addOutstanding(-events), events * REFUSAL_NANOS_PER_EVENT, NANOSECONDS);
+      releaseLater(events);
       addOutstanding(0);
     }
+  }
+
+  private void releaseLater(int events) {
+    long nanos = events * Backlog.REFUSAL_NANOS_PER_EVENT;
+    channel.eventLoop().schedule(() -> addOutstanding(-events), nanos, NANOSECONDS);
   }
 
   private void addOutstanding(int events) {

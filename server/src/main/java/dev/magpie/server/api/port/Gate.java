@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.api.Budget;
+import dev.magpie.server.api.FairBudget;
+import dev.magpie.server.api.FairBudget.Caller;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.Grant;
@@ -37,7 +38,8 @@ final class Gate implements HeldBytes.Holder {
     private final @Nullable ApiSecurity security;
     private final Lobby strangers;
     // No scope gets every connection, so that readers cannot shut out senders, nor either an admin.
-    private final Map<Scope, Budget> shares = new EnumMap<>(Scope.class);
+    // Nor does one token get all of a scope's.
+    private final Map<Scope, FairBudget> shares = new EnumMap<>(Scope.class);
 
     Port(InetSocketAddress address, @Nullable ApiSecurity security, Limits limits) {
       this.address = address;
@@ -45,7 +47,7 @@ final class Gate implements HeldBytes.Holder {
       int quarter = limits.connections() / 4;
       strangers = new Lobby(quarter);
       for (Scope scope : Scope.values()) {
-        shares.put(scope, new Budget(limits.connections() - quarter));
+        shares.put(scope, new FairBudget(limits.connections() - quarter, 31));
       }
     }
   }
@@ -82,7 +84,7 @@ final class Gate implements HeldBytes.Holder {
     if (tokens != null) {
       refused = true;
       Tokens.Pass checked = tokens.check(token, scope);
-      takeShare(scope);
+      takeShare(scope, Caller.of(checked.grant().token(), channel.remoteAddress()));
       pass = checked;
       refused = false;
       leaveLobby.run();
@@ -98,14 +100,14 @@ final class Gate implements HeldBytes.Holder {
     }
   }
 
-  private void takeShare(Scope scope) {
+  private void takeShare(Scope scope, Caller caller) {
     if (!used.contains(scope)) {
-      Budget share = Objects.requireNonNull(port.shares.get(scope));
-      if (!share.tryTake(1)) {
+      FairBudget share = Objects.requireNonNull(port.shares.get(scope));
+      if (!share.tryTake(caller, 0, 1)) {
         throw Refusal.overloaded("this node has too many connections with the scope " + scope);
       }
       used.add(scope);
-      channel.closeFuture().addListener(gone -> share.giveBack(1));
+      channel.closeFuture().addListener(gone -> share.giveBack(caller, 1));
     }
   }
 
@@ -125,6 +127,10 @@ final class Gate implements HeldBytes.Holder {
   /** That of the token with which the caller last got in. */
   Grant grant() {
     return pass == null ? Grant.ANYONE : pass.grant();
+  }
+
+  Caller caller() {
+    return Caller.of(grant().token(), channel.remoteAddress());
   }
 
   /** The name of the token that the caller last showed, if it was accepted. */

@@ -1,9 +1,12 @@
 package dev.magpie.server.api.port;
 
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.api.Budget;
+import dev.magpie.server.api.FairBudget;
+import dev.magpie.server.api.FairBudget.Caller;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects a connection's requests, one at a time. Memory follows the bytes that really came, so
@@ -15,12 +18,16 @@ final class RequestBuffer implements HeldBytes.Holder {
 
   private static final byte[] NONE = {};
 
-  private final Budget budget;
+  private final FairBudget budget;
+  private final Supplier<Caller> caller;
+  // Who is charged for this request, if anyone is.
+  private @Nullable Caller payer;
   private byte[] bytes = NONE;
   private int size;
   private long charged;
 
-  RequestBuffer(Budget budget) {
+  RequestBuffer(FairBudget budget, Supplier<Caller> caller) {
+    this.caller = caller;
     this.budget = budget;
   }
 
@@ -37,11 +44,13 @@ final class RequestBuffer implements HeldBytes.Holder {
   void append(ByteBuf source, int count, int limit) {
     if (size + count > bytes.length) {
       int capacity = Math.min(limit, Math.max(FREE_BYTES, 2 * (size + count)));
-      long charge = capacity <= FREE_BYTES ? 0 : capacity;
-      if (!budget.tryTake(charge - charged)) {
-        throw Refusal.overloaded("this node is receiving too much at once");
+      if (capacity > FREE_BYTES) {
+        payer = payer == null ? caller.get() : payer;
+        if (!budget.tryTake(payer, charged, capacity - charged)) {
+          throw Refusal.overloaded("this node is receiving too much at once");
+        }
+        charged = capacity;
       }
-      charged = charge;
       bytes = Arrays.copyOf(bytes, capacity);
     }
     source.readBytes(bytes, size, count);
@@ -57,7 +66,10 @@ final class RequestBuffer implements HeldBytes.Holder {
   }
 
   void clear() {
-    budget.giveBack(charged);
+    if (payer != null) {
+      budget.giveBack(payer, charged);
+      payer = null;
+    }
     charged = 0;
     bytes = NONE;
     size = 0;

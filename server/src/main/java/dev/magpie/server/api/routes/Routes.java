@@ -122,9 +122,10 @@ public final class Routes {
   private static <T> Router.Handler withBatch(
       Parsers parsers, Function<Batch, CompletableFuture<T>> action) {
     return (request, none) -> {
+      request.grant().checkRate();
       CompletableFuture<Batch> batch =
           request.gzipped() || request.body().length > INLINE_BYTES
-              ? parsers.run(() -> BatchJson.parse(request.content()))
+              ? parsers.run(request, () -> BatchJson.parse(request.content()))
               : completedFuture(BatchJson.parse(request.body()));
       return json(batch.thenApply(request.grant()::admit).thenCompose(action));
     };

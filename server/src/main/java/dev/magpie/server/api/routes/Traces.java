@@ -37,8 +37,9 @@ public record Traces(Backend backend, Parsers parsers) {
       throw new Refusal(
           415, "Content-Type", "Content-Type must be application/x-protobuf or application/json");
     }
+    request.grant().checkRate();
     return parsers
-        .run(() -> Export.read(encoding, request.content(), backend.spanAttributes()))
+        .run(request, () -> Export.read(encoding, request.content(), backend.spanAttributes()))
         .thenCompose(
             export ->
                 saveAll(export, request.grant()).thenApply(saved -> success(encoding, export)));

@@ -1,0 +1,46 @@
+package dev.magpie.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.server.runtime.HeapShares;
+import org.junit.jupiter.api.Test;
+
+class HeapSharesTest {
+  /** Adds up the limits as the port gets them, so a minimum that exceeds its share would show. */
+  @Test
+  void theLimitsAddUpAtEveryHeapThatANodeStartsWith() {
+    for (long bytes = HeapShares.LEAST_BYTES; bytes < 64L << 30; bytes += bytes / 50) {
+      HeapShares heap = new HeapShares(bytes);
+      heap.checkSize();
+      Limits limits = Limits.of(heap);
+      long sum =
+          heap.groups()
+              + heap.ingest()
+              + heap.inboxes()
+              + heap.publishing()
+              + heap.results()
+              + heap.rollups()
+              + 2 * heap.rangeFold()
+              + 3L * heap.parsers() * heap.largestBody()
+              + limits.bufferBytes() * 13 / 4
+              + (long) limits.connections() * Limits.HEAP_BYTES_PER_CONNECTION
+              + (long) limits.replays() * HeapShares.BYTES_PER_REPLAY;
+
+      assertThat(sum).as("of %d MB", bytes >> 20).isLessThanOrEqualTo(bytes * 89 / 100);
+      assertThat(heap.parsers()).isGreaterThanOrEqualTo(2);
+      assertThat(limits.replays()).isPositive();
+      assertThat(limits.connections()).isGreaterThan(400);
+      assertThat(limits.bufferBytes())
+          .isGreaterThanOrEqualTo(Math.max(Batch.MAX_BYTES, 2L * heap.largestBody()));
+    }
+  }
+
+  @Test
+  void aSmallerHeapIsRefused() {
+    assertThatThrownBy(new HeapShares(64 << 20)::checkSize)
+        .hasMessageContaining("at least 105 MB")
+        .hasMessageContaining("-Xmx");
+  }
+}
