@@ -5,32 +5,21 @@ package dev.magpie.server.cluster;
  * entries share fsyncs and wake-ups. Nothing relies on it for being right.
  */
 public final class Beat {
-  /**
-   * Receipts should leave within the 40 ms after which TCP spends a packet on an acknowledgement of
-   * its own.
-   */
-  private static final long QUICK_MS = 25;
-
-  private static final long SLOW_MS = 2 * QUICK_MS;
+  /** An entry costs about the same at any size. This is half of what a receipt may take. */
+  public static final long PERIOD_MS = 50;
 
   /** Time for a message to reach an owner on a busy machine. */
   private static final long LEAD_MS = 10;
 
   private Beat() {}
 
-  public static long periodMs(ClusterView view) {
-    return isSlow(view) ? SLOW_MS : QUICK_MS;
-  }
-
   /**
    * How long to hold pieces for another node's group. In a large cluster they all leave just ahead
    * of a beat, since the owner would only keep them until then. In a small one they leave at once.
    */
   public static long holdMs(ClusterView view, long timeMs) {
-    return isSlow(view) ? SLOW_MS - Math.floorMod(timeMs + LEAD_MS, SLOW_MS) : 0;
-  }
-
-  private static boolean isSlow(ClusterView view) {
-    return view.members().size() > Crowd.LARGE;
+    return view.members().size() > Crowd.LARGE
+        ? PERIOD_MS - Math.floorMod(timeMs + LEAD_MS, PERIOD_MS)
+        : 0;
   }
 }

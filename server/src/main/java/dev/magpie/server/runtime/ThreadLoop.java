@@ -26,9 +26,14 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   /** The first task that throws is the last to run, and {@code onFatal} gets what it threw. */
   public ThreadLoop(String name, Consumer<Throwable> onFatal) {
+    this(name, onFatal, new DefaultEventExecutor(new DefaultThreadFactory(name, true)));
+  }
+
+  /** On a thread that may also serve sockets. Closing the loop ends that thread. */
+  public ThreadLoop(String name, Consumer<Throwable> onFatal, EventExecutor executor) {
     this.name = name;
     this.onFatal = onFatal;
-    executor = new DefaultEventExecutor(new DefaultThreadFactory(name, true));
+    this.executor = executor;
   }
 
   @Override

@@ -166,7 +166,7 @@ final class GroupOwner {
   }
 
   private void scheduleSave() {
-    long beatMs = Beat.periodMs(context.directory().view());
+    long beatMs = Beat.PERIOD_MS;
     long sinceMs = loop.nowMs() - lastAppendMs - EARLY_MS;
     long waitMs = Math.max(0, beatMs - Math.floorMod(context.timeMs() - sinceMs, beatMs) - sinceMs);
     tenure.schedule(

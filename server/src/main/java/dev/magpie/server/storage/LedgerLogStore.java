@@ -22,6 +22,7 @@ import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -82,8 +83,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     this.reader = new SegmentReader(fleet, health, loop);
     LedgerOpener opener = new LedgerOpener(fleet, health, settings, loop);
     this.shared =
-        new SegmentWriter.Shared(
-            settings, manifests, opener, fleet, loop, ConcurrentHashMap.newKeySet());
+        new SegmentWriter.Shared(settings, manifests, opener, fleet, loop, new Writers(loop));
   }
 
   /** Keeps the logs on the cluster's own storage nodes. */
@@ -93,9 +93,10 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
       Directory directory,
       Documents documents,
       LogSettings settings) {
-    ThreadLoop loop = new ThreadLoop("log", ThreadLoop.HALT);
+    EventLoopGroup sockets = BookieConnections.newSockets();
+    ThreadLoop loop = new ThreadLoop("log", ThreadLoop.HALT, sockets.next());
     LedgerIds ids = new LedgerIds(documents, loop, new Random());
-    BookieConnections bookies = BookieConnections.toMembers(clusterId, directory, ids);
+    BookieConnections bookies = BookieConnections.toMembers(sockets, clusterId, directory, ids);
     return start(
         new OwnFleet(nodeId, clusterId, directory::view, documents, ids, bookies, loop),
         documents,
@@ -107,11 +108,14 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   public static LedgerLogStore external(
       String metadataUri, String clusterId, Documents documents, LogSettings settings)
       throws IOException {
-    return start(
-        new ExternalFleet(metadataUri, clusterId),
-        documents,
-        settings,
-        new ThreadLoop("log", ThreadLoop.HALT));
+    EventLoopGroup sockets = BookieConnections.newSockets();
+    ThreadLoop loop = new ThreadLoop("log", ThreadLoop.HALT, sockets.next());
+    try {
+      return start(new ExternalFleet(sockets, metadataUri, clusterId), documents, settings, loop);
+    } catch (IOException | RuntimeException e) {
+      loop.close();
+      throw e;
+    }
   }
 
   private static LedgerLogStore start(
@@ -239,9 +243,9 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
 
   @Override
   public void close() {
-    shared.writers().forEach(SegmentWriter::close);
-    endThreads.run();
+    shared.writers().closeAll();
     fleet.close();
+    endThreads.run();
   }
 
   public Fleet fleet() {

@@ -194,6 +194,7 @@ final class LedgerWriter {
     copy.bytesInFlight -= size;
     switch (answer) {
       case SYNCED -> {
+        copy.health.noteSynced();
         copy.syncedOutOfOrder.add(id);
         while (copy.syncedOutOfOrder.remove(copy.synced)) {
           copy.synced++;

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -33,7 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentWriter implements LogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
-  private static final long TICK_MS = 50;
   // Counted in ticks, so that a pause of this process is not blamed on the bookies.
   private static final int STUCK_TICKS = 200;
   private static final int TICKS_BETWEEN_ROLLS = 4;
@@ -45,7 +43,7 @@ final class SegmentWriter implements LogWriter {
       LedgerOpener opener,
       Fleet fleet,
       Loop loop,
-      Set<SegmentWriter> writers) {}
+      Writers writers) {}
 
   private record Append(byte[] entry, CompletableFuture<Void> durable) {}
 
@@ -88,7 +86,6 @@ final class SegmentWriter implements LogWriter {
     this.hasRoom = ledger.hasRoom();
     this.nearlyFull = ledger.isNearlyFull();
     this.copies = ledger.reachedMembers();
-    shared.loop().schedule(TICK_MS, this::tick);
     ledger.onChange(this::report);
     shared.writers().add(this);
   }
@@ -179,11 +176,7 @@ final class SegmentWriter implements LogWriter {
     }
   }
 
-  private void tick() {
-    if (failure != null) {
-      return;
-    }
-    shared.loop().schedule(TICK_MS, this::tick);
+  void tick() {
     LedgerWriter ledger = current.ledger();
     ledger.tick();
     if (next != null) {
@@ -251,7 +244,7 @@ final class SegmentWriter implements LogWriter {
     loop.after(
         updated,
         manifest -> recorded(manifest, successor),
-        problem -> loop.schedule(TICK_MS, () -> record(old, successor, admits)));
+        problem -> loop.schedule(Writers.TICK_MS, () -> record(old, successor, admits)));
   }
 
   private void recorded(Manifest manifest, Open successor) {

@@ -39,7 +39,7 @@ public final class Disk implements AutoCloseable {
   private final FileChannel lock;
   private final AtomicLong freeBytes = new AtomicLong();
   private final AtomicLong failedReads = new AtomicLong();
-  private volatile long storedBytes;
+  private final AtomicLong storedBytes = new AtomicLong();
   private volatile long files;
   private volatile boolean hasRoom = true;
 
@@ -94,7 +94,7 @@ public final class Disk implements AutoCloseable {
   }
 
   long storedBytes() {
-    return storedBytes;
+    return storedBytes.get();
   }
 
   long files() {
@@ -102,7 +102,7 @@ public final class Disk implements AutoCloseable {
   }
 
   long roomBytes() {
-    long room = Math.min(freeBytes.get() - reserveBytes, maxStoredBytes - storedBytes);
+    long room = Math.min(freeBytes.get() - reserveBytes, maxStoredBytes - storedBytes());
     return hasRoom ? Math.max(0, room) : 0;
   }
 
@@ -134,6 +134,7 @@ public final class Disk implements AutoCloseable {
       return false;
     }
     freeBytes.addAndGet(-2L * entryBytes);
+    storedBytes.addAndGet(entryBytes);
     return true;
   }
 
@@ -156,13 +157,13 @@ public final class Disk implements AutoCloseable {
     // Room returns a little later than it went, so that the answer does not flap.
     hasRoom =
         hasRoom
-            ? free > reserveBytes && storedBytes < maxStoredBytes
-            : free > reserveBytes * 9 / 8 && storedBytes < maxStoredBytes / 10 * 9;
+            ? free > reserveBytes && storedBytes() < maxStoredBytes
+            : free > reserveBytes * 9 / 8 && storedBytes() < maxStoredBytes / 10 * 9;
   }
 
   void measure() {
     LongSummaryStatistics sizes = sizesIn(store().toFile()).summaryStatistics();
-    storedBytes = sizes.getSum();
+    storedBytes.set(sizes.getSum());
     files = sizes.getCount();
     measureFree();
   }

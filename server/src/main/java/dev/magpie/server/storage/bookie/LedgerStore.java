@@ -47,8 +47,9 @@ import org.slf4j.LoggerFactory;
  */
 final class LedgerStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerStore.class);
-  private static final long WRITE_EVERY_MS = 100;
-  private static final long CHECKPOINT_EVERY_MS = 2000;
+  private static final long WRITE_EVERY_MS = 250;
+  private static final long POLL_MS = 100;
+  private static final long CHECKPOINT_EVERY_MS = 5000;
   // Beyond these, appends fail until the disk has caught up, and their writers send them again.
   private static final long MAX_UNWRITTEN_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 4);
@@ -89,8 +90,8 @@ final class LedgerStore implements AutoCloseable {
   private final CountDownLatch stopped = new CountDownLatch(1);
   private final List<Thread> threads =
       List.of(
-          Threads.daemon("storage-write", () -> repeat(this::write)),
-          Threads.daemon("storage-checkpoint", () -> repeat(this::checkpointIfDue)));
+          Threads.daemon("storage-write", () -> repeat(WRITE_EVERY_MS, this::write)),
+          Threads.daemon("storage-checkpoint", () -> repeat(POLL_MS, this::checkpointIfDue)));
 
   // Guarded by this, which is never held over I/O. Invariant: checkpointed <= synced <= records.
   private final Map<Long, TreeMap<Long, Pending>> pending = new HashMap<>();
@@ -388,7 +389,7 @@ final class LedgerStore implements AutoCloseable {
   private long report() throws IOException, InterruptedException {
     CountDownLatch done = new CountDownLatch(1);
     long number = logEmptyRecord(this, ok -> done.countDown());
-    while (!done.await(WRITE_EVERY_MS, MILLISECONDS)) {
+    while (!done.await(POLL_MS, MILLISECONDS)) {
       checkRunning();
     }
     checkRunning();
@@ -439,9 +440,9 @@ final class LedgerStore implements AutoCloseable {
     return !pending.containsKey(ledger);
   }
 
-  private void repeat(Step step) {
+  private void repeat(long pauseMs, Step step) {
     try {
-      while (!stopped.await(WRITE_EVERY_MS, MILLISECONDS)) {
+      while (!stopped.await(pauseMs, MILLISECONDS)) {
         step.run();
       }
     } catch (IOException | InterruptedException | RuntimeException e) {

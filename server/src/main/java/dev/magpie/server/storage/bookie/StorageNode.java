@@ -158,8 +158,8 @@ public final class StorageNode implements AutoCloseable {
   private void watch(BookieRun run) throws IOException, InterruptedException {
     for (int round = 1; !closing.await(WATCH_MS, MILLISECONDS); round++) {
       run.checkRunning();
-      // Walking a large store is costly; a small one may fill in the meantime.
-      if (round % (1 + disk.files() / FILES_A_WATCH) == 0) {
+      // Walking the store is costly. In between, the disk adds up the entries that it admits.
+      if (round % (10 + disk.files() / FILES_A_WATCH) == 0) {
         disk.measure();
       } else {
         disk.measureFree();

@@ -1,6 +1,5 @@
 package dev.magpie.server.storage.fleet;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.protocol.Json;
@@ -24,7 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.bookkeeper.client.BKException;
@@ -42,7 +44,10 @@ import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.ByteBufList;
 import org.apache.bookkeeper.util.EventLoopUtil;
 
-/** Reaches bookies through BookKeeper's client. */
+/**
+ * Reaches bookies through BookKeeper's client. One thread serves the sockets and the client's
+ * callbacks. The writers run on it too, so an append and its answers wake no other.
+ */
 public final class BookieConnections implements Bookies {
   public static final int MAX_FRAME_BYTES = LogStore.MAX_ENTRY_BYTES + (1 << 20);
 
@@ -57,7 +62,9 @@ public final class BookieConnections implements Bookies {
   private final UnaryOperator<String> bookieOf;
   private final Map<String, BookieId> ids = new ConcurrentHashMap<>();
   private final EventLoopGroup sockets;
-  private final OrderedExecutor callbacks;
+  // What a reader does with its entries must not hold up appends.
+  private final ExecutorService readers =
+      Executors.newFixedThreadPool(socketThreads(), new DefaultThreadFactory("log-reads", true));
   private final ScheduledExecutorService timeouts;
   private final BookieClientImpl client;
   // Answers to adds are matched by entry alone. On a shared connection, a fenced writer could be
@@ -66,31 +73,36 @@ public final class BookieConnections implements Bookies {
 
   /** The client keeps one connection for each name that {@code bookieOf} gives a node. */
   BookieConnections(
+      EventLoopGroup sockets,
       BookieAddressResolver resolver,
       UnaryOperator<String> bookieOf,
       Function<String, byte[]> keyOf) {
+    this.sockets = sockets;
     this.bookieOf = bookieOf;
     this.keyOf = keyOf;
     ClientConfiguration conf = configuration();
     // The client leaks a batch that comes after its own timeout, so we time reads ourselves.
     conf.setReadEntryTimeout(600);
-    sockets = EventLoopUtil.getClientEventLoopGroup(conf, new DefaultThreadFactory("log-io", true));
-    Threads.watch(sockets);
-    callbacks =
-        OrderedExecutor.newBuilder()
-            .name("log-answers")
-            .threadFactory(new DefaultThreadFactory("log-answers", true))
-            .numThreads(socketThreads())
-            .build();
     timeouts = Threads.scheduler("log-timeouts");
     client = connect(conf, resolver);
     restorer = connect(conf, resolver);
   }
 
+  /** A group of one thread. The caller ends it, after it has closed the connections. */
+  public static EventLoopGroup newSockets() {
+    EventLoopGroup sockets =
+        EventLoopUtil.getClientEventLoopGroup(
+            configuration(), new DefaultThreadFactory("log", true));
+    Threads.watch(sockets);
+    return sockets;
+  }
+
   /** For the cluster's own storage nodes. */
-  public static BookieConnections toMembers(String clusterId, Directory directory, LedgerIds ids) {
+  public static BookieConnections toMembers(
+      EventLoopGroup sockets, String clusterId, Directory directory, LedgerIds ids) {
     Map<String, Addressee> addressees = new ConcurrentHashMap<>();
     return new BookieConnections(
+        sockets,
         id -> resolve(directory, id),
         node -> bookieOf(directory, node),
         node ->
@@ -108,7 +120,7 @@ public final class BookieConnections implements Bookies {
     ClientConfiguration conf = new ClientConfiguration();
     conf.setUseV2WireProtocol(true);
     conf.setNettyMaxFrameSizeBytes(MAX_FRAME_BYTES);
-    conf.setNumIOThreads(socketThreads());
+    conf.setNumIOThreads(1);
     conf.setAddEntryTimeout(TIMEOUT_SECONDS);
     conf.setReadEntryTimeout(TIMEOUT_SECONDS);
     conf.setTimeoutMonitorIntervalSec(1);
@@ -196,11 +208,13 @@ public final class BookieConnections implements Bookies {
         (int) Math.min(to - from, 10_000),
         READ_BYTES,
         (code, l, e, list, context) -> {
-          entries.complete(code == BKException.Code.OK ? parse(list, ledger, from) : List.of());
+          List<LedgerEntry> read =
+              code == BKException.Code.OK ? parse(list, ledger, from) : List.of();
           // A batch comes with one more reference than the client releases.
           if (list != null && list.refCnt() > 1) {
             list.release();
           }
+          entries.completeAsync(() -> read, readers);
         },
         null,
         BookieProtocol.FLAG_NONE);
@@ -234,9 +248,7 @@ public final class BookieConnections implements Bookies {
     client.close();
     restorer.close();
     timeouts.shutdownNow();
-    sockets
-        .shutdownGracefully(100, 1000, MILLISECONDS)
-        .addListener(stopped -> callbacks.shutdown());
+    sockets.terminationFuture().addListener(stopped -> readers.shutdown());
   }
 
   private BookieClientImpl connect(ClientConfiguration conf, BookieAddressResolver resolver) {
@@ -245,13 +257,24 @@ public final class BookieConnections implements Bookies {
           conf,
           sockets,
           PooledByteBufAllocator.DEFAULT,
-          callbacks,
+          callbacksOn(sockets),
           timeouts,
           NullStatsLogger.INSTANCE,
           resolver);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Has the client call back on the sockets' thread, and not on a pool of its own. */
+  private static OrderedExecutor callbacksOn(EventLoopGroup sockets) {
+    return new OrderedExecutor(
+        "log", 1, Thread::new, NullStatsLogger.INSTANCE, false, false, 0, -1, false, false) {
+      @Override
+      protected ExecutorService createSingleThreadExecutor(ThreadFactory unused) {
+        return sockets.next();
+      }
+    };
   }
 
   private CompletableFuture<Added> add(

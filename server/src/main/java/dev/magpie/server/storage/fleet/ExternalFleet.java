@@ -9,6 +9,7 @@ import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Segment;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -61,7 +62,8 @@ public final class ExternalFleet implements Fleet {
   private final Set<Long> closed = new HashSet<>();
   private long scannedAt = System.nanoTime() - Duration.ofDays(1).toNanos();
 
-  public ExternalFleet(String metadataUri, String clusterId) throws IOException {
+  public ExternalFleet(EventLoopGroup sockets, String metadataUri, String clusterId)
+      throws IOException {
     this.clusterId = clusterId;
     ClientConfiguration conf = BookieConnections.configuration();
     conf.setMetadataServiceUri(metadataUri);
@@ -73,7 +75,8 @@ public final class ExternalFleet implements Fleet {
       bookKeeper = new BookKeeper(conf);
       ids = bookKeeper.getLedgerManagerFactory().newLedgerIdGenerator();
       bookies =
-          new BookieConnections(bookKeeper.getBookieAddressResolver(), node -> node, node -> key);
+          new BookieConnections(
+              sockets, bookKeeper.getBookieAddressResolver(), node -> node, node -> key);
     } catch (BKException | NoSuchAlgorithmException e) {
       throw new IOException("cannot use the BookKeeper at " + metadataUri, e);
     } catch (InterruptedException e) {

@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class Health {
   private static final Logger LOG = LoggerFactory.getLogger(Health.class);
   private static final long PROBE_MS = 100;
-  // In a large cluster, or a writer would send as many probes as entries.
+  // For a bookie that is syncing entries, and so is plainly alive. Also for all in a large cluster,
+  // or a writer would send as many probes as entries.
   private static final long RARE_PROBE_MS = 350;
   // Bookies that this node does not use are probed in turns, so that the cost does not grow.
   private static final int IDLE_PROBES_AT_ONCE = 4;
@@ -59,6 +60,7 @@ public final class Health {
     private final long metAt = loop.nowMs();
     private volatile long usedAt = metAt - IN_USE_MS;
     private volatile long probedAt = metAt;
+    private volatile long syncedAt = metAt - PROBE_MS;
     private volatile long slowUntil = loop.nowMs();
 
     public boolean isUp() {
@@ -90,6 +92,10 @@ public final class Health {
 
     public boolean isAwayFor(Duration time) {
       return report == null && millisSince(heardAt) > time.toMillis();
+    }
+
+    public void noteSynced() {
+      syncedAt = loop.nowMs();
     }
 
     public void markSlow() {
@@ -246,7 +252,7 @@ public final class Health {
       sites = all;
       zoned = all.stream().anyMatch(site -> site.zone() != null);
       Optional<Set<String>> crowd = fleet.presentInCrowd();
-      long pauseMs = crowd.map(Set::size).orElse(0) > Crowd.LARGE ? RARE_PROBE_MS : 0;
+      boolean large = crowd.map(Set::size).orElse(0) > Crowd.LARGE;
       List<String> idle = new ArrayList<>();
       for (Site site : all) {
         State node = of(site.node());
@@ -255,6 +261,7 @@ public final class Health {
         if (site.local()) {
           local = site.node();
         }
+        long pauseMs = large || millisSince(node.syncedAt) < PROBE_MS ? RARE_PROBE_MS : 0;
         if (millisSince(node.usedAt) >= IN_USE_MS) {
           idle.add(site.node());
         } else if (!node.isUp() || millisSince(node.probedAt) >= pauseMs) {
