@@ -878,3 +878,17 @@ could not account for. That is its proof of a damaged index. On two nodes at onc
 **Fix.** The largest body and the folds now follow from their shares, connections give way to the first replay, and a node refuses a heap under 105 MB. The publisher's minimums remain.
 **Test.** `HeapSharesTest` adds up the limits that the port really gets, for every heap.
 **Why it was missed.** The percentages were added up by hand, and the minimums were in other classes.
+
+## A token that filled a group's memory left the others almost nothing
+
+**Cause.** Senders were compared by their worst-case charges, so an ordinary token counted as heavy after 1,650 events.
+**Fix.** They are compared by [an estimate of what they really add](fair-shares.md#a-groups-memory), and each token is kept what it needed in the last window.
+**Test.** `AdmissionTest.aTokenThatKeepsTheGroupFullLeavesAnotherItsPart`.
+**Why it was missed.** The test of that rule let the modest token send only 1,250 events, and sealed no window.
+
+## Small nodes refused a light load for memory that they did not use
+
+**Cause.** A counter table with 2,700 short names was charged twice what it held. Around a takeover a group has three windows, and their tables alone filled a small node's allowance.
+**Fix.** A table is charged what it holds, and saves up for its next leap only shortly before it.
+**Tests.** `ReservedBytesTest` and `AdmissionTest.aSmallNodeHoldsThreeWindowsOfALightLoad`.
+**Why it was missed.** The tests of the charge demanded only that it is never too low, and those of the reference load had at most two windows.

@@ -32,8 +32,45 @@ cost no processor time. So they are now counted apart, and the others get 6 MB f
 These are single runs on a shared machine, and the nodes were cold when the flood began. The longest wait of the last run was in its first second.
 I also considered a limit that adapts to the shortest recent wait. It needs three more timings, and lets a flood fill the whole share whenever it starts anew. It was not built.
 
+## A group's memory
+
+While one token kept a group's memory full, another got only 1,650 events into a window. A sender was judged by what its batches were *charged*, which is the worst that they could add.
+An ordinary event really adds about a fiftieth of that, so an ordinary token looked as heavy as the flood after a few batches.
+
+| How to tell who fills the group | Why not, or why |
+|---|---|
+| By the number of events | A flood needs only 30,000 events where ordinary senders have millions. |
+| Divide what measuring finds in proportion to the charges | It blames the sender with the most events for the flood's growth. |
+| Measure after each token's batches | It cuts the log's entries by token, and cannot tell sources apart. |
+| **Look a sample of events up in the tables** | Chosen. One event in 16 is looked up, in a random few of the small batches and in every large one. The bound still rests on the charges alone. |
+
+Thresholds alone were not enough, because memory comes back only at a seal, and the flood takes it first. So each token is kept what it needed before.
+`AdmissionTest` has a group of 19 MB, a flood that always comes first, and a token that offers 200,000 events a window, which needs about half of the group.
+
+| The other token | Its events saved in four windows |
+|---|---|
+| Before, beginning with the flood | 3,050, 1,500, 1,500, 1,500 |
+| Before, there a window earlier | 200,000, 2,450, 1,500, 1,500 |
+| After, beginning with the flood | 18,650, 190,000, 165,950, 190,000 |
+| After, there a window earlier | 200,000, 187,000, 190,000, 197,300 |
+
+What is missing from a full window was refused around a seal, and a real sender would have sent it again. I got three things wrong at first. The estimates leave out a window's fixed costs, so the flood seemed never to have
+had its part. A flood that had been alone was kept the whole group. And keeping twice the last window's use refused two ordinary tokens at 78% of the allowance.
+
+**The charges.** A counter table was charged its full size from 2,700 keys on, with room for long names that ordinary traffic never uses. It is now charged what it holds, and saves up for each leap only as late as it can. Latency recorders do the same.
+
+| Charged at most, with a third more than a group's share of the reference load | Before | After |
+|---|--:|--:|
+| 16 regions | 39 MB | 30 MB |
+| 1,024 regions | 59 MB | 53 MB |
+| A small node's group of eight shards | 22 MB | 17 MB |
+
+With many regions, half of the charge is ten bytes for each buffered latency, of which about six are used. It stays, because the sealed part can take seven bytes for such a value, and I have no proof of less.
+Five nodes now admit that load with heaps of 640 MB, or 1,024 MB with 1,024 regions. With 960 MB they did not.
+
 ## What is left
 
+- A token that stops sending is kept its part for one more window. If the group is over half full, the token that replaces it may get 429 meanwhile.
 - Without tokens, a flood of small batches under thousands of source names cannot be told from ordinary senders.
 - A rate limit is counted by each node for itself.
 - The healthy path takes no lock, but its cost was not measured apart.

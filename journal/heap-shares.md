@@ -1,5 +1,7 @@
 # Bounding the heap, and results of any size
 
+The charges have since become lower, and the allowance is shared differently: see [fair shares](fair-shares.md#a-groups-memory).
+
 ## The problem
 
 Valid events could exhaust the heap of every node, and did so again at each replay, since they had been acknowledged. One latency of 2^32 µs

@@ -132,6 +132,14 @@ public final class ShardRecorder {
     return counters.reservedBytes();
   }
 
+  /** About what one more event would reserve. {@code newRegionBytes} is for a region's first. */
+  public int likelyBytesFor(
+      byte[] merchant, int offset, int length, String region, int newRegionBytes) {
+    Region known = regions.get(region);
+    return counters.likelyBytesFor(merchant, offset, length)
+        + (known == null ? newRegionBytes : known.latencies.likelyBytesPerValue());
+  }
+
   /** The sum of {@link LatencyRecorder#reservedBytes} over the regions. */
   public long reservedLatencyBytes() {
     return regions.values().stream().mapToLong(region -> region.latencies.reservedBytes()).sum();

@@ -59,6 +59,12 @@ public final class FairShare {
     }
   }
 
+  /** Gives back all that is held in the other, which must be a part of this. */
+  public void removeAll(FairShare part) {
+    part.tokens.forEach(
+        (token, holder) -> holder.sources.forEach((source, held) -> add(token, source, -held)));
+  }
+
   public long total() {
     return total;
   }
@@ -70,10 +76,6 @@ public final class FairShare {
   /** Those that hold something. */
   public Iterable<String> tokens() {
     return tokens.keySet();
-  }
-
-  public int tokenCount() {
-    return tokens.size();
   }
 
   public int sourceCount() {

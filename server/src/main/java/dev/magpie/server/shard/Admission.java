@@ -1,16 +1,13 @@
 package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Batch;
-import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.shard.WindowCharge.Growth;
 import dev.magpie.summary.latency.LatencyRecorder;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -18,22 +15,12 @@ import java.util.function.LongSupplier;
  * Lets a batch into a group only if the group, with all that the batch can add to it, stays within
  * its allowance of memory. Belongs to the tenure's loop.
  *
- * <p>The last quarter of the allowance is kept for sources that have added little since the last
- * seal, and the last eighth for such tokens, since one token may have many sources. So whoever
- * fills the group is refused before the others are.
+ * <p>The first half of the allowance goes to whoever comes, and the rest as {@link WindowShares}
+ * says.
  */
 final class Admission {
   /** As many as can be registered at once. It binds only if regions are replaced in mid-window. */
   static final int MAX_REGIONS = 4096;
-
-  /**
-   * A source is heavy once it has added this fraction of the allowance, and a quarter of what all
-   * have.
-   */
-  private static final int HEAVY_FRACTION = 16;
-
-  /** An entry in {@link #addedBy}, with the longest name. */
-  private static final int SOURCE_BYTES = 360;
 
   private record Claim(WindowRecorder recorder, Growth growth, int newRegions) {}
 
@@ -41,10 +28,7 @@ final class Admission {
   private final GroupMemory.Lease lease;
   private final GroupState state;
   private final LongSupplier sealedBytes;
-  // Kept only while the group is over half full, which spares ordinary traffic the lookup.
-  private Map<String, Long> addedBy = new HashMap<>();
-  private final Map<String, Long> addedByToken = new HashMap<>();
-  private long addedByAll;
+  private final WindowShares shares = new WindowShares();
 
   Admission(
       GroupMemory memory, GroupMemory.Lease lease, GroupState state, LongSupplier sealedBytes) {
@@ -58,25 +42,25 @@ final class Admission {
   void admit(Batch batch, OpenWindows open) {
     List<WindowRecorder> recorders = state.recordersFor(batch, open);
     Growth worst = Growth.atWorst(batch.size(), batch.bytes().length, batch.regions());
-    if (tryCharge(batch, claims(recorders, recorder -> worst))) {
+    if (tryCharge(batch, open, claims(recorders, recorder -> worst))) {
       return;
     }
     // Only now is it worth the time to see what is really held, and what the batch really adds.
     state.measure();
     List<Claim> claims = claims(recorders, recorder -> worst);
-    if (tryCharge(batch, claims)) {
+    if (tryCharge(batch, open, claims)) {
       return;
     }
-    if (heldBytes() + (long) LatencyRecorder.MAX_BYTES_PER_VALUE * batch.size()
-        <= memory.allowance()) {
+    if (hasRoom(batch, (long) LatencyRecorder.MAX_BYTES_PER_VALUE * batch.size(), heldBytes())) {
       claims = claims(recorders, recorder -> recorder.growthOf(batch, open));
-      if (tryCharge(batch, claims)) {
+      if (tryCharge(batch, open, claims)) {
         return;
       }
     }
     if (state.exceeds(memory.batchLimit(), batch)) {
       throw BatchSize.tooLarge(memory.batchLimit());
     }
+    shares.noteRefusal(batch);
     throw Refusal.overloaded(whyNot(batch, claims)).because(Reason.MEMORY_FULL);
   }
 
@@ -86,9 +70,7 @@ final class Admission {
   }
 
   void noteSeal() {
-    addedBy = new HashMap<>();
-    addedByToken.clear();
-    addedByAll = 0;
+    shares.sealBelow(state.oldestOpen(), memory.allowance());
   }
 
   private static List<Claim> claims(
@@ -101,24 +83,26 @@ final class Admission {
     return claims;
   }
 
-  private boolean tryCharge(Batch batch, List<Claim> claims) {
+  private boolean tryCharge(Batch batch, OpenWindows open, List<Claim> claims) {
     long added = bytesOf(claims);
-    long total = heldBytes() + added;
+    long held = heldBytes();
     if (hasTooManyRegions(claims)
-        || total > memory.allowance()
-        || isUnfair(batch, added, total)
-        || !lease.tryResize(total)) {
+        || !hasRoom(batch, added, held)
+        || !lease.tryResize(held + added)) {
       return false;
     }
     for (Claim claim : claims) {
       claim.recorder().expect(batch, claim.growth(), claim.newRegions());
-    }
-    if (total > memory.allowance() / 2) {
-      addedBy.merge(batch.id().source(), added, Long::sum);
-      addedByAll += added;
-      addedByToken.merge(batch.label().token(), added, Long::sum);
+      shares.add(batch, open, claim.recorder(), claim.newRegions(), memory.allowance());
     }
     return true;
+  }
+
+  private boolean hasRoom(Batch batch, long added, long held) {
+    long allowance = memory.allowance();
+    long sealed = sealedBytes.getAsLong();
+    return held + added <= allowance / 2
+        || shares.allows(batch, added, allowance - held, held - sealed, sealed);
   }
 
   private String whyNot(Batch batch, List<Claim> claims) {
@@ -131,22 +115,9 @@ final class Admission {
     if (total > allowance) {
       return "a shard's windows have filled their %d MB of memory".formatted(allowance >> 20);
     }
-    return isUnfair(batch, added, total)
+    return !hasRoom(batch, added, heldBytes())
         ? "this source or its token has filled its part of a shard's memory for this window"
         : "this node's memory is needed for a replay";
-  }
-
-  private boolean isUnfair(Batch batch, long added, long total) {
-    long allowance = memory.allowance();
-    if (total <= allowance / 4 * 3) {
-      return false;
-    }
-    long light = allowance / HEAVY_FRACTION - added;
-    String token = batch.label().token();
-    return addedBy.getOrDefault(batch.id().source(), 0L) > Math.max(light, addedByAll / 4 - added)
-        || (total > allowance / 8 * 7
-            && !token.equals(BatchLabel.NO_TOKEN)
-            && addedByToken.getOrDefault(token, 0L) > light);
   }
 
   private static boolean hasTooManyRegions(List<Claim> claims) {
@@ -169,6 +140,6 @@ final class Admission {
   }
 
   private long heldBytes() {
-    return state.heapBytes() + sealedBytes.getAsLong() + (long) SOURCE_BYTES * addedBy.size();
+    return state.heapBytes() + sealedBytes.getAsLong() + shares.heapBytes();
   }
 }

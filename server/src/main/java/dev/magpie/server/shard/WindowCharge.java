@@ -63,10 +63,10 @@ final class WindowCharge {
   private static final int SHARD_BYTES = 1200;
 
   /** A latency recorder with its first buffer, and its place in the shard's map. */
-  private static final int RECORDER_BYTES = 220;
+  static final int RECORDER_BYTES = 220;
 
   /** Two copies of the longest name, and its places in three maps and the part. */
-  private static final int REGION_BYTES = 1100;
+  static final int REGION_BYTES = 1100;
 
   private static final long MAX_TABLE_BYTES =
       new CounterTable(CounterTable.DEFAULT_CAPACITY).maxMemoryBytes() + CountQueue.MAX_HEAP_BYTES;

@@ -95,6 +95,29 @@ final class WindowRecorder {
     return Growth.of(batch, layout, timeMs -> open.place(layout.windowOf(timeMs)) == window);
   }
 
+  long window() {
+    return window;
+  }
+
+  /**
+   * An estimate of what the batch's events really add, from every {@code step}-th one. It serves
+   * only to tell which senders fill the group.
+   */
+  long likelyBytes(Batch batch, OpenWindows open, int first, int step) {
+    int rowStart = layout.rowStartOf(batch.id().source()) - firstShard;
+    long bytes = 0;
+    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      if (event.index() % step == first && open.place(layout.windowOf(event.timeMs())) == window) {
+        int offset = event.merchantOffset();
+        int length = event.merchantLength();
+        bytes +=
+            shards[rowStart + layout.columnOf(batch.bytes(), offset, length)].likelyBytesFor(
+                batch.bytes(), offset, length, event.region(), WindowCharge.RECORDER_BYTES);
+      }
+    }
+    return bytes * step;
+  }
+
   /** Charges for a batch that {@link #mayCount} here, and is about to be appended. */
   void expect(Batch batch, Growth growth, int newRegions) {
     charge.add(growth, newRegions);

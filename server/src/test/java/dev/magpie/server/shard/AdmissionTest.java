@@ -20,6 +20,7 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.runtime.HeapShares;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -56,6 +57,8 @@ class AdmissionTest {
     "1024, 5, 16, 16",
     "2048, 3, 64, 16",
     "2048, 5, 256, 16",
+    "1024, 5, 16, 1024",
+    "640, 5, 16, 16",
     "118, 32, 32, 16"
   })
   void theReferenceLoadIsAdmitted(long heapMb, int nodes, int groups, int regions) {
@@ -155,6 +158,65 @@ class AdmissionTest {
         .hasMessageContaining("its token");
   }
 
+  /**
+   * The flood always comes first, and fills the next window too. The other token sends 20,000
+   * events a second, which needs about half of the allowance, from the flood's first window on or
+   * from before it.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, 10000", "10000, 150000"})
+  void aTokenThatKeepsTheGroupFullLeavesAnotherItsPart(long floodFromMs, int leastAtFirst) {
+    Group group = new Group(512, 3);
+    int[] saved = new int[4];
+    for (; nowMs < 40_000; nowMs += 25) {
+      if (nowMs % 10_000 == 500) {
+        group.seal();
+      }
+      for (boolean room = nowMs >= floodFromMs; room; ) {
+        long timeMs = nowMs + 10_000L * dice.nextInt(2);
+        room = group.trySave(fromAnySource("greedy", e -> at(timeMs, hostile(e))));
+      }
+      for (int i = 0; i < 10; i++) {
+        saved[(int) (nowMs / 10_000)] +=
+            group.trySave(fromAnySource("modest", e -> ordinary(16))) ? 50 : 0;
+      }
+      assertThat(group.memory.usedBytes()).isLessThanOrEqualTo(group.memory.allowance() + 32_768);
+    }
+
+    System.out.println("Of 200,000 events in each window: " + Arrays.toString(saved));
+    assertThat(saved[0]).isGreaterThan(leastAtFirst);
+    assertThat(Arrays.stream(saved).skip(1).min().orElseThrow()).isGreaterThan(150_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "4", "9"})
+  void tokensThatFitTogetherAreNotRefusedHoweverUnevenTheyAre(int tenthsOfFirst) {
+    Group group = new Group(512, 3);
+    for (; nowMs < 30_000; nowMs += 25) {
+      if (nowMs % 10_000 == 500) {
+        group.seal();
+      }
+      for (int i = 0; i < 20; i++) {
+        String token = dice.nextInt(10) < tenthsOfFirst ? "first" : "second";
+        group.save(List.of(fromAnySource(token, e -> ordinary(16))));
+      }
+    }
+  }
+
+  /** As after a kill: one window is overdue, and the one before it is still being sealed. */
+  @Test
+  void aSmallNodeHoldsThreeWindowsOfALightLoad() {
+    Group group = new Group(118, 16);
+    for (; nowMs < 29_000; nowMs += 100) {
+      group.save(
+          Stream.generate(() -> fromAnySource("fleet", e -> ordinary(16))).limit(25).toList());
+    }
+  }
+
+  private static Event at(long timeMs, Event event) {
+    return new Event(timeMs, event.merchant(), event.region(), event.latencyUs());
+  }
+
   @Test
   void aWindowTakesOnlySoManyRegions() {
     Group group = new Group(2048, 3);
@@ -234,6 +296,24 @@ class AdmissionTest {
 
     boolean holds(String merchant) {
       return layout.groupOf(layout.shardOf(SOURCES.get(0), merchant)) == number;
+    }
+
+    boolean trySave(Batch batch) {
+      try {
+        save(List.of(batch));
+        return true;
+      } catch (Refusal refusal) {
+        assertThat(refusal.status()).isEqualTo(429);
+        return false;
+      }
+    }
+
+    void seal() {
+      long window = layout.windowOf(nowMs);
+      state.sealBelow(window, 0, true, false);
+      state.dropRecordersBelow(window);
+      admission.noteSeal();
+      admission.settle();
     }
 
     void save(List<Batch> batches) {

@@ -227,12 +227,32 @@ public final class CounterTable {
   }
 
   /**
-   * An upper bound on {@link #memoryBytes} that pays for each leap of the arrays in advance. A new
-   * key raises it by at most {@link #bytesForKeys}, and a known one by nothing.
+   * An upper bound on {@link #memoryBytes} that pays for each leap of the arrays in advance. At the
+   * default capacity, a new key raises it by at most {@link #bytesForKeys}, and a known one by
+   * nothing.
    */
   public long reservedBytes() {
-    long most = maxMemoryBytes();
-    return isExact() ? Math.min(most, bytesForKeys(store.size(), store.tailBytes())) : most;
+    long perKey = bytesForKeys(1, 0);
+    long eviction = maxMemoryBytes() - store.maxMemoryBytes();
+    if (!isExact()) {
+      return store.reservedBytes(perKey) + eviction;
+    }
+    // The first eviction comes when the entries or the tails are used up, and each saves up for it.
+    long saved = Math.max(eviction - perKey * (capacity + 1 - size()), store.tailBytes() / 2);
+    return Math.min(
+        store.reservedBytes(perKey) + Math.min(eviction, saved),
+        bytesForKeys(size(), store.tailBytes()));
+  }
+
+  /** About what counting this key would add to the table's memory, as the leaps even out. */
+  public int likelyBytesFor(byte[] key, int offset, int length) {
+    if (!isExact() && store.room() == capacity) {
+      return 0;
+    }
+    long[] words = new long[KeyWords.MAX_WORDS];
+    KeyWords.pack(key, offset, length, 1, words, 0);
+    boolean known = store.increment(words, 0, KeyHash.SECRET.of(words, 0), 0);
+    return known ? 0 : 64 + 2 * Long.BYTES * KeyWords.tailWords(length);
   }
 
   /**

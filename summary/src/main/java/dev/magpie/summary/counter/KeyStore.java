@@ -224,8 +224,29 @@ final class KeyStore {
 
   /** What {@link #memoryBytes} can grow to. */
   long maxMemoryBytes() {
-    return (long) Long.BYTES * (capacity * STRIDE + tailCapacity)
-        + (long) Integer.BYTES * (slotsFor(capacity) + capacity);
+    return bytesForRoom(capacity) + (long) Long.BYTES * tailCapacity;
+  }
+
+  /**
+   * The least bound on {@link #memoryBytes} that a new key raises by no more than {@code perKey}
+   * and twice its tail.
+   */
+  long reservedBytes(long perKey) {
+    long bytes = bytesForRoom(room());
+    for (int room = room(); room < capacity; room = roomAfter(room)) {
+      bytes = Math.max(bytes, bytesForRoom(roomAfter(room)) - perKey * (room + 1 - size));
+    }
+    return bytes
+        + (long) Long.BYTES * Math.min(tailCapacity, Math.max(tails.length, 2 * tailsUsed));
+  }
+
+  private static long bytesForRoom(int room) {
+    int slots = room == 0 ? 1 : slotsFor(room);
+    return (long) Long.BYTES * room * STRIDE + (long) Integer.BYTES * (slots + room);
+  }
+
+  private int roomAfter(int room) {
+    return Math.min(capacity, Math.max(FIRST_ROOM, 4 * room));
   }
 
   private void linkAll() {
@@ -244,7 +265,7 @@ final class KeyStore {
   }
 
   private void grow() {
-    int room = Math.min(capacity, Math.max(FIRST_ROOM, 4 * size));
+    int room = roomAfter(size);
     entries = Arrays.copyOf(entries, room * STRIDE);
     index = new int[slotsFor(room)];
     linkAll();

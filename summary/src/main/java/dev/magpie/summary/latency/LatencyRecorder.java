@@ -142,9 +142,16 @@ public final class LatencyRecorder {
     if (flushed == 0) {
       return buffered;
     }
-    // A flush adds under 3 bytes of tuples for each value. Wide cells come after 15 flushes.
-    long tuples = ranks().heapBytes() + 3L * pending;
-    return Math.min(buffered, FLUSHED_BYTES + tuples + Math.min(WIDE_CELLS_BYTES, count()));
+    // A flush adds under 3 bytes of tuples for each value, and the sixteenth adds wide cells. Both
+    // are paid for as late as they can be, at 6 and 4 bytes a value.
+    long tuples = ranks().heapBytes() + Math.max(0, 3L * BATCH - 6L * (BATCH - pending));
+    long wide = Math.max(0, WIDE_CELLS_BYTES - 4 * Math.max(0, 16L * BATCH - count()));
+    return Math.min(buffered, FLUSHED_BYTES + tuples + wide);
+  }
+
+  /** About what one more value adds to {@link #reservedBytes}, on average. */
+  public int likelyBytesPerValue() {
+    return flushed == 0 ? MAX_BYTES_PER_VALUE : 1;
   }
 
   private RankRecorder ranks() {
