@@ -126,6 +126,7 @@ public final class Node implements AutoCloseable {
    *     only way, short of a failure, in which this returns
    */
   public void serve() throws JoinRefused, IOException, InterruptedException, ExecutionException {
+    WarmUp.giveWayTo(api::connections, () -> 0);
     backend.waitFor("the metadata store");
     Metadata member = own(Metadata.join(config, peers, seating::holders, this::currentWindow));
     metadata = member;
@@ -163,7 +164,7 @@ public final class Node implements AutoCloseable {
             config.standby(),
             config.resultsRetentionMs(),
             new OwnProcessors(compute));
-    WarmUp.giveWayTo(core::events);
+    WarmUp.giveWayTo(api::connections, core::events);
     backend.begin(new NodeBackend.Joined(member, storage, clock, core));
     LOG.info("{} has joined, and listens at {}", config.id(), config.url());
     throw member.evicted().get();

@@ -7,7 +7,9 @@ import dev.magpie.server.publish.Results;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.shard.Rehearsal;
 import dev.magpie.server.shard.WindowPart;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,10 +27,13 @@ final class WarmUp {
   /** Traffic like this warms the same code, and needs the processor. */
   private static final long ENOUGH_REAL_EVENTS = 200_000;
 
+  /** So many connections mean that the traffic is there already, and waits for this node. */
+  private static final long ENOUGH_CONNECTIONS = 100;
+
   private static final AtomicBoolean BEGUN = new AtomicBoolean();
 
   private static volatile boolean underWay;
-  private static volatile LongSupplier realEvents = () -> 0;
+  private static volatile BooleanSupplier needless = () -> false;
 
   private WarmUp() {}
 
@@ -36,8 +41,10 @@ final class WarmUp {
     return underWay;
   }
 
-  static void giveWayTo(LongSupplier events) {
-    realEvents = events;
+  static void giveWayTo(LongSupplier connections, LongSupplier events) {
+    needless =
+        () ->
+            connections.getAsLong() > ENOUGH_CONNECTIONS || events.getAsLong() > ENOUGH_REAL_EVENTS;
   }
 
   static void beginIfUseful(NodeConfig config) {
@@ -54,11 +61,13 @@ final class WarmUp {
   private static void run() {
     long beganNanos = System.nanoTime();
     try {
-      WindowPart root = Rehearsal.run(() -> realEvents.getAsLong() > ENOUGH_REAL_EVENTS);
+      WindowPart root = Rehearsal.run(() -> needless.getAsBoolean());
       Json.toBytes(Results.of(Rehearsal.LAYOUT, root.summaries(), root.counts(), false, 0));
+      LOG.info("Warmed up in {} ms", (System.nanoTime() - beganNanos) / 1_000_000);
+    } catch (CancellationException e) {
+      LOG.info("Real traffic has come, so the warm-up ends early");
     } finally {
       underWay = false;
     }
-    LOG.info("Warmed up in {} ms", (System.nanoTime() - beganNanos) / 1_000_000);
   }
 }

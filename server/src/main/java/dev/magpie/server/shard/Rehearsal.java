@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -55,7 +56,11 @@ public final class Rehearsal {
     this.needless = needless;
   }
 
-  /** Returns the root of the made-up window. Makes up no more events once that is needless. */
+  /**
+   * Returns the root of the made-up window.
+   *
+   * @throws CancellationException as soon as it is needless
+   */
   public static WindowPart run(BooleanSupplier needless) {
     Rehearsal rehearsal = new Rehearsal(needless);
     List<WindowPart> parts =
@@ -103,15 +108,20 @@ public final class Rehearsal {
               0,
               Columns.of(batches).items());
       recorder.add(GroupEntry.parse(entry.toBytes()).columns(), OPEN);
-      if (needless.getAsBoolean()) {
-        break;
-      }
+      stopIfNeedless();
     }
     for (int fold = 1; fold < FOLDS; fold++) {
       sent(recorder.preview());
+      stopIfNeedless();
     }
     tables.addAll(recorder.tables());
     return sent(recorder.seal());
+  }
+
+  private void stopIfNeedless() {
+    if (needless.getAsBoolean()) {
+      throw new CancellationException();
+    }
   }
 
   private static WindowPart sent(WindowPart part) {

@@ -1,7 +1,10 @@
 package dev.magpie.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RehearsalTest {
@@ -10,5 +13,13 @@ class RehearsalTest {
     WindowPart root = Rehearsal.run(() -> false);
     assertThat(root.summaries().shards().missing(Rehearsal.LAYOUT.shards())).isEmpty();
     assertThat(root.counts().redated()).isPositive();
+  }
+
+  @Test
+  void doesNothingMoreOnceItIsNeedless() {
+    AtomicInteger asked = new AtomicInteger();
+    assertThatThrownBy(() -> Rehearsal.run(() -> asked.incrementAndGet() >= 3))
+        .isInstanceOf(CancellationException.class);
+    assertThat(asked).hasValue(3);
   }
 }

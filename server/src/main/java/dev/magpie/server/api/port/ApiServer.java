@@ -99,12 +99,16 @@ public final class ApiServer implements AutoCloseable {
         });
   }
 
+  public int connections() {
+    return channels.size();
+  }
+
   public InetSocketAddress address() {
     return (InetSocketAddress) listener.localAddress();
   }
 
   private void describe(Page page) {
-    page.gauge("connections", "Open connections of clients and readers.", channels.size());
+    page.gauge("connections", "Open connections of clients and readers.", connections());
     page.gauge("connections_limit", "The most that it accepts.", limits.connections());
     refusals.writeTo(page);
     audit.forEachCount(
