@@ -4,7 +4,6 @@ import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
-import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -18,19 +17,40 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 @ExtendWith(EndToEnd.Turns.class)
 @interface EndToEnd {
+  /** Tests that take a minute or more go first, or the run would end with one of them alone. */
+  boolean lengthy() default false;
+
   final class Turns implements BeforeEachCallback, AfterEachCallback {
-    private static final int CORES_PER_CLUSTER = 6;
-    private static final Semaphore CLUSTERS =
-        new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_CLUSTER));
+    // A cluster and its load use two to three on average, and more while nodes start.
+    private static final int CORES_PER_CLUSTER = 5;
+
+    private static int free =
+        Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_CLUSTER);
+    private static int lengthyWaiting;
 
     @Override
-    public void beforeEach(ExtensionContext context) {
-      CLUSTERS.acquireUninterruptibly();
+    public void beforeEach(ExtensionContext context) throws InterruptedException {
+      take(context.getRequiredTestClass().getAnnotation(EndToEnd.class).lengthy());
     }
 
     @Override
     public void afterEach(ExtensionContext context) {
-      CLUSTERS.release();
+      giveBack();
+    }
+
+    private static synchronized void take(boolean lengthy) throws InterruptedException {
+      lengthyWaiting += lengthy ? 1 : 0;
+      while (free == 0 || (!lengthy && lengthyWaiting > 0)) {
+        Turns.class.wait();
+      }
+      lengthyWaiting -= lengthy ? 1 : 0;
+      free--;
+      Turns.class.notifyAll();
+    }
+
+    private static synchronized void giveBack() {
+      free++;
+      Turns.class.notifyAll();
     }
   }
 }

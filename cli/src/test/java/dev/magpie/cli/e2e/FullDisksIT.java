@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another program fills the disks of all nodes to the last byte, while old events are trimmed. */
-@EndToEnd
+@EndToEnd(lengthy = true)
 class FullDisksIT {
   private static final long RETENTION_MS = 8000;
   private static final long FULL_MS = 5000;

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
  * loses every write that was not synced, so this fails if either engine acknowledges a write before
  * its fsync.
  */
-@EndToEnd
+@EndToEnd(lengthy = true)
 class PowerCutIT {
   private static final int CUTS = 3;
   private static final long RETENTION_MS = 20_000;

@@ -25,7 +25,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Valid batches, each from a new source with the names that cost a node the most. */
-@EndToEnd
+@EndToEnd(lengthy = true)
 class SessionFloodIT {
   /** Fewer than version 0.2 admitted, and more than its nodes could hold. */
   private static final int MOST_SESSIONS = 1_500_000;

@@ -15,7 +15,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Short seeded fault runs. Their records, reports and logs stay in {@code target/torture}. */
-@EndToEnd
+@EndToEnd(lengthy = true)
 final class TortureIT {
   private static final Path OUT = Path.of("target/torture");
   private static final List<String> LIGHT_LOAD = List.of("--seed=1", "--rate=5k", "--sources=20");

@@ -13,11 +13,13 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three voters and one other node, each a process that keeps claiming while the leader fails. */
 @Timeout(300)
+@Isolated
 class FailoverIT {
   private static final int ROUNDS = Integer.getInteger("rounds", 3);
   // Generous for a crowded machine, yet below the 4 s for which a client waits on a silent server.

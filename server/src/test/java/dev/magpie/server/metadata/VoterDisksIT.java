@@ -25,11 +25,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The same fault strikes the disks of all voters, which are real processes, under writes. */
 @Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
 class VoterDisksIT {
   // ZooKeeper ends each record with a B, so no torn record of these passes for the log's end.
   private static final byte[] VALUE = "B".repeat(700).getBytes(UTF_8);
