@@ -59,6 +59,7 @@ Read these first:
 | [late-parts](late-parts.md) † | What if an owner is slow but alive? | The publisher asks its standby for the part. † A slow node [no longer takes its logs back](overload.md). |
 | [client-failover](client-failover.md) † | When does the client leave a node? | After 600 ms without a receipt, and only once another has greeted. † It now also [sends less under overload](overload.md). |
 | [weighted-placement](weighted-placement.md) | How are uneven groups placed? | By weights that one node writes, seldom. |
+| [slow-disks](slow-disks.md) | What if two members of a segment are slow? | The writer compares each with the fastest, and rolls over to others. The log keeps its owner. |
 | [slow-machines](slow-machines.md) † | Why did 40 machines carry so little? | The slowest set the limit, so busy machines get a handicap. † Handicaps are now [planned all at once](overload.md). |
 | [overload](overload.md) | Why did overload spread? | Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. |
 | [fair-shares](fair-shares.md) | Who is refused under overload? | Whoever holds the most, by dynamic thresholds for tokens and sources. A node works on only 6 MB a core. |

@@ -64,7 +64,9 @@ final class LedgerOpener {
       return;
     }
     ledger.tick();
-    if (loop.nowMs() > deadlineMs || ledger.liveMembers() < Segment.quorumOf(copies)) {
+    // The marker may show that members are slow. Waiting for them would hold up a better choice.
+    if (loop.nowMs() > deadlineMs
+        || (ledger.fitMembers() < Segment.quorumOf(copies) && canImprove(ledger))) {
       ledger
           .opened()
           .completeExceptionally(

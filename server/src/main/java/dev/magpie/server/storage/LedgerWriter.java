@@ -28,6 +28,8 @@ final class LedgerWriter {
   // How much that is durable already is kept for a member that has not got it yet.
   private static final int LAG_BYTES = 8 << 20;
   private static final int LAG_ENTRIES = 10_000;
+  // Counted in ticks, so that a pause of this process is not blamed on the bookies.
+  private static final int SLOW_TICKS = 4;
 
   /** One member's copy. Invariant: it has synced all entries below {@code synced <= next}. */
   private static final class Copy {
@@ -40,6 +42,9 @@ final class LedgerWriter {
     long bytesInFlight;
     boolean failed;
     boolean dropped;
+    // Another member had synced the entries below this, so many ticks ago.
+    long target;
+    int ticksBehind;
 
     Copy(String node, Health.State health) {
       this.node = node;
@@ -148,9 +153,10 @@ final class LedgerWriter {
     copies.forEach(this::feed);
   }
 
-  /** Sends again what has failed. */
+  /** Sends again what has failed, and notes who is slow. */
   void tick() {
     for (Copy copy : copies) {
+      checkPace(copy);
       health.use(copy.node);
       copy.dropped |= copy.health.refuses(ledger);
       if (copy.failed && copy.entriesInFlight == 0) {
@@ -159,6 +165,19 @@ final class LedgerWriter {
         copy.syncedOutOfOrder.clear();
       }
       feed(copy);
+    }
+  }
+
+  /**
+   * A member is slow only beside a faster one, so a delay that all share is blamed on none. One
+   * that answers no probe either has another fault than its disk.
+   */
+  private void checkPace(Copy copy) {
+    if (copy.synced >= copy.target || copy.failed || !isFed(copy)) {
+      copy.target = copies.stream().mapToLong(other -> other.synced).max().orElseThrow();
+      copy.ticksBehind = 0;
+    } else if (++copy.ticksBehind >= SLOW_TICKS && copy.health.hasJustAnswered()) {
+      copy.health.markSlow();
     }
   }
 

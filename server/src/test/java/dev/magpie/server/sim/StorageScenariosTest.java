@@ -57,6 +57,24 @@ class StorageScenariosTest {
     world.demandRecovery();
   }
 
+  /**
+   * Segments end every few seconds, and those of the slow disks' own nodes would choose them again.
+   */
+  @RepeatedTest(SEEDS)
+  void twoSlowDisksOfFiveAreLeftAndNoLogChangesHands() {
+    Simulation world =
+        settled(seed, Plan.of(5, 1000, 8000), new StoragePlan(0, 1 << 20, 4000, HOUR_MS));
+    long claims = world.metadata.claims();
+    for (int machine : new int[] {seed % 5, (seed + 1 + seed / 5 % 4) % 5}) {
+      SimulatedDisk disk = world.logs.machines.get(machine).disk;
+      disk.syncMs = seed % 2 == 0 ? 900 : 4000;
+      disk.slow.lastFor(30_000);
+    }
+    assertCompleteFor(world, 30_000, 1500);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+    world.demandRecovery();
+  }
+
   @RepeatedTest(SEEDS)
   void everyDiskIsWipedInTurnAndNoResultIsLate() {
     Simulation world = settled(seed, Plan.of(3, 1000, 8000));

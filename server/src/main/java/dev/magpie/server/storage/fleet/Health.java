@@ -94,6 +94,10 @@ public final class Health {
       return report == null && millisSince(heardAt) > time.toMillis();
     }
 
+    public boolean hasJustAnswered() {
+      return millisSince(heardAt) < LATE_MS;
+    }
+
     public void noteSynced() {
       syncedAt = loop.nowMs();
     }
