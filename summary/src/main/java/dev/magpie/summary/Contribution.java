@@ -84,6 +84,12 @@ public final class Contribution {
    *     another window or was made with other settings
    */
   public static Contribution fold(List<Contribution> parts, FoldSettings settings, Stage stage) {
+    return fold(parts, settings, stage, MAX_UNPACKED_BYTES);
+  }
+
+  /** For a result that will be read at once: so much of it is left as objects, and not packed. */
+  public static Contribution fold(
+      List<Contribution> parts, FoldSettings settings, Stage stage, long maxUnpackedBytes) {
     ShardSet shards = coveredBy(parts, settings);
     List<Contribution> ordered =
         parts.stream().sorted(Comparator.comparingInt(part -> part.shards.first())).toList();
@@ -94,7 +100,7 @@ public final class Contribution {
             ordered.stream().map(Contribution::latencies).toList(),
             plan,
             mergeAt(stage),
-            MAX_UNPACKED_BYTES);
+            maxUnpackedBytes);
     return new Contribution(
         settings,
         parts.get(0).window,
@@ -201,6 +207,17 @@ public final class Contribution {
     }
     RegionLatencies smaller = latencies().shrunkTo(bytes - heapBytes() + latencies().heapBytes());
     return new Contribution(settings, window, shards, counters, latencies.with(smaller));
+  }
+
+  /** The size of its GK summaries. */
+  public long tuples() {
+    return latencies.levels().get(latencies.levels().size() - 1).sizeOut();
+  }
+
+  /** The same with histograms alone: far smaller, and with the value guarantee only. */
+  public Contribution withoutRanks() {
+    return new Contribution(
+        settings, window, shards, counters, latencies.with(latencies().withoutRanks()));
   }
 
   public FoldSettings settings() {

@@ -54,16 +54,20 @@ final class RegionLatencies {
     LatencySummary get() {
       return packed == null
           ? Objects.requireNonNull(summary)
-          : LatencySummary.readFrom(new WireReader(packed));
+          : LatencySummary.reread(new WireReader(packed));
     }
   }
 
   /** The map's entry and the objects around a region's arrays. */
   private static final int REGION_BYTES = 300;
 
+  /** Enough for a group of the reference load over 1,000 regions. */
+  private static final int MAX_REUSED_BYTES = 6_000_000;
+
   private final SortedMap<String, Held> byName = new TreeMap<>();
   private long events;
   private long unpackedBytes;
+  private long packedBytes;
   private long heapBytes;
 
   private RegionLatencies() {}
@@ -108,12 +112,14 @@ final class RegionLatencies {
         new TreeMap<>(ShardRecorder.latenciesOf(shards));
     Size[] sizes = noSizes(plan);
     RegionLatencies root = new RegionLatencies();
+    long freedBytes = 0;
     while (!regions.isEmpty()) {
       String name = regions.firstKey();
       List<LatencyRecorder> recorders = regions.pollFirstEntry().getValue();
       boolean anyFlushed = false;
       for (int leaf = 0; leaf < recorders.size(); leaf++) {
         LatencyRecorder recorder = recorders.get(leaf);
+        freedBytes += recorder.reservedBytes();
         anyFlushed |= recorder.count() > recorder.pending();
         if (leaf < plan.nodes() - 1 && pool.keepsRanks()) {
           sizes[leaf] = new Size(sizes[leaf].tuples + recorder.pending(), sizes[leaf].rankError);
@@ -126,7 +132,9 @@ final class RegionLatencies {
                   ? foldRegion(leaf -> recorders.get(leaf).flushedRanks(), plan, merge, sizes)
                   : Optional.empty());
       sizes[plan.nodes() - 1] = sizes[plan.nodes() - 1].plus(summary);
-      root.put(name, summary, maxUnpackedBytes, () -> pack(summary));
+      // The part may also take the room that the recorders have left.
+      long room = Math.min(MAX_REUSED_BYTES, freedBytes - root.packedBytes);
+      root.put(name, summary, maxUnpackedBytes + room, () -> pack(summary));
       whenFolded.accept(name);
     }
     return new Fold(root, List.of(sizes));
@@ -192,14 +200,21 @@ final class RegionLatencies {
     return histograms;
   }
 
-  /** Holds every region as bytes, and without ranks if it would take more than an equal part. */
+  /** Holds every region as bytes. If need be, those above an equal part lose their ranks. */
   RegionLatencies shrunkTo(long bytes) {
+    RegionLatencies packed = packedWithin(Long.MAX_VALUE);
+    return packed.heapBytes <= bytes || byName.isEmpty()
+        ? packed
+        : packed.packedWithin(bytes / byName.size());
+  }
+
+  private RegionLatencies packedWithin(long bytesEach) {
     RegionLatencies smaller = new RegionLatencies();
     byName.forEach(
         (name, held) -> {
           LatencySummary summary = held.get();
           byte[] whole = held.packed() == null ? pack(summary) : held.packed();
-          boolean fits = overheadOf(name) + whole.length <= bytes / byName.size();
+          boolean fits = overheadOf(name) + whole.length <= bytesEach;
           smaller.put(name, summary, 0, () -> fits ? whole : pack(summary.withoutRanks()));
         });
     return smaller;
@@ -286,6 +301,7 @@ final class RegionLatencies {
       byName.put(name, new Held(summary, null));
     } else {
       byte[] packed = bytes.get();
+      packedBytes += packed.length;
       heapBytes += packed.length;
       byName.put(name, new Held(null, packed));
     }

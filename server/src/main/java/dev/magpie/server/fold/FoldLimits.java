@@ -47,7 +47,8 @@ public record FoldLimits(long shareBytes, long owners) {
     return (int) Math.max(ORDINARY_BYTES / 2, Math.min(NodeFold.SLICE_BYTES, fitting));
   }
 
-  int largePartBytes() {
+  /** The root takes its place, while that is made and read. */
+  public int largePartBytes() {
     return (int) Math.min(1 << 30, Math.max(MIN_LARGE_PART_BYTES, shareBytes / 5));
   }
 

@@ -14,7 +14,6 @@ import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.RangeSummary;
-import dev.magpie.summary.Stage;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -225,7 +224,7 @@ public final class Publisher {
           Results.withoutShards(layout, settings, window),
           RangeSummary.withoutShards(settings, window));
     }
-    WindowPart root = WindowPart.fold(parts, settings, Stage.ROOT);
+    WindowPart root = WindowPart.root(parts, settings, FoldLimits.of(context).largePartBytes());
     long redated = root.counts().redated();
     long bytes = parts.stream().mapToLong(WindowPart::sentBytes).sum();
     WindowResult first = Results.of(layout, root.summaries(), root.counts(), false, bytes);
@@ -233,7 +232,7 @@ public final class Publisher {
     if (!context.settings().secondRound()
         || !first.complete()
         || top.stream().allMatch(WindowResult.Merchant::certain)) {
-      return store(first, RangeSummary.of(root.summaries(), redated));
+      return store(first, SummaryWriter.summaryOf(root.summaries(), redated));
     }
     return SecondRound.run(context, loop, root.summaries(), top.get(top.size() - 1).lower())
         .thenComposeAsync(
@@ -242,7 +241,7 @@ public final class Publisher {
               long allBytes = bytes + second.map(Narrowed::bytes).orElse(0L);
               return store(
                   Results.of(layout, best, root.counts(), second.isPresent(), allBytes),
-                  RangeSummary.of(best, redated));
+                  SummaryWriter.summaryOf(best, redated));
             },
             context.compute());
   }

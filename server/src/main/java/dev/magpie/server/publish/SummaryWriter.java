@@ -3,6 +3,7 @@ package dev.magpie.server.publish;
 import dev.magpie.protocol.Durations;
 import dev.magpie.server.Context;
 import dev.magpie.server.takeover.Tenure;
+import dev.magpie.summary.Contribution;
 import dev.magpie.summary.RangeSummary;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,6 +33,12 @@ public final class SummaryWriter {
   SummaryWriter(Context context, Tenure tenure) {
     this.tenure = tenure;
     this.log = new SideLog(context, tenure, Context.SUMMARIES_LOG);
+  }
+
+  /** A tuple takes about two bytes, so it is often plain that {@link #fit} would drop them. */
+  public static RangeSummary summaryOf(Contribution root, long redated) {
+    return RangeSummary.of(
+        2 * root.tuples() > MAX_BYTES_WITH_RANKS ? root.withoutRanks() : root, redated);
   }
 
   /** The form in which a summary is stored. It depends on nothing but the summary. */

@@ -20,8 +20,21 @@ public record WindowPart(Contribution summaries, WindowCounts counts, long sentB
 
   /** Refuses parts that share a shard. */
   public static WindowPart fold(List<WindowPart> parts, FoldSettings settings, Stage stage) {
+    return of(Contribution.fold(summariesOf(parts), settings, stage), parts);
+  }
+
+  /** The last fold, which may take so many bytes to spare its readers the unpacking. */
+  public static WindowPart root(List<WindowPart> parts, FoldSettings settings, long bytes) {
+    return of(Contribution.fold(summariesOf(parts), settings, Stage.ROOT, bytes), parts);
+  }
+
+  private static List<Contribution> summariesOf(List<WindowPart> parts) {
+    return parts.stream().map(WindowPart::summaries).toList();
+  }
+
+  private static WindowPart of(Contribution folded, List<WindowPart> parts) {
     return new WindowPart(
-        Contribution.fold(parts.stream().map(WindowPart::summaries).toList(), settings, stage),
+        folded,
         WindowCounts.sum(parts.stream().map(WindowPart::counts).toList()),
         parts.stream().mapToLong(WindowPart::sentBytes).sum());
   }

@@ -9,63 +9,52 @@ import java.util.List;
 
 /** A key that a summary lists. Nobody changes the array, so summaries share it. */
 record Entry(byte[] key, int column, long lower, long upper) {
-  static final Comparator<Entry> BY_KEY = (a, b) -> compare(a.key, b.key);
+  static final Comparator<Entry> BY_KEY = (a, b) -> Arrays.compareUnsigned(a.key, b.key);
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final int FEW = 16;
+
+  static List<Entry> sorted(List<Entry> entries) {
+    Entry[] sorted = entries.toArray(new Entry[0]);
+    sort(sorted, 0, sorted.length, 0);
+    return Arrays.asList(sorted);
+  }
 
   /**
-   * Sorts by key, and is quick on runs that are sorted. The library's sort takes three times as
-   * long here, since all its callers share one call to their comparators.
+   * Sorts entries whose keys agree in their first {@code depth} bytes. Comparing keys is dear, so
+   * it sorts numbers: the next few bytes of each key, above the entry's position.
    */
-  static List<Entry> sorted(List<Entry> entries) {
-    Entry[] from = entries.toArray(new Entry[0]);
-    Entry[] to = new Entry[from.length];
-    int[] starts = new int[from.length + 3];
-    int runs = 0;
-    for (int i = 0; i < from.length; i++) {
-      if (i == 0 || compare(from[i - 1].key, from[i].key) > 0) {
-        starts[runs++] = i;
+  private static void sort(Entry[] entries, int from, int to, int depth) {
+    if (to - from <= FEW || depth >= CounterTable.MAX_KEY_BYTES) {
+      Arrays.sort(entries, from, to, BY_KEY);
+      return;
+    }
+    Entry[] unsorted = Arrays.copyOfRange(entries, from, to);
+    int positionBits = Integer.SIZE - Integer.numberOfLeadingZeros(unsorted.length);
+    int bytes = Math.min(5, (Long.SIZE - 1 - positionBits) / Byte.SIZE);
+    long[] numbers = new long[unsorted.length];
+    for (int i = 0; i < numbers.length; i++) {
+      numbers[i] = unsorted[i].bytesAt(depth, bytes) << positionBits | i;
+    }
+    Arrays.sort(numbers);
+    int alikeFrom = 0;
+    for (int i = 0; i < numbers.length; i++) {
+      entries[from + i] = unsorted[(int) (numbers[i] & ((1L << positionBits) - 1))];
+      if (i + 1 == numbers.length || (numbers[i] ^ numbers[i + 1]) >>> positionBits != 0) {
+        if (alikeFrom < i) {
+          sort(entries, from + alikeFrom, from + i + 1, depth + bytes);
+        }
+        alikeFrom = i + 1;
       }
     }
-    for (; runs > 1; runs = (runs + 1) / 2) {
-      Arrays.fill(starts, runs, runs + 2, from.length);
-      for (int run = 0; run < runs; run += 2) {
-        merge(from, starts[run], starts[run + 1], starts[run + 2], to);
-        starts[run / 2] = starts[run];
-      }
-      Entry[] spare = from;
-      from = to;
-      to = spare;
-    }
-    return Arrays.asList(from);
   }
 
-  private static void merge(Entry[] from, int start, int middle, int end, Entry[] to) {
-    int left = start;
-    int right = middle;
-    int at = start;
-    while (left < middle && right < end) {
-      to[at++] = compare(from[left].key, from[right].key) <= 0 ? from[left++] : from[right++];
-    }
-    System.arraycopy(from, left, to, at, middle - left);
-    System.arraycopy(from, right, to, at, end - right);
-  }
-
-  /** As {@link Arrays#compareUnsigned}, which is slow on keys that differ early. */
-  private static int compare(byte[] a, byte[] b) {
-    int shorter = Math.min(a.length, b.length);
-    if (shorter < Long.BYTES) {
-      return Arrays.compareUnsigned(a, b);
-    }
-    for (int i = 0; i < shorter; i += Long.BYTES) {
-      int at = Math.min(i, shorter - Long.BYTES);
-      long x = (long) WORDS.get(a, at);
-      long y = (long) WORDS.get(b, at);
-      if (x != y) {
-        return Long.compareUnsigned(x, y);
-      }
-    }
-    return a.length - b.length;
+  /** Big-endian, with zeros beyond the key's end. */
+  private long bytesAt(int offset, int count) {
+    boolean fits = offset + Long.BYTES <= key.length;
+    byte[] from =
+        fits ? key : Arrays.copyOfRange(key, Math.min(offset, key.length), offset + Long.BYTES);
+    return (long) WORDS.get(from, fits ? offset : 0) >>> (Long.SIZE - Byte.SIZE * count);
   }
 }

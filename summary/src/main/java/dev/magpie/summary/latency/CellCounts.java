@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** A count for each of the {@link Cells}, in which a histogram is added up. Not thread-safe. */
 final class CellCounts {
+  private static final int RUN = 12;
+
   // Invariant: zero outside [from, to).
   private final long[] counts = new long[Cells.COUNT];
   private final short[] occupied = new short[Cells.COUNT];
@@ -17,6 +19,24 @@ final class CellCounts {
     }
     for (int i = 0; i < size; i++) {
       counts[Cells.of(sorted[i])]++;
+    }
+  }
+
+  /** The same for a sorted batch, in which long runs of values share a cell. */
+  void addSorted(long[] sorted, int size) {
+    if (size > 0) {
+      cover(Cells.of(sorted[0]), Cells.of(sorted[size - 1]) + 1);
+    }
+    for (int first = 0; first < size; first += RUN) {
+      int end = Math.min(size, first + RUN);
+      int cell = Cells.of(sorted[first]);
+      if (cell == Cells.of(sorted[end - 1])) {
+        counts[cell] += end - first;
+      } else {
+        for (int i = first; i < end; i++) {
+          counts[Cells.of(sorted[i])]++;
+        }
+      }
     }
   }
 

@@ -76,41 +76,36 @@ final class Histogram {
    */
   void writeTo(WireWriter out) {
     out.writeVarint(cells.length);
-    BitWriter bits = new BitWriter();
-    Scale skipped = new Scale();
-    Scale count = new Scale();
+    long[] numbers = Scratch.get().longs(2 * cells.length);
     int previous = -1;
     long trend = 0;
     for (int i = 0; i < cells.length; i++) {
-      bits.write(cells[i] - previous - 1L, skipped);
-      bits.writeSigned(counts[i] - trend / 4, count);
+      numbers[2 * i] = cells[i] - previous - 1L;
+      numbers[2 * i + 1] = PackedColumns.unsigned(counts[i] - trend / 4);
       trend = nextTrend(trend, counts[i]);
       previous = cells[i];
     }
-    bits.finish(out);
+    PackedColumns.write(numbers, 2 * cells.length, 2, out);
   }
 
   static Histogram readFrom(WireReader in, long total) {
     int size = in.readInt("the number of cells", 1, Cells.COUNT);
-    BitReader bits = new BitReader(in, 2L * size);
-    Scale skipped = new Scale();
-    Scale count = new Scale();
+    long[] numbers = PackedColumns.read(in, 2 * size, 2, 0);
     short[] cells = new short[size];
     long[] counts = new long[size];
     long cell = -1;
     long left = total;
     long trend = 0;
     for (int i = 0; i < size; i++) {
-      cell += bits.read(skipped) + 1;
+      cell += numbers[2 * i] + 1;
       WireReader.check(cell < Cells.COUNT, "a cell is out of range");
       cells[i] = (short) cell;
-      counts[i] = bits.readSigned(count) + trend / 4;
+      counts[i] = PackedColumns.signed(numbers[2 * i + 1]) + trend / 4;
       WireReader.check(counts[i] > 0 && counts[i] <= left, "a cell's count is out of range");
       left -= counts[i];
       trend = nextTrend(trend, counts[i]);
     }
     WireReader.check(left == 0, "the cells hold less than the total");
-    bits.finish();
     return new Histogram(cells, counts);
   }
 

@@ -67,15 +67,12 @@ public final class LatencyPool {
 
   private void flush(CellCounts cells) {
     BatchSorter sorter = Scratch.get().sorter;
-    long[] sorted;
     if (settings.keepsRanks()) {
-      sorted = sorter.sort(lowBits, highBits, size);
+      long[] sorted = sorter.sort(lowBits, highBits, size);
       ranks = ranks.plus(sorted, size, target);
+      cells.addSorted(sorted, settings.keepsHistogram() ? size : 0);
     } else {
-      sorted = sorter.sortEnds(lowBits, highBits, size);
-    }
-    if (settings.keepsHistogram()) {
-      cells.add(sorted, size);
+      cells.add(sorter.sortEnds(lowBits, highBits, size), size);
     }
     size = 0;
     highBits = null;

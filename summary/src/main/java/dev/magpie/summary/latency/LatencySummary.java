@@ -228,6 +228,15 @@ public final class LatencySummary {
    * @throws DamagedBytesException if one fails
    */
   public static LatencySummary readFrom(WireReader in) {
+    LatencySummary summary = reread(in);
+    WireReader.check(
+        summary.settings.parts() != Parts.BOTH || summary.histogram.agreesWith(summary.ranks),
+        "the histogram contradicts the rank bounds");
+    return summary;
+  }
+
+  /** The same without the dearest check, for bytes that this process has written or read before. */
+  public static LatencySummary reread(WireReader in) {
     LatencySettings settings = readSettings(in);
     long count = in.readLong("the number of latencies", 0, MAX_COUNT);
     if (count == 0) {
@@ -239,9 +248,6 @@ public final class LatencySummary {
             : RankSummary.EMPTY;
     Histogram histogram =
         settings.keepsHistogram() ? Histogram.readFrom(in, count) : Histogram.EMPTY;
-    WireReader.check(
-        settings.parts() != Parts.BOTH || histogram.agreesWith(ranks),
-        "the histogram contradicts the rank bounds");
     return new LatencySummary(settings, count, ranks, histogram);
   }
 

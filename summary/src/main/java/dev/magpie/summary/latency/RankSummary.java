@@ -220,17 +220,15 @@ final class RankSummary {
     out.writeVarint(error);
     out.writeVarint(size());
     out.writeVarint(steps[START]);
-    BitWriter bits = new BitWriter();
-    Scale fall = new Scale();
-    Scale rise = new Scale();
-    Scale unused = new Scale();
-    for (int at = STRIDE; at < steps.length - STRIDE; at += STRIDE) {
-      long least = steps[at + LEAST];
-      bits.write(steps[at - STRIDE + START] - steps[at + START] - 1, fall);
-      bits.write(least - steps[at - STRIDE + LEAST] - 1, rise);
-      bits.write(least + allowance(least, error) - steps[at + MOST], unused);
+    int count = steps.length - 2 * STRIDE;
+    long[] numbers = Scratch.get().longs(count);
+    for (int at = 0; at < count; at += STRIDE) {
+      long least = steps[at + STRIDE + LEAST];
+      numbers[at + START] = steps[at + START] - steps[at + STRIDE + START] - 1;
+      numbers[at + LEAST] = least - steps[at + LEAST] - 1;
+      numbers[at + MOST] = least + allowance(least, error) - steps[at + STRIDE + MOST];
     }
-    bits.finish(out);
+    PackedColumns.write(numbers, count, STRIDE, out);
   }
 
   /** The form itself cannot break tightness; the order is checked. */
@@ -238,18 +236,14 @@ final class RankSummary {
     int error = in.readInt("the rank error", 0, count <= EXACT_COUNT ? 0 : maxError);
     int size = in.readInt("the number of steps", 1, Integer.MAX_VALUE / STRIDE - 2);
     long maximum = in.readLong("the maximum", 0, LatencySummary.MAX_VALUE);
-    BitReader bits = new BitReader(in, 3L * (size - 1));
-    Scale fall = new Scale();
-    Scale rise = new Scale();
-    Scale unused = new Scale();
-    long[] steps = new long[(size + 1) * STRIDE];
+    long[] steps = PackedColumns.read(in, (size - 1) * STRIDE, STRIDE, STRIDE);
     steps[START] = maximum;
     int last = size * STRIDE;
     for (int at = STRIDE; at < last; at += STRIDE) {
-      long start = steps[at - STRIDE + START] - bits.read(fall) - 1;
-      long least = steps[at - STRIDE + LEAST] + bits.read(rise) + 1;
+      long start = steps[at - STRIDE + START] - steps[at + START] - 1;
+      long least = steps[at - STRIDE + LEAST] + steps[at + LEAST] + 1;
       WireReader.check(start >= 0 && least < count, "a step is out of range");
-      long most = least + allowance(least, error) - bits.read(unused);
+      long most = least + allowance(least, error) - steps[at + MOST];
       WireReader.check(
           most >= least && most > steps[at - STRIDE + MOST] && most < count,
           "rank bounds are out of order");
@@ -257,7 +251,6 @@ final class RankSummary {
       steps[at + LEAST] = least;
       steps[at + MOST] = most;
     }
-    bits.finish();
     steps[last + START] = BELOW_ALL;
     steps[last + LEAST] = count;
     steps[last + MOST] = count;

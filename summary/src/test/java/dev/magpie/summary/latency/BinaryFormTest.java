@@ -66,12 +66,8 @@ class BinaryFormTest {
     WireWriter out = new WireWriter();
     columns(out, 1, numbers);
 
-    BitReader bits = new BitReader(new WireReader(out.toByteArray()), numbers.length);
-    Scale scale = new Scale();
-    for (long number : numbers) {
-      assertThat(bits.read(scale)).isEqualTo(number);
-    }
-    bits.finish();
+    assertThat(PackedColumns.read(new WireReader(out.toByteArray()), numbers.length, 1, 0))
+        .isEqualTo(numbers);
   }
 
   @Test
@@ -80,11 +76,11 @@ class BinaryFormTest {
     widthOf63[0] = 16;
     widthOf63[8] = (byte) 0x80;
     widthOf63[9] = 1;
-    refused("too large", () -> new BitReader(new WireReader(widthOf63), 1).read(new Scale()));
+    refused("too large", () -> PackedColumns.read(new WireReader(widthOf63), 1, 1, 0));
     byte[] widthOf64 = widthOf63.clone();
     widthOf64[8] = 0;
-    refused("too large", () -> new BitReader(new WireReader(widthOf64), 1).read(new Scale()));
-    refused("bits follow", () -> new BitReader(new WireReader(new byte[] {1, 0}), 0).finish());
+    refused("too large", () -> PackedColumns.read(new WireReader(widthOf64), 1, 1, 0));
+    refused("bits follow", () -> PackedColumns.read(new WireReader(new byte[] {1, 0}), 0, 1, 0));
   }
 
   /** What a run of the fuzzer found worth keeping, in Base64, one input a line. */
@@ -186,13 +182,7 @@ class BinaryFormTest {
   }
 
   private static void columns(WireWriter out, int width, long... numbers) {
-    Scale[] scales = new Scale[width];
-    Arrays.setAll(scales, i -> new Scale());
-    BitWriter bits = new BitWriter();
-    for (int i = 0; i < numbers.length; i++) {
-      bits.write(numbers[i], scales[i % width]);
-    }
-    bits.finish(out);
+    PackedColumns.write(numbers, numbers.length, width, out);
   }
 
   private static void refused(String reason, Runnable decoding) {

@@ -6,7 +6,7 @@ enum Moment {
   BEFORE_SEAL("just before a seal", "shard.GroupState", "sealBelow", ""),
   AFTER_SEAL("once a seal is durable", "shard.SealedParts", "sealBelow", ""),
   NODE_FOLD("in a node's fold", "shard.WindowPart", "fold", "fold.NodeFold"),
-  ROOT_FOLD("in the root's fold", "shard.WindowPart", "fold", "publish.Publisher"),
+  ROOT_FOLD("in the root's fold", "shard.WindowPart", "root", "publish.Publisher"),
   UNSHOWN(
       "between storing a result and showing it",
       "publish.ResultFeed",
