@@ -110,6 +110,27 @@ public final class Batch implements BatchHead {
     this.limits = limits;
   }
 
+  /** A piece of another batch. */
+  Batch(
+      Batch whole,
+      byte[] bytes,
+      List<String> regions,
+      int size,
+      int eventsOffset,
+      long earliestMs,
+      long latestMs) {
+    this.bytes = bytes;
+    this.id = whole.id;
+    this.settledBelow = whole.settledBelow;
+    this.regions = regions;
+    this.size = size;
+    this.eventsOffset = eventsOffset;
+    this.earliestMs = earliestMs;
+    this.latestMs = latestMs;
+    this.label = whole.label;
+    this.limits = whole.limits;
+  }
+
   private static BatchLabel labelOf(BatchId id, long stampMs, long watermarkMs, Survey survey) {
     long statedMs = id.isTimed() ? id.sequence() : stampMs;
     boolean stamped = statedMs != NO_STAMP;
@@ -252,6 +273,16 @@ public final class Batch implements BatchHead {
 
   private static long mix(long bits) {
     return Words.fold(bits, GOLDEN_RATIO);
+  }
+
+  /** Writes the source and the session as two texts. */
+  public void writeSenderTo(ByteSink out) {
+    ByteSource in = new ByteSource(bytes);
+    in.unsigned();
+    int from = in.position();
+    in.skip(in.count());
+    in.skip(in.count());
+    out.raw(bytes, from, in.position() - from);
   }
 
   /** The encoded form itself, not a copy. */

@@ -68,6 +68,12 @@ public final class ByteSink {
     return this;
   }
 
+  /** An event of a {@link Batch}. */
+  void event(byte[] merchant, int offset, int length, int region, long stepMs, long latencyUs) {
+    unsigned(length).raw(merchant, offset, length);
+    unsigned(region).signed(stepMs).unsigned(latencyUs);
+  }
+
   public ByteSink raw(ByteSink other) {
     return raw(other.bytes, 0, other.size);
   }
@@ -84,6 +90,11 @@ public final class ByteSink {
   /** Starts again, in the same array. */
   public void clear() {
     size = 0;
+  }
+
+  /** Keeps only this many bytes. */
+  void truncate(int kept) {
+    size = kept;
   }
 
   public byte[] toBytes() {

@@ -285,8 +285,11 @@ public final class Ingest {
     Receipt.Builder receipt = new Receipt.Builder();
     if (!redating.isEmpty()) {
       int rowStart = layout.rowStartOf(batch.id().source());
+      // After an outage most batches come this way, so an event is routed only if it must be.
+      OpenWindows ofAll = pieces.size() == 1 ? datings.get(0).join() : null;
       for (Batch.Cursor event = batch.cursor(); event.next(); ) {
-        OpenWindows open = redating.get(Piece.groupOf(batch, event, rowStart, layout));
+        OpenWindows open =
+            ofAll != null ? ofAll : redating.get(Piece.groupOf(batch, event, rowStart, layout));
         if (open != null && !open.contains(layout.windowOf(event.timeMs()))) {
           receipt.addRedated(event.index(), open.oldest());
         }

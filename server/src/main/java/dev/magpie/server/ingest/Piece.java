@@ -2,10 +2,10 @@ package dev.magpie.server.ingest;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchSplitter;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -24,32 +24,22 @@ record Piece(int group, Batch batch) {
     if (firstGroup == lastGroup) {
       return List.of(new Piece(firstGroup, batch));
     }
-    BatchBuilder[] builders = new BatchBuilder[lastGroup - firstGroup + 1];
-    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
-      int slot = groupOf(batch, event, rowStart, layout) - firstGroup;
-      if (builders[slot] == null) {
-        builders[slot] = new BatchBuilder();
-      }
-      builders[slot].add(
-          event.timeMs(),
-          batch.bytes(),
-          event.merchantOffset(),
-          event.merchantLength(),
-          event.region(),
-          event.latencyUs());
-    }
-    List<Piece> pieces = new ArrayList<>(builders.length);
+    int groups = lastGroup - firstGroup + 1;
+    BatchSplitter splitter =
+        new BatchSplitter(
+            batch, groups, event -> groupOf(batch, event, rowStart, layout) - firstGroup);
+    List<Piece> pieces = new ArrayList<>(groups);
+    List<Piece> empty = new ArrayList<>();
     boolean numbered = Fingerprint.of(batch.id()) == null;
-    BatchBuilder none = new BatchBuilder();
-    for (int slot = 0; slot < builders.length; slot++) {
-      if (builders[slot] != null || numbered) {
-        BatchBuilder events = builders[slot] != null ? builders[slot] : none;
-        byte[] bytes = events.toBytes(batch.id(), batch.settledBelow());
-        pieces.add(
-            new Piece(firstGroup + slot, Batch.parsePiece(bytes, batch.label(), batch.limits())));
+    for (int slot = 0; slot < groups; slot++) {
+      if (splitter.hasEvents(slot)) {
+        pieces.add(new Piece(firstGroup + slot, splitter.piece(slot)));
+      } else if (numbered) {
+        Batch none = empty.isEmpty() ? splitter.piece(slot) : empty.get(0).batch();
+        empty.add(new Piece(firstGroup + slot, none));
       }
     }
-    pieces.sort(Comparator.comparing(piece -> !piece.hasEvents()));
+    pieces.addAll(empty);
     return pieces;
   }
 

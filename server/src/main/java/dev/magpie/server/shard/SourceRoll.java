@@ -22,9 +22,8 @@ final class SourceRoll {
     this.layout = layout;
   }
 
-  /** Notes a batch that has events in the window. */
-  void add(BatchId id) {
-    long hash = Layout.hashOf(id.source());
+  /** Notes a batch that has events in the window. The hash is {@link Layout#hashOf} its source. */
+  void add(BatchId id, long hash) {
     long source = hash << 1 | (layout.spansGroups(layout.rowStartOf(hash)) ? 1 : 0);
     reporting.add(source);
     if (Fingerprint.of(id) != null) {

@@ -155,7 +155,8 @@ final class WindowRecorder {
 
   /** Takes the batch whose events begin at this index of the entry. */
   private void add(BatchHead head, int from, long[] timesMs, OpenWindows open, Tally tally) {
-    int rowStart = layout.rowStartOf(head.id().source()) - firstShard;
+    long source = Layout.hashOf(head.id().source());
+    int rowStart = layout.rowStartOf(source) - firstShard;
     int to = from + head.size();
     int skipped = 0;
     if (head.earliestMs() < layout.startOf(window) || head.latestMs() >= layout.endOf(window)) {
@@ -172,7 +173,7 @@ final class WindowRecorder {
     }
     tally.add(rowStart, from, to);
     if (skipped < head.size()) {
-      sources.add(head.id());
+      sources.add(head.id(), source);
     }
   }
 

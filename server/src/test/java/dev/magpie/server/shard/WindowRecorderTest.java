@@ -3,17 +3,74 @@ package dev.magpie.server.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.ShardRecorder;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WindowRecorderTest {
+  /** A group is one row, several rows, and a part of a row. */
+  @ParameterizedTest
+  @CsvSource({"4, 4", "8, 2", "1, 3"})
+  void theOwnerAndAReplayPutEachEventWhereTheLayoutSays(int spread, int groups) {
+    Layout layout = new Layout(1000, 16, spread, groups);
+    FoldSettings settings = FoldSettings.of(16, spread);
+    OpenWindows open = new OpenWindows(5, 6);
+    WindowRecorder owner = new WindowRecorder(layout, settings, 1, 5);
+    WindowRecorder replay = new WindowRecorder(layout, settings, 1, 5);
+    List<ShardRecorder> oneByOne =
+        IntStream.range(layout.firstShardOf(1), layout.firstShardOf(2))
+            .mapToObj(shard -> new ShardRecorder(settings, shard))
+            .toList();
+    Random random = new Random(1);
+    long redated = 0;
+    for (int entry = 0; entry < 30; entry++) {
+      List<Batch> batches = new ArrayList<>();
+      for (int sender = 0; sender < 40; sender++) {
+        String source = "s" + sender;
+        List<Event> events = new ArrayList<>();
+        long fromMs = random.nextLong(4700, 7200);
+        for (int left = random.nextInt(1000); left > 0; left--) {
+          String merchant = "m" + random.nextInt(1 << random.nextInt(11));
+          String region = "r" + random.nextInt(1 << random.nextInt(3));
+          long latencyUs = random.nextLong(1L << random.nextInt(34));
+          long timeMs = fromMs + random.nextInt(300);
+          int shard = layout.shardOf(source, merchant);
+          if (layout.groupOf(shard) == 1) {
+            events.add(new Event(timeMs, merchant, region, latencyUs));
+            if (layout.windowOf(timeMs) != 6) {
+              oneByOne.get(shard - layout.firstShardOf(1)).add(merchant, region, latencyUs);
+              redated += layout.windowOf(timeMs) == 5 ? 0 : 1;
+            }
+          }
+        }
+        batches.add(Batch.of(new BatchId(source, "t", entry), events));
+      }
+      Columns columns = Columns.of(batches);
+      owner.add(columns, open);
+      replay.add(Columns.parse(new ArrayList<>(columns.items())), open);
+    }
+
+    byte[] expected = Contribution.seal(oneByOne, settings, 5, region -> {}).toBytes();
+    for (WindowPart part : List.of(owner.seal(), replay.seal())) {
+      assertThat(part.summaries().toBytes()).isEqualTo(expected);
+      assertThat(part.counts().redated()).isEqualTo(redated);
+    }
+  }
+
   @Test
   void entriesThatListManyRegionsForOneEventDoNotPileUp() {
     ByteSink bytes = new ByteSink(0).unsigned(1).text("s").text("t").unsigned(0).unsigned(0);

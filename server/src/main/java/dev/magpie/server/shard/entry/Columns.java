@@ -49,11 +49,17 @@ public final class Columns {
 
   public static Columns of(List<Batch> batches) {
     Events events = Events.ofThisThread();
-    events.clear(
-        batches.stream().mapToInt(Batch::size).sum(),
-        batches.stream().mapToInt(batch -> batch.bytes().length).sum());
+    int size = 0;
+    int bytes = 0;
+    int listed = 0;
+    for (Batch batch : batches) {
+      size += batch.size();
+      bytes += batch.bytes().length;
+      listed += batch.regions().size();
+    }
+    events.clear(size, bytes);
     List<String> regions = new ArrayList<>();
-    Map<String, Integer> regionNumbers = new HashMap<>();
+    Map<String, Integer> regionNumbers = new HashMap<>(Math.min(2 * listed, 1024));
     for (Batch batch : batches) {
       // No window is charged for the regions that an empty batch lists.
       if (batch.size() > 0) {

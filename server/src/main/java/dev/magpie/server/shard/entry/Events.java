@@ -87,7 +87,7 @@ public final class Events {
 
   /** With some to spare, since the next entry may be a little larger. */
   static int roomFor(int needed) {
-    return needed + needed / 2;
+    return needed + Math.min(needed / 2, 1 << 15);
   }
 
   static byte[] withRoom(byte[] array, int needed) {

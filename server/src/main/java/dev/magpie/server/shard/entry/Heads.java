@@ -1,5 +1,6 @@
 package dev.magpie.server.shard.entry;
 
+import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.BatchLabel;
@@ -26,13 +27,13 @@ final class Heads {
   private Heads() {}
 
   /** Adds the packed columns to the list. */
-  static void pack(List<? extends BatchHead> heads, List<byte[]> columns) {
-    ByteSink senders = new ByteSink(32 * heads.size());
-    ByteSink numbers = new ByteSink(24 * heads.size());
+  static void pack(List<Batch> heads, List<byte[]> columns) {
+    ByteSink senders = new ByteSink(40 * heads.size());
+    ByteSink numbers = new ByteSink(32 * heads.size());
     long latestMs = 0;
-    for (BatchHead head : heads) {
+    for (Batch head : heads) {
       BatchId id = head.id();
-      senders.text(id.source()).text(id.session());
+      head.writeSenderTo(senders);
       numbers.unsigned(id.sequence()).unsigned(id.sequence() - head.settledBelow());
       numbers.unsigned(head.size());
       if (head.size() > 0) {

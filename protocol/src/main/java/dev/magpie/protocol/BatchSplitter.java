@@ -1,0 +1,110 @@
+package dev.magpie.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/**
+ * Deals a batch's events out to pieces, which keep its name and label, and the events' order. The
+ * events are known to be valid, so they are not checked again. Not thread-safe.
+ */
+public final class BatchSplitter {
+  private static final int NONE = -1;
+
+  private final Batch batch;
+  private final ByteSink out;
+  private final int headBytes;
+  private final byte[][] regionNames;
+
+  // Each piece is a linked list of events.
+  private final int[] firstOf;
+  private final int[] nextOf;
+
+  // By event.
+  private final int[] offsets;
+  private final int[] lengths;
+  private final int[] regions;
+  private final long[] timesMs;
+  private final long[] latenciesUs;
+
+  // By the batch's region: 1 + its index in the piece that is being made, or 0. And the reverse.
+  private final int[] placeOf;
+  private final int[] listed;
+
+  /** The function gives each event's piece, from 0 and below {@code pieces}. */
+  public BatchSplitter(Batch batch, int pieces, ToIntFunction<Batch.Cursor> pieceOf) {
+    this.batch = batch;
+    BatchId id = batch.id();
+    out = new ByteSink(256 + 2 * batch.bytes().length / pieces).unsigned(Batch.VERSION);
+    out.text(id.source()).text(id.session()).unsigned(id.sequence()).unsigned(batch.settledBelow());
+    headBytes = out.size();
+    regionNames = batch.regions().stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
+    placeOf = new int[regionNames.length];
+    listed = new int[regionNames.length];
+
+    int size = batch.size();
+    nextOf = new int[size];
+    offsets = new int[size];
+    lengths = new int[size];
+    regions = new int[size];
+    timesMs = new long[size];
+    latenciesUs = new long[size];
+    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      int i = event.index();
+      nextOf[i] = pieceOf.applyAsInt(event);
+      offsets[i] = event.merchantOffset();
+      lengths[i] = event.merchantLength();
+      regions[i] = event.regionIndex();
+      timesMs[i] = event.timeMs();
+      latenciesUs[i] = event.latencyUs();
+    }
+    firstOf = new int[pieces];
+    Arrays.fill(firstOf, NONE);
+    for (int i = size - 1; i >= 0; i--) {
+      int piece = nextOf[i];
+      nextOf[i] = firstOf[piece];
+      firstOf[piece] = i;
+    }
+  }
+
+  public boolean hasEvents(int piece) {
+    return firstOf[piece] != NONE;
+  }
+
+  /** It lists only the regions that its events have. */
+  public Batch piece(int piece) {
+    int size = 0;
+    int regionCount = 0;
+    long earliestMs = Long.MAX_VALUE;
+    long latestMs = Long.MIN_VALUE;
+    for (int i = firstOf[piece]; i != NONE; i = nextOf[i]) {
+      size++;
+      earliestMs = Math.min(earliestMs, timesMs[i]);
+      latestMs = Math.max(latestMs, timesMs[i]);
+      if (placeOf[regions[i]] == 0) {
+        listed[regionCount++] = regions[i];
+        placeOf[regions[i]] = regionCount;
+      }
+    }
+    out.truncate(headBytes);
+    out.unsigned(regionCount);
+    String[] names = new String[regionCount];
+    for (int place = 0; place < regionCount; place++) {
+      names[place] = batch.regions().get(listed[place]);
+      out.sized(regionNames[listed[place]]);
+    }
+    int eventsOffset = out.unsigned(size).size();
+    long timeMs = 0;
+    for (int i = firstOf[piece]; i != NONE; timeMs = timesMs[i], i = nextOf[i]) {
+      int region = placeOf[regions[i]] - 1;
+      out.event(batch.bytes(), offsets[i], lengths[i], region, timesMs[i] - timeMs, latenciesUs[i]);
+    }
+    for (int place = 0; place < regionCount; place++) {
+      placeOf[listed[place]] = 0;
+    }
+    return new Batch(
+        batch, out.toBytes(), List.of(names), size, eventsOffset, earliestMs, latestMs);
+  }
+}
