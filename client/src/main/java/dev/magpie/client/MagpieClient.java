@@ -7,6 +7,7 @@ import dev.magpie.protocol.Refusal;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -37,18 +38,21 @@ public final class MagpieClient implements AutoCloseable {
   private static final SecureRandom SESSIONS = new SecureRandom();
 
   private final Settings settings;
+  private final InstantSource clock;
   private final Outbox outbox;
   private final EventLoop loop;
   private final Sender sender;
   private final AtomicBoolean closing = new AtomicBoolean();
   private final CompletableFuture<ClientStats> closed = new CompletableFuture<>();
 
-  private MagpieClient(Settings settings, long bufferBytes, EventLoop loop, Dialer dialer) {
+  private MagpieClient(
+      Settings settings, long bufferBytes, EventLoop loop, Dialer dialer, InstantSource clock) {
+    this.clock = clock;
     this.settings = settings;
     this.loop = loop;
     outbox = new Outbox(bufferBytes);
     SplittableRandom random = new SplittableRandom(SESSIONS.nextLong());
-    sender = new Sender(settings, new NettyHost(loop, dialer), outbox, random);
+    sender = new Sender(settings, new NettyHost(loop, dialer, clock), outbox, random);
   }
 
   /** The URLs are of any nodes that take events. The client learns of the others from them. */
@@ -67,7 +71,7 @@ public final class MagpieClient implements AutoCloseable {
 
   /** Records a request that ended just now. See {@link #record(long, String, String, long)}. */
   public boolean record(String merchant, String region, long latencyUs) {
-    return record(System.currentTimeMillis(), merchant, region, latencyUs);
+    return record(clock.millis(), merchant, region, latencyUs);
   }
 
   public boolean record(Event event) {
@@ -179,6 +183,7 @@ public final class MagpieClient implements AutoCloseable {
     private boolean discover = true;
     private BatchListener listener = (batch, outcome) -> {};
     private Credentials credentials = Credentials.fromEnvironment();
+    private InstantSource clock = InstantSource.system();
     private @Nullable ClientThreads threads;
 
     private Builder(String source, List<String> urls) {
@@ -233,6 +238,12 @@ public final class MagpieClient implements AutoCloseable {
       return this;
     }
 
+    /** The clock by which the application dates its events, if that is not the system's. */
+    public Builder clock(InstantSource eventClock) {
+      clock = eventClock;
+      return this;
+    }
+
     /** Without this, the client has a thread of its own. */
     public Builder threads(ClientThreads shared) {
       threads = shared;
@@ -246,7 +257,7 @@ public final class MagpieClient implements AutoCloseable {
           new Settings(source, session, urls, discover, batchIntervalMs, minTimeoutMs, listener);
       Dialer dialer = new Dialer(urls, credentials);
       ClientThreads used = threads == null ? new ClientThreads(1) : threads;
-      MagpieClient client = new MagpieClient(settings, bufferBytes, used.next(), dialer);
+      MagpieClient client = new MagpieClient(settings, bufferBytes, used.next(), dialer, clock);
       if (threads == null) {
         client.closed.thenRun(used::close);
       }

@@ -15,6 +15,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.InstantSource;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +27,11 @@ final class NettyHost implements Host {
 
   private final EventLoop loop;
   private final Dialer dialer;
+  private final InstantSource clock;
   private @Nullable Future<?> timer;
 
-  NettyHost(EventLoop loop, Dialer dialer) {
+  NettyHost(EventLoop loop, Dialer dialer, InstantSource clock) {
+    this.clock = clock;
     this.dialer = dialer;
     this.loop = loop;
   }
@@ -40,7 +43,7 @@ final class NettyHost implements Host {
 
   @Override
   public long wallClockMs() {
-    return System.currentTimeMillis();
+    return clock.millis();
   }
 
   @Override

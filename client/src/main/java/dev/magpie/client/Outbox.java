@@ -27,6 +27,14 @@ final class Outbox {
     DROPPED
   }
 
+  /**
+   * What had been recorded at a cut.
+   *
+   * @param earliestMs the time of the earliest event since the cut before
+   * @param latestMs the time of the event that was recorded last
+   */
+  record Recorded(long accepted, long earliestMs, long latestMs) {}
+
   private static final int FULL_EVENTS = 10_000;
   private static final int FULL_BYTES = 256 << 10;
 
@@ -65,6 +73,8 @@ final class Outbox {
   private @Nullable Draft open;
   private @Nullable Draft spare;
   private long stragglersBeforeMs = Long.MIN_VALUE;
+  private long earliestSinceCutMs = Long.MAX_VALUE;
+  private long latestMs;
   private boolean closed;
 
   private long accepted;
@@ -111,6 +121,7 @@ final class Outbox {
       spare = null;
     }
     bufferedBytes += open.add(timeMs, name, 0, length, region, latencyUs);
+    latestMs = timeMs;
     accepted++;
     pending++;
     if (open.events.size() >= FULL_EVENTS || open.bytes >= FULL_BYTES) {
@@ -143,13 +154,17 @@ final class Outbox {
    *
    * @param stragglersBeforeMs see {@link Rhythm#stragglersBeforeMs}
    */
-  synchronized void cut(long stragglersBeforeMs) {
+  synchronized Recorded cut(long stragglersBeforeMs) {
     this.stragglersBeforeMs = stragglersBeforeMs;
     cut();
+    Recorded recorded = new Recorded(accepted, earliestSinceCutMs, latestMs);
+    earliestSinceCutMs = Long.MAX_VALUE;
+    return recorded;
   }
 
   private void cut() {
     if (open != null) {
+      earliestSinceCutMs = Math.min(earliestSinceCutMs, open.earliestMs);
       ready.add(open);
       open = null;
     }
@@ -159,18 +174,30 @@ final class Outbox {
     return !ready.isEmpty();
   }
 
-  /** Numbers and encodes the next batch that is ready. */
-  SentBatch take(BatchId id, long settledBelow, long stampMs) {
-    Draft draft;
-    synchronized (this) {
-      draft = ready.remove();
+  /** The watermark, held back by the events that have not been taken yet. */
+  synchronized long limit(long watermarkMs) {
+    long limitMs = open == null ? watermarkMs : Math.min(watermarkMs, open.earliestMs);
+    for (Draft draft : ready) {
+      limitMs = Math.min(limitMs, draft.earliestMs);
     }
-    byte[] bytes = draft.events.toBytes(id, settledBelow, stampMs);
+    return limitMs;
+  }
+
+  /** Numbers and encodes the next batch that is ready, or else one without events. */
+  SentBatch take(BatchId id, long settledBelow, long stampMs, long watermarkMs) {
+    Draft draft;
+    long markMs;
+    synchronized (this) {
+      // No flush waits for an empty batch.
+      draft = ready.isEmpty() ? new Draft().start(Long.MAX_VALUE) : ready.remove();
+      markMs = limit(watermarkMs);
+    }
+    byte[] bytes = draft.events.toBytes(id, settledBelow, stampMs, markMs);
     SentBatch batch =
-        new SentBatch(id, bytes, draft.events.size(), draft.earliestMs, draft.position);
+        new SentBatch(id, bytes, draft.events.size(), draft.earliestMs, draft.position, markMs);
     draft.events.clear();
     synchronized (this) {
-      bufferedBytes += bytes.length - draft.bytes;
+      bufferedBytes += bytesOf(batch) - draft.bytes;
       spare = draft;
     }
     return batch;
@@ -179,7 +206,7 @@ final class Outbox {
   void settle(SentBatch batch, Outcome outcome) {
     List<Draft> parts = outcome instanceof Outcome.Split ? byRegion(batch) : List.of();
     synchronized (this) {
-      bufferedBytes -= batch.bytes().length;
+      bufferedBytes -= bytesOf(batch);
       pending -= batch.size();
       if (outcome instanceof Outcome.Saved answer) {
         saved += batch.size();
@@ -195,6 +222,11 @@ final class Outbox {
         pending += part.events.size();
       }
     }
+  }
+
+  /** The buffer is for events, so a batch that only carries a watermark takes none of it. */
+  private static int bytesOf(SentBatch batch) {
+    return batch.size() == 0 ? 0 : batch.bytes().length;
   }
 
   private static List<Draft> byRegion(SentBatch sent) {
@@ -227,6 +259,10 @@ final class Outbox {
       position = Math.min(position, draft.position);
     }
     return position;
+  }
+
+  synchronized boolean isClosed() {
+    return closed;
   }
 
   /** From now on, events are dropped. */

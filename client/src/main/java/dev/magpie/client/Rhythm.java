@@ -17,7 +17,7 @@ final class Rhythm {
   // Receipts that take longer than this are a sign of a busy cluster.
   private static final long PROMPT_MS = 200;
   // For this long, events of the last window may still be recorded, and must not miss its seal.
-  private static final long WINDOW_START_MS = 400;
+  private static final long WINDOW_START_MS = Watermark.MAX_LAG_MS;
 
   private final long intervalMs;
   private final long phaseMs;
@@ -85,6 +85,11 @@ final class Rhythm {
   /** The cut for a straggler. The wait grows, so a steady trickle of them costs few batches. */
   long stragglerCutMs(long nowMs, long wallClockMs) {
     return toStep(nowMs + 2 * STEP_MS + Math.floorMod(wallClockMs, windowMs) / 5);
+  }
+
+  /** Whether a window ends after the first time, and no later than the second. */
+  boolean windowEndsBetween(long fromMs, long toMs) {
+    return windowMs > 0 && Math.floorDiv(fromMs, windowMs) < Math.floorDiv(toMs, windowMs);
   }
 
   private boolean atTurn(long wallClockMs) {

@@ -49,6 +49,7 @@ final class Sender implements Host.Guest {
   private final Outbox outbox;
   private final Patience patience;
   private final Rhythm rhythm;
+  private final Watermark watermark = new Watermark();
   private final Route route;
   private final TreeMap<Long, SentBatch> unsettled = new TreeMap<>();
   // The unsettled batches for which the current link owes no reply.
@@ -61,6 +62,7 @@ final class Sender implements Host.Guest {
   private long highestSaved = -1;
   private long linkedAtMs;
   private long clusterTimeAtLinkMs = Batch.NO_STAMP;
+  private long sentMarkMs;
   private long progressAtMs;
   private long cutAtMs;
   private long retryAtMs = NEVER;
@@ -76,6 +78,7 @@ final class Sender implements Host.Guest {
     this.outbox = outbox;
     patience = new Patience(settings.minTimeoutMs(), random);
     rhythm = new Rhythm(settings.batchIntervalMs(), random);
+    sentMarkMs = host.wallClockMs();
     NodeBook nodes = new NodeBook(settings.urls(), random);
     route = new Route(url -> host.connect(url, this), nodes, patience, settings.discover());
   }
@@ -280,21 +283,42 @@ final class Sender implements Host.Guest {
     while (link != null && !overloaded && nextSequence - settledBelow() < MAX_UNSETTLED) {
       if (cutDue) {
         cutDue = false;
-        outbox.cut(rhythm.stragglersBeforeMs(host.wallClockMs()));
+        cut(nowMs);
       }
-      if (!outbox.hasReady()) {
+      if (!outbox.hasReady() && !owesWatermark()) {
         return;
       }
       BatchId id = new BatchId(settings.source(), settings.session(), nextSequence);
-      SentBatch batch = outbox.take(id, settledBelow(), stampAt(nowMs));
+      SentBatch batch = outbox.take(id, settledBelow(), stampAt(nowMs), watermarkMs());
+      sentMarkMs = batch.watermarkMs;
       if (unsettled.isEmpty()) {
         progressAtMs = nowMs;
       }
       unsettled.put(nextSequence++, batch);
       batch.firstSentMs = nowMs;
-      tell(() -> settings.listener().sending(batch));
+      tell(batch, () -> settings.listener().sending(batch));
       send(link, batch, nowMs);
     }
+  }
+
+  private void cut(long nowMs) {
+    long wallClockMs = host.wallClockMs();
+    watermark.noteCut(nowMs, wallClockMs, outbox.cut(rhythm.stragglersBeforeMs(wallClockMs)));
+    if (watermark.ms() < rhythm.stragglersBeforeMs(wallClockMs)) {
+      // The result of the window that has ended waits for the watermark.
+      cutAtMs = Math.min(cutAtMs, rhythm.stragglerCutMs(nowMs, wallClockMs));
+    }
+  }
+
+  /** A client that closes says so, and no window waits for it again. */
+  private long watermarkMs() {
+    return outbox.isClosed() && nextSequence > 0 ? Long.MAX_VALUE : watermark.ms();
+  }
+
+  /** Whether the cluster has yet to hear that a window is done. Version 0.2 does not want to. */
+  private boolean owesWatermark() {
+    return clusterTimeAtLinkMs != Batch.NO_STAMP
+        && rhythm.windowEndsBetween(sentMarkMs, outbox.limit(watermarkMs()));
   }
 
   private long stampAt(long nowMs) {
@@ -336,10 +360,11 @@ final class Sender implements Host.Guest {
     waiting.remove(batch);
     overloaded &= !waiting.isEmpty();
     outbox.settle(batch, outcome);
-    if (outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown) {
+    if (batch.size() > 0
+        && (outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown)) {
       Warnings.UNSAVED.warn("{} events of {}: {}", batch.size(), settings.source(), outcome);
     }
-    tell(() -> settings.listener().settled(batch, outcome));
+    tell(batch, () -> settings.listener().settled(batch, outcome));
     completeFlushes();
   }
 
@@ -366,7 +391,11 @@ final class Sender implements Host.Guest {
     }
   }
 
-  private void tell(Runnable listener) {
+  /** A batch that only carries a watermark is none of the listener's business. */
+  private void tell(SentBatch batch, Runnable listener) {
+    if (batch.size() == 0) {
+      return;
+    }
     try {
       listener.run();
     } catch (RuntimeException failure) {

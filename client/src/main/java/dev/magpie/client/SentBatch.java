@@ -13,13 +13,16 @@ public final class SentBatch {
   /** How many events the client had accepted before the oldest that this batch may hold. */
   final long position;
 
+  final long watermarkMs;
+
   // Only the sending thread touches these. The times are by the monotonic clock.
   int attempts;
   long firstSentMs;
   long lastSentMs;
   long settledMs;
 
-  SentBatch(BatchId id, byte[] bytes, int size, long earliestMs, long position) {
+  SentBatch(BatchId id, byte[] bytes, int size, long earliestMs, long position, long watermarkMs) {
+    this.watermarkMs = watermarkMs;
     this.id = id;
     this.bytes = bytes;
     this.size = size;
@@ -29,7 +32,13 @@ public final class SentBatch {
 
   /** One that no client has sent, for trying a listener out. */
   public static SentBatch of(Batch batch) {
-    return new SentBatch(batch.id(), batch.bytes(), batch.size(), batch.earliestMs(), 0);
+    return new SentBatch(
+        batch.id(),
+        batch.bytes(),
+        batch.size(),
+        batch.earliestMs(),
+        0,
+        batch.label().watermarkMs());
   }
 
   public BatchId id() {

@@ -86,6 +86,21 @@ class SenderTest {
           .orElseThrow();
     }
 
+    /** When the cluster first heard that the events before this time were all sent. */
+    long doneAtMs(long timeMs) {
+      return host.stored.values().stream()
+          .filter(stored -> stored.batch().label().watermarkMs() >= timeMs)
+          .findFirst()
+          .orElseThrow()
+          .atMs();
+    }
+
+    void assertWatermarksHoldFor(long endMs) {
+      assertThat(host.stored.values())
+          .filteredOn(stored -> stored.batch().earliestMs() < endMs)
+          .allMatch(stored -> stored.atMs() <= doneAtMs(endMs));
+    }
+
     void assertAllSavedOnce() {
       host.run(30_000);
       assertThat(storedEvents().stream().map(Event::latencyUs).sorted().toList())
@@ -104,7 +119,8 @@ class SenderTest {
     world.host.run(100);
     world.load(9_000);
     world.assertAllSavedOnce();
-    assertThat(world.a.batches).isBetween(87, 92);
+    // And one without events for each of the three windows that have ended since.
+    assertThat(world.a.batches - 3).isBetween(87, 92);
     assertThat(world.sender.stats().retries() + world.sender.stats().moves()).isZero();
     assertThat(world.host.stored.values())
         .allMatch(s -> s.batch().id().sequence() - s.batch().settledBelow() <= 1);
@@ -118,6 +134,7 @@ class SenderTest {
     world.assertAllSavedOnce();
     assertThat(world.batches()).isBetween(90, 150);
     assertThat(world.host.stored.values())
+        .filteredOn(stored -> stored.batch().size() > 0)
         .allMatch(
             stored -> stored.atMs() < (stored.batch().earliestMs() / 10_000 + 1) * 10_000 + 25);
   }
@@ -164,6 +181,74 @@ class SenderTest {
           .filteredOn(stored -> stored.batch().earliestMs() < 10_000)
           .allMatch(stored -> stored.atMs() <= sentByMs);
     }
+  }
+
+  @Test
+  void eachWindowEndsWithAWatermarkEvenIfThereAreNoEvents() {
+    World world = new World(1, 500);
+    world.load(12_000);
+    int told = world.outcomes.size();
+    world.host.run(30_000);
+    for (long endMs = 10_000; endMs <= 40_000; endMs += 10_000) {
+      assertThat(world.doneAtMs(endMs) - endMs).isBetween(10L, 31L);
+      world.assertWatermarksHoldFor(endMs);
+    }
+    assertThat(world.host.stored.values()).filteredOn(one -> one.batch().size() == 0).hasSize(3);
+    assertThat(world.outcomes).hasSizeLessThanOrEqualTo(told + 1);
+  }
+
+  @Test
+  void theWatermarkWaitsForAnApplicationThatRecordsOutOfOrder() {
+    for (int lagMs = 20; lagMs <= 320; lagMs += 20) {
+      World world = new World(lagMs, 500);
+      while (world.host.nowMs() < 12_000) {
+        world.record(world.host.nowMs() - lagMs, "r");
+        world.record("r");
+        world.host.run(1);
+      }
+      world.assertWatermarksHoldFor(10_000);
+      assertThat(world.doneAtMs(10_000)).isLessThan(10_025 + lagMs * 6L / 5);
+    }
+  }
+
+  @Test
+  void theWatermarkWaitsForABusyApplicationThatIsHeldUp() {
+    World world = new World(1, 500);
+    for (long timeMs = 0; timeMs < 22_000; timeMs++) {
+      world.host.run(timeMs == 9_960 ? 200 : Math.max(0, timeMs - world.host.nowMs()));
+      world.record(timeMs, "r");
+    }
+    world.assertWatermarksHoldFor(10_000);
+    assertThat(world.doneAtMs(20_000)).isLessThanOrEqualTo(20_031);
+  }
+
+  @Test
+  void aBacklogsWatermarksAreTrueOfItsLaterBatches() {
+    World world = new World(1, 500);
+    world.load(1_000);
+    world.refuseAll(Refusal.overloaded("busy"));
+    while (world.host.nowMs() < 25_000) {
+      world.record("r");
+      world.record("r");
+      world.host.run(1);
+    }
+    world.heal();
+    world.assertAllSavedOnce();
+    long markMs = Long.MIN_VALUE;
+    for (SimulatedHost.Stored stored : world.host.stored.values()) {
+      assertThat(stored.batch().earliestMs()).isGreaterThanOrEqualTo(markMs);
+      markMs = stored.batch().label().watermarkMs();
+    }
+  }
+
+  @Test
+  void aClientThatClosesIsNotAwaitedAgain() {
+    World world = new World(1, 500);
+    world.load(1_000);
+    world.host.run(1_000);
+    world.outbox.close();
+    world.sender.flush(world.outbox.accepted(), new CompletableFuture<>());
+    assertThat(world.doneAtMs(Long.MAX_VALUE)).isEqualTo(2_001);
   }
 
   @Test
@@ -281,8 +366,9 @@ class SenderTest {
     world.b.hint = "a";
     world.host.nodes.values().forEach(node -> node.saveMs = 250);
     world.load(10_000);
-    world.assertAllSavedOnce();
+    world.host.run(1_000);
     assertThat(world.sender.stats().moves()).isBetween(1L, 6L);
+    world.assertAllSavedOnce();
   }
 
   @Test

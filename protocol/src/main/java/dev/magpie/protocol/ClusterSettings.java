@@ -5,8 +5,9 @@ package dev.magpie.protocol;
  *
  * @param histogramOnly whether latencies go without their GK summary
  * @param secondRound whether the shards are asked again when the top merchants are not certain
- * @param graceMs how long after its end a window still takes events
- * @param partialAfterMs how long after its end a window waits for unreachable shards
+ * @param graceMs how long after its end a window waits for sources that are not done with it
+ * @param partialAfterMs how long a window waits for shards that make no progress
+ * @param maxWaitMs how long after its end a window may wait for events that an outage held up
  * @param retentionMs for how long an event can be replayed, in time served after its result
  */
 public record ClusterSettings(
@@ -17,7 +18,10 @@ public record ClusterSettings(
     boolean secondRound,
     long graceMs,
     long partialAfterMs,
+    long maxWaitMs,
     long retentionMs) {
+  public static final long DEFAULT_MAX_WAIT_MS = 60_000;
+
   public ClusterSettings {
     if (graceMs < 0 || partialAfterMs <= graceMs) {
       throw new IllegalArgumentException("partial-after must be longer than the grace");
@@ -27,7 +31,7 @@ public record ClusterSettings(
     }
   }
 
-  /** With both latency summaries, and a second round. */
+  /** With both latency summaries, a second round, and the default longest wait. */
   public ClusterSettings(
       Layout layout,
       String counterTree,
@@ -35,6 +39,15 @@ public record ClusterSettings(
       long graceMs,
       long partialAfterMs,
       long retentionMs) {
-    this(layout, counterTree, latencyTree, false, true, graceMs, partialAfterMs, retentionMs);
+    this(
+        layout,
+        counterTree,
+        latencyTree,
+        false,
+        true,
+        graceMs,
+        partialAfterMs,
+        DEFAULT_MAX_WAIT_MS,
+        retentionMs);
   }
 }

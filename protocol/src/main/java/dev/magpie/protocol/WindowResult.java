@@ -1,5 +1,9 @@
 package dev.magpie.protocol;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,22 @@ public record WindowResult(
    * @param behind how many were still awaited when it closed
    */
   public record Sources(long reporting, long behind) {}
+
+  /** Reads no further than that field, which comes before the long lists. */
+  public static @Nullable Sources sourcesIn(byte[] json) {
+    try (JsonParser in = Json.MAPPER.createParser(json)) {
+      in.nextToken();
+      while (in.nextValue() != JsonToken.END_OBJECT) {
+        if (in.currentName().equals("sources")) {
+          return in.readValueAs(Sources.class);
+        }
+        in.skipChildren();
+      }
+      return null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   /** {@code certain} proves that fewer than 100 other merchants have a larger true count. */
   public record Merchant(String merchant, long count, long lower, long upper, boolean certain) {}

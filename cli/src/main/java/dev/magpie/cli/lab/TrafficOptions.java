@@ -3,6 +3,7 @@ package dev.magpie.cli.lab;
 import dev.magpie.client.MagpieClient;
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Part;
+import dev.magpie.lab.load.Punctuality;
 import dev.magpie.lab.load.Surges;
 import dev.magpie.lab.traffic.Mix;
 import dev.magpie.protocol.Durations;
@@ -71,6 +72,21 @@ final class TrafficOptions {
       description = "How often each source sends a batch (500ms, as the Java client does).")
   private @Nullable String batchInterval;
 
+  @Option(
+      names = "--clock-error",
+      paramLabel = "D",
+      description = "Each sender's clock is fast or slow by up to this much (0ms).")
+  private String clockError = "0ms";
+
+  @Option(
+      names = "--stall-one-in",
+      paramLabel = "N",
+      description = "One sender in so many stalls across each window's end (none).")
+  private int stallOneIn;
+
+  @Option(names = "--stall", paramLabel = "D", description = "For how long it stalls (300ms).")
+  private String stall = "300ms";
+
   LoadPlan plan(Part part) {
     Surges surges = surgeEvery == null ? Surges.NONE : new Surges(Durations.parseMs(surgeEvery));
     Mix mix = new Mix(sources, regions, merchants, exponent, hotShare, newKeyShare, latency);
@@ -79,7 +95,13 @@ final class TrafficOptions {
             ? MagpieClient.DEFAULT_BATCH_INTERVAL
             : Duration.ofMillis(Durations.parseMs(batchInterval));
     return new LoadPlan(
-        LoadPlan.parseRate(rate), mix, seed == null ? newSeed : seed, part, surges, interval);
+        LoadPlan.parseRate(rate),
+        mix,
+        seed == null ? newSeed : seed,
+        part,
+        surges,
+        interval,
+        new Punctuality(Durations.parseMs(clockError), stallOneIn, Durations.parseMs(stall)));
   }
 
   void demandSeedFor(Part part) {

@@ -72,6 +72,7 @@ public final class LayoutOptions {
         secondRound,
         Durations.parseMs(grace),
         Durations.parseLimitMs(partialAfter),
+        ClusterSettings.DEFAULT_MAX_WAIT_MS,
         Durations.parseLimitMs(retention));
   }
 }

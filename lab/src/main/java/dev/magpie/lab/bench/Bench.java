@@ -66,7 +66,7 @@ public final class Bench {
                 plan.load().mix().sources(),
                 plan.load().batchInterval(),
                 both(both(times, stalls), tally));
-        Pacer pacer = new Pacer(plan.load(), fleet)) {
+        Pacer pacer = new Pacer(plan.load(), fleet, layout.windowMs())) {
       Schedule schedule = Schedule.after(System.currentTimeMillis(), layout, plan);
       progress.accept(announce(plan, schedule));
       times.limitTo(schedule.measuredFromMs(), schedule.measuredToMs());
@@ -116,6 +116,7 @@ public final class Bench {
           cost.savedPerSecond(),
           lost,
           score.redatedShare(),
+          score.worstRedatedShare(),
           times.ack(),
           times.eventToAck(),
           score.freshness(),

@@ -20,6 +20,7 @@ public record BenchReport(
     long savedPerSecond,
     long lostEvents,
     double redatedShare,
+    double worstRedatedShare,
     Timings ackMs,
     Timings eventToAckMs,
     Timings freshnessMs,

@@ -109,6 +109,14 @@ final class Scoreboard {
     return BenchReport.round((double) redated / Math.max(1, events));
   }
 
+  double worstRedatedShare() {
+    return BenchReport.round(
+        measuredResults.stream()
+            .mapToDouble(result -> (double) result.redatedEvents() / Math.max(1, result.events()))
+            .max()
+            .orElse(0));
+  }
+
   BenchReport.Folds folds() {
     return new BenchReport.Folds(
         (int) measuredResults.stream().filter(result -> result.fold().secondRound()).count(),

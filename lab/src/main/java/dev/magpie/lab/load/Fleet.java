@@ -5,12 +5,14 @@ import dev.magpie.client.ClientStats;
 import dev.magpie.client.ClientThreads;
 import dev.magpie.client.MagpieClient;
 import dev.magpie.client.http.Keyring;
+import dev.magpie.lab.load.Punctuality.SenderClock;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A real client for each source, all on a few threads. */
 public final class Fleet implements AutoCloseable {
@@ -24,6 +26,8 @@ public final class Fleet implements AutoCloseable {
   private final Duration batchInterval;
   private final BatchListener listener;
   private final ClientThreads threads;
+  // For senders that stall, so that they hold up no other.
+  private @Nullable ClientThreads stallingThread;
   private final List<MagpieClient> clients = new ArrayList<>();
   private final long connectDeadline =
       System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CONNECT_WITHIN_MS);
@@ -41,19 +45,31 @@ public final class Fleet implements AutoCloseable {
    * heap. They connect a few hundred at a time, to stay within a node's listen queue.
    */
   MagpieClient add(String source, double share) throws InterruptedException {
+    return add(source, share, new SenderClock(0, 0, 0));
+  }
+
+  MagpieClient add(String source, double share, SenderClock clock) throws InterruptedException {
     if (clients.size() >= CONNECTS_AT_ONCE) {
       awaitConnected(clients.get(clients.size() - CONNECTS_AT_ONCE));
     }
     long bufferBytes = (long) (share * Runtime.getRuntime().maxMemory() / 4);
     MagpieClient client =
         Keyring.client(source, urls)
-            .threads(threads)
+            .threads(clock.stallMs() > 0 ? stallingThread() : threads)
+            .clock(clock)
             .batchInterval(batchInterval)
             .listener(listener)
             .bufferBytes(Math.max(MIN_BUFFER_BYTES, bufferBytes))
             .build();
     clients.add(client);
     return client;
+  }
+
+  private ClientThreads stallingThread() {
+    if (stallingThread == null) {
+      stallingThread = new ClientThreads(1);
+    }
+    return stallingThread;
   }
 
   /** Gives up after some seconds: the clients then buffer, and go on trying. */
@@ -90,5 +106,8 @@ public final class Fleet implements AutoCloseable {
   public void close() {
     finish(Duration.ZERO);
     threads.close();
+    if (stallingThread != null) {
+      stallingThread.close();
+    }
   }
 }

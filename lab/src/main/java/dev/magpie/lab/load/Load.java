@@ -48,7 +48,7 @@ public final class Load {
         new Load(
             target, plan.mix().sources() / plan.part().count(), plan.batchInterval(), progress);
     try (Fleet fleet = load.fleet;
-        Pacer pacer = new Pacer(plan, fleet)) {
+        Pacer pacer = new Pacer(plan, fleet, load.layout.windowMs())) {
       long startMs = load.begin(System.currentTimeMillis() / Pacer.TICK_MS * Pacer.TICK_MS);
       load.times.limitTo(startMs + warmupMs, Long.MAX_VALUE);
       pacer.start(startMs, startMs + durationMs);
@@ -138,6 +138,7 @@ public final class Load {
         events,
         stats.saved(),
         stats.redated(),
+        (double) stats.redated() / Math.max(1, stats.saved()),
         stats.dropped() + stats.invalid(),
         stats.refused(),
         stats.unknown(),

@@ -12,7 +12,13 @@ import java.util.regex.Pattern;
  * source's client sends a batch in every {@code batchInterval}.
  */
 public record LoadPlan(
-    long rate, Mix mix, long seed, Part part, Surges surges, Duration batchInterval) {
+    long rate,
+    Mix mix,
+    long seed,
+    Part part,
+    Surges surges,
+    Duration batchInterval,
+    Punctuality punctuality) {
   private static final Pattern RATE = Pattern.compile("(\\d{1,10}(?:\\.\\d{1,6})?)([km]?)");
 
   public LoadPlan {
@@ -22,6 +28,10 @@ public record LoadPlan(
     if (batchInterval.toMillis() < 1) {
       throw new IllegalArgumentException("the batch interval must be more than zero");
     }
+  }
+
+  public LoadPlan(long rate, Mix mix, long seed, Part part, Surges surges, Duration batchInterval) {
+    this(rate, mix, seed, part, surges, batchInterval, Punctuality.PERFECT);
   }
 
   public LoadPlan(long rate, Mix mix, long seed, Part part) {
@@ -39,6 +49,6 @@ public record LoadPlan(
   }
 
   public LoadPlan withRate(long eventsPerSecond) {
-    return new LoadPlan(eventsPerSecond, mix, seed, part, surges, batchInterval);
+    return new LoadPlan(eventsPerSecond, mix, seed, part, surges, batchInterval, punctuality);
   }
 }

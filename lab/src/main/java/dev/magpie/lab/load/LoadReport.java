@@ -20,6 +20,7 @@ public record LoadReport(
     long events,
     long saved,
     long redated,
+    double redatedShare,
     long dropped,
     long refused,
     long unknown,

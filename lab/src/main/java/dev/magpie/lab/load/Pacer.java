@@ -1,6 +1,7 @@
 package dev.magpie.lab.load;
 
 import dev.magpie.client.MagpieClient;
+import dev.magpie.lab.load.Punctuality.SenderClock;
 import dev.magpie.lab.traffic.Traffic;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,13 +26,17 @@ public final class Pacer implements AutoCloseable {
   private static final class Source {
     final int index;
     final MagpieClient client;
+    final SenderClock clock;
     final Traffic.Generator events;
     final double eventsPerTick;
     // The fraction of an event that earlier ticks left over.
     double owed;
     long sent;
+    // How many ticks a stall has kept it from recording.
+    int stalledTicks;
 
-    Source(int index, MagpieClient client, Traffic traffic, long rate) {
+    Source(int index, MagpieClient client, SenderClock clock, Traffic traffic, long rate) {
+      this.clock = clock;
       this.index = index;
       this.client = client;
       // A stream for each source, so that its events depend on neither parts nor threads.
@@ -42,13 +47,25 @@ public final class Pacer implements AutoCloseable {
     }
 
     /** There is a newcomer during a surge. */
-    int tick(long startMs, double share, @Nullable String newcomer) {
+    int tick(long startMs, double share, @Nullable String newcomer, boolean last) {
+      if (clock.stalledForMs(startMs + TICK_MS) > 0 && !last) {
+        stalledTicks++;
+        return 0;
+      }
+      int count = 0;
+      for (; stalledTicks > 0; stalledTicks--) {
+        count += record(startMs - (long) stalledTicks * TICK_MS, share, newcomer);
+      }
+      return count + record(startMs, share, newcomer);
+    }
+
+    private int record(long startMs, double share, @Nullable String newcomer) {
       owed += share * eventsPerTick * (newcomer == null ? 1 : Surges.FACTOR);
       int count = (int) owed;
       owed -= count;
       for (long i = 0; i < count; i++) {
         events.next(index);
-        long timeMs = startMs + (2 * i + 1) * TICK_MS / (2L * count);
+        long timeMs = startMs + clock.errorMs() + (2 * i + 1) * TICK_MS / (2L * count);
         String merchant =
             newcomer != null && Surges.isNewcomers(sent++) ? newcomer : events.merchant();
         client.record(timeMs, merchant, events.region(), events.latencyUs());
@@ -67,14 +84,15 @@ public final class Pacer implements AutoCloseable {
   private volatile boolean stopped;
 
   /** Adds the plan's sources to the fleet, and waits for them to connect. */
-  public Pacer(LoadPlan plan, Fleet fleet) throws InterruptedException {
+  public Pacer(LoadPlan plan, Fleet fleet, long windowMs) throws InterruptedException {
     traffic = new Traffic(plan.mix(), plan.seed());
     surges = plan.surges();
     int[] mine = IntStream.range(0, plan.mix().sources()).filter(plan.part()::has).toArray();
     double share = IntStream.of(mine).mapToDouble(traffic::sourceShare).sum();
     for (int i : mine) {
-      MagpieClient client = fleet.add(traffic.sourceName(i), traffic.sourceShare(i) / share);
-      sources.add(new Source(i, client, traffic, plan.rate()));
+      SenderClock clock = plan.punctuality().clockOf(i, plan.seed(), windowMs);
+      MagpieClient client = fleet.add(traffic.sourceName(i), traffic.sourceShare(i) / share, clock);
+      sources.add(new Source(i, client, clock, traffic, plan.rate()));
     }
     long peakRate = plan.rate() * (surges.equals(Surges.NONE) ? 1 : Surges.FACTOR);
     int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
@@ -142,7 +160,7 @@ public final class Pacer implements AutoCloseable {
         long count = 0;
         double due = share.applyAsDouble(tickMs);
         for (Source source : slice) {
-          count += source.tick(tickMs, due, newcomer);
+          count += source.tick(tickMs, due, newcomer, tickMs + TICK_MS >= endMs);
         }
         generated.add(count);
       }

@@ -34,7 +34,7 @@ final class ConfigReader {
         file.table("cluster")
             .only(
                 "window shards spread groups counter_tree latency_tree histogram_only"
-                    + " second_round grace partial_after retention results_retention region_limit");
+                    + " second_round grace partial_after max_wait retention results_retention region_limit");
     List<Endpoint> voters = file.tables("voters").stream().map(ConfigReader::voter).toList();
     Endpoint self = self(file, voters);
     if (!file.has("voters") && !file.has("zookeeper")) {
@@ -127,6 +127,7 @@ final class ConfigReader {
         !cluster.has("second_round") || cluster.flag("second_round"),
         cluster.parsed("grace", Durations::parseMs, 500L),
         cluster.parsed("partial_after", Durations::parseLimitMs, 8_000L),
+        cluster.parsed("max_wait", Durations::parseMs, ClusterSettings.DEFAULT_MAX_WAIT_MS),
         cluster.parsed("retention", Durations::parseLimitMs, 3_600_000L));
   }
 

@@ -75,6 +75,7 @@ final class ConfigWriter {
     bare("second_round", settings.secondRound());
     text("grace", Durations.format(settings.graceMs()));
     text("partial_after", Durations.format(settings.partialAfterMs()));
+    text("max_wait", Durations.format(settings.maxWaitMs()));
     text("retention", Durations.format(settings.retentionMs()));
     text("results_retention", Durations.format(config.resultsRetentionMs()));
     bare("region_limit", config.regionLimit());

@@ -86,7 +86,7 @@ public final class Gathering {
   private boolean condensing;
   private ShardSet covered = ShardSet.of();
 
-  /** {@code onArrival} is told the groups of each part that is accepted. */
+  /** {@code onArrival} is told the groups that have delivered their part, or come nearer to it. */
   public Gathering(Context context, Loop loop, long window, Consumer<List<Integer>> onArrival) {
     this.context = context;
     this.loop = loop;
@@ -96,7 +96,10 @@ public final class Gathering {
     this.waitMs = relayed ? RELAYED_WAIT_MS : WAIT_MS;
     this.beganMs = loop.nowMs();
     this.onArrival = onArrival;
-    this.hedge = new Hedge(context, loop, window, relayed ? waitMs : 0, this::acceptIfItFits);
+    long dueInMs = untilGraceEndsMs();
+    // An owner says only at the end of the first wait that a group is still advancing.
+    long heldMs = relayed ? waitMs : Math.max(0, waitMs - dueInMs);
+    this.hedge = new Hedge(context, loop, window, dueInMs, heldMs, this::acceptIfItFits);
     for (int group = 0; group < context.layout().groups(); group++) {
       missing.put(group, new Search());
     }
@@ -176,7 +179,7 @@ public final class Gathering {
             roundabout.add(group);
           }
           search.epoch = epoch;
-          search.nextAskMs = loop.nowMs() + waitMs + REPLY_MS;
+          search.nextAskMs = loop.nowMs() + waitNowMs() + REPLY_MS;
           search.asks++;
         });
     NodeFold.errandsFor(direct, view).forEach(this::send);
@@ -248,20 +251,40 @@ public final class Gathering {
 
   private void send(Errand errand) {
     long sentMs = loop.nowMs();
-    Fetch request = new Fetch(window, errand.groups(), waitMs, limits.replyBytes(next), false);
+    long heldMs = waitNowMs();
+    Fetch request = new Fetch(window, errand.groups(), heldMs, limits.replyBytes(next), false);
     loop.after(
         NodeFold.fetch(context, errand.node(), request, TIMEOUT_MS)
             .thenApplyAsync(
                 reply -> new Reply(reply.with(null), reply.decode()), context.compute()),
         reply -> {
-          askAgainSoon(errand, sentMs, true);
+          askAgainSoon(errand, sentMs, heldMs, true);
+          noteAdvancing(reply.head().advancing());
           reply.head().deferred().forEach(group -> searchOf(group).deferred = true);
           boolean taken = reply.part().isPresent() && acceptIfItFits(reply.part().get());
           if (!taken && reply.head().bytes() > 0) {
             noteLarge(errand);
           }
         },
-        failure -> askAgainSoon(errand, sentMs, false));
+        failure -> askAgainSoon(errand, sentMs, heldMs, false));
+  }
+
+  /** A wait that ended just after the grace would split up the groups that are sealed then. */
+  private long waitNowMs() {
+    long untilGraceMs = untilGraceEndsMs();
+    return untilGraceMs < waitMs ? waitMs + untilGraceMs : waitMs;
+  }
+
+  private long untilGraceEndsMs() {
+    return Math.max(
+        0, context.layout().endOf(window) + context.settings().graceMs() - context.timeMs());
+  }
+
+  private void noteAdvancing(List<Integer> groups) {
+    if (!groups.isEmpty() && loop.nowMs() - beganMs < context.settings().maxWaitMs()) {
+      hedge.postpone(groups, waitNowMs() + RETRY_PAUSE_MS * 2);
+      onArrival.accept(groups);
+    }
   }
 
   private void noteLarge(Errand errand) {
@@ -275,10 +298,10 @@ public final class Gathering {
     }
   }
 
-  private void askAgainSoon(Errand errand, long sentMs, boolean answered) {
+  private void askAgainSoon(Errand errand, long sentMs, long heldMs, boolean answered) {
     for (int group : errand.groups()) {
       Search search = missing.get(group);
-      if (search != null && search.nextAskMs <= sentMs + waitMs + REPLY_MS) {
+      if (search != null && search.nextAskMs <= sentMs + heldMs + REPLY_MS) {
         search.nextAskMs = sentMs + RETRY_PAUSE_MS;
         if (answered) {
           search.unanswered = 0;

@@ -33,14 +33,28 @@ final class Hedge {
   private final Map<Integer, Long> nextAskMs = new HashMap<>();
   private long lateFromMs = Long.MAX_VALUE;
 
-  /** {@code heldMs} is how long a relay may hold parts that are ready, which are then not late. */
-  Hedge(Context context, Loop loop, long window, long heldMs, Consumer<WindowPart> onPart) {
+  /**
+   * @param dueInMs when the window's grace ends. No part is late before that
+   * @param heldMs how long a relay may hold parts that are ready, which are then not late
+   */
+  Hedge(
+      Context context,
+      Loop loop,
+      long window,
+      long dueInMs,
+      long heldMs,
+      Consumer<WindowPart> onPart) {
     this.context = context;
     this.loop = loop;
     this.window = window;
     this.onPart = onPart;
     this.heldMs = heldMs;
-    this.beganMs = loop.nowMs();
+    this.beganMs = loop.nowMs() + dueInMs;
+  }
+
+  /** These groups have not sealed the window yet, so a standby could not make their parts. */
+  void postpone(List<Integer> groups, long byMs) {
+    groups.forEach(group -> nextAskMs.merge(group, loop.nowMs() + byMs, Math::max));
   }
 
   /** To be called often. */
@@ -51,7 +65,7 @@ final class Hedge {
     }
     List<Integer> due =
         missing.stream()
-            .filter(group -> nowMs >= nextAskMs.getOrDefault(group, lateFromMs))
+            .filter(group -> nowMs >= Math.max(lateFromMs, nextAskMs.getOrDefault(group, 0L)))
             .toList();
     // Many late parts mean a busy cluster, which a replay of each would make busier.
     if (due.isEmpty() || missing.size() > 2 * NodeFold.FAN_IN) {

@@ -72,10 +72,20 @@ public final class NodeFold {
    * @param summaries absent if no group was ready or the fold is too large; or just a slice of it
    * @param bytes the size of the whole fold
    * @param deferred groups that have no memory for this window until an older one is published
+   * @param advancing groups that have not sealed the window, but have made durable progress
    */
-  record Fetched(byte @Nullable [] summaries, int bytes, List<Integer> deferred) {
+  record Fetched(
+      byte @Nullable [] summaries, int bytes, List<Integer> deferred, List<Integer> advancing) {
+    Fetched(byte @Nullable [] summaries, int bytes, List<Integer> deferred) {
+      this(summaries, bytes, deferred, List.of());
+    }
+
+    Fetched withAdvancing(List<Integer> groups) {
+      return new Fetched(summaries, bytes, deferred, groups);
+    }
+
     Fetched with(byte @Nullable [] other) {
-      return new Fetched(other, bytes, deferred);
+      return new Fetched(other, bytes, deferred, advancing);
     }
 
     Optional<WindowPart> decode() {
@@ -208,7 +218,16 @@ public final class NodeFold {
       Fetch onward = new Fetch(request.window(), errand.groups(), relayWaitMs, maxBytes, false);
       relayed.add(fetch(context, errand.node(), onward, request.waitMs()));
     }
-    return foldWithin(request.waitMs(), request.maxBytes(), request.large(), own, relayed);
+    return foldWithin(request.waitMs(), request.maxBytes(), request.large(), own, relayed)
+        .thenApply(reply -> reply.withAdvancing(advancing(request, relayed)));
+  }
+
+  private List<Integer> advancing(Fetch request, List<CompletableFuture<Fetched>> relayed) {
+    return Stream.concat(
+            request.groups().stream()
+                .filter(group -> groups.isAdvancingTo(group, request.window(), request.waitMs())),
+            ready(relayed).flatMap(reply -> reply.advancing().stream()))
+        .toList();
   }
 
   private CompletableFuture<Fetched> standIn(StandIn request) {

@@ -78,6 +78,7 @@ public final class Ingest {
     List<Piece> pieces = Piece.split(batch, layout);
     InFlight.Ticket ticket = inFlight.tryAdd(batch, weightOf(batch, pieces));
     if (ticket == null) {
+      pieces.forEach(piece -> groups.noteBackpressure(piece.group(), batch));
       return CompletableFuture.failedFuture(tooMuch());
     }
     CompletableFuture<Receipt> saved =

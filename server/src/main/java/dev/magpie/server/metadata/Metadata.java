@@ -1,5 +1,6 @@
 package dev.magpie.server.metadata;
 
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.cluster.ClusterView;
@@ -54,8 +55,10 @@ public final class Metadata implements AutoCloseable {
     this.charter = charter;
     presence = new Presence(store, peers, config.self());
     directory = new StoredDirectory(store, config.id());
-    // A window opens one ahead of its time, and after an outage may be six overdue.
-    long windowLifeMs = 8 * config.settings().layout().windowMs() + config.settings().graceMs();
+    // A window opens one ahead of its time, and after an outage may wait long past its end.
+    ClusterSettings settings = config.settings();
+    long windowLifeMs =
+        2 * settings.layout().windowMs() + Math.max(settings.graceMs(), settings.maxWaitMs());
     regions = new StoredRegions(store, config.regionLimit(), windowLifeMs);
     documents = new StoredDocuments(store);
     watcher =

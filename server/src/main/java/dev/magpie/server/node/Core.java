@@ -66,7 +66,7 @@ public final class Core {
     this.groupLoops = groupLoops;
     logs = Context.logsOf(context.layout());
     feed = new ResultFeed(context, control, resultsRetentionMs);
-    groups = new Groups(context, control, feed::latest);
+    groups = new Groups(context, control, feed::latest, feed::showsWatermarks);
     // A node without shards has their share to spare.
     long ingestBytes = context.heap().ingest() + (ownsShards ? 0 : context.heap().groups() / 2);
     ingest = new Ingest(context, groupLoops, groups, regions, ingestBytes);

@@ -37,7 +37,7 @@ public final class Publisher {
 
   private static final long TICK_MS = 20;
 
-  /** Requests go out this long before the seal, so that they are waiting when it comes. */
+  /** Requests go out this long before the window ends, so that they are waiting at its seal. */
   private static final long HEAD_START_MS = 40;
 
   /** A gap this long between ticks means that the publisher was away, not the shards. */
@@ -116,7 +116,7 @@ public final class Publisher {
   }
 
   private void advance() {
-    long due = layout.windowOf(context.timeMs() + HEAD_START_MS - context.settings().graceMs());
+    long due = layout.windowOf(context.timeMs() + HEAD_START_MS);
     while (nextToGather < due
         && gatherings.size() < FoldLimits.of(context).windowsAtOnce()
         && hasRoomFor(due - nextToGather)) {
@@ -151,12 +151,9 @@ public final class Publisher {
         || loop.nowMs() - gatheredMs >= layout.windowMs();
   }
 
-  /**
-   * A group that has delivered all that was asked of it has kept nobody waiting. Asking normally
-   * begins a grace after the window's end, and that much of its time counts as used.
-   */
+  /** A group that has delivered all that was asked of it has kept nobody waiting. */
   private void awaitAfresh() {
-    long sinceMs = loop.nowMs() - context.settings().graceMs();
+    long sinceMs = loop.nowMs();
     for (int group = 0; group < awaitedSinceMs.length; group++) {
       if (!owesParts(group)) {
         awaitedSinceMs[group] = Math.max(awaitedSinceMs[group], sinceMs);
@@ -169,7 +166,8 @@ public final class Publisher {
   }
 
   private void arrived(List<Integer> groups) {
-    // A group that is working through a backlog is reachable, and must not make a window partial.
+    // A group that is working through a backlog, or waits for its senders, is reachable, and must
+    // not make a window partial.
     groups.forEach(group -> awaitedSinceMs[group] = loop.nowMs());
     tenure.schedule(0, this::tick);
   }

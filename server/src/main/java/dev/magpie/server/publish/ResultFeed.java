@@ -1,6 +1,7 @@
 package dev.magpie.server.publish;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
@@ -267,6 +268,14 @@ public final class ResultFeed {
           .filter(waiter -> waiter.window() <= window)
           .forEach(waiter -> waiter.published().complete(null));
     }
+  }
+
+  /** Whether the newest result at hand had a source that was done before its window closed. */
+  public boolean showsWatermarks() {
+    Map.Entry<Long, byte[]> newest = cache.lastEntry();
+    WindowResult.Sources sources =
+        newest == null ? null : WindowResult.sourcesIn(newest.getValue());
+    return sources != null && sources.reporting() > sources.behind();
   }
 
   private void remember(long window, byte[] json) {

@@ -35,6 +35,8 @@ final class Follower {
   private volatile @Nullable Tenure tenure;
   private volatile @Nullable Wish wish;
 
+  private volatile long replayedMs = Long.MIN_VALUE;
+
   // What the part that was last wished for takes.
   private volatile long partBytes;
 
@@ -50,6 +52,11 @@ final class Follower {
   /** Holds the memory of the replays, and then of the owner. Close it when both are over. */
   GroupMemory.Lease lease() {
     return lease;
+  }
+
+  /** When it last replayed an entry for a new owner. */
+  long replayedMs() {
+    return replayedMs;
   }
 
   /** Replays the entries below the mark, unless it is still busy with earlier ones. */
@@ -188,6 +195,7 @@ final class Follower {
         throw new CancellationException();
       }
       taken.noteProgress();
+      replayedMs = taken.loop().nowMs();
     }
     replayer.apply(entry, published.getAsLong());
     reserve(replayer.state(), memory.readBytes());

@@ -112,6 +112,7 @@ final class GroupLog {
     private long end;
     private final long lastWindow;
     private long oldestBeyond = Long.MIN_VALUE;
+    private long behind;
 
     private Scan(long next, long end, long lastWindow) {
       this.next = next;
@@ -122,6 +123,11 @@ final class GroupLog {
     /** The oldest open window of the entry at which the scan stopped, if it stopped at one. */
     long oldestBeyond() {
       return oldestBeyond;
+    }
+
+    /** How many sources were behind at that entry, which is the seal of the last window. */
+    long behind() {
+      return behind;
     }
 
     /**
@@ -187,10 +193,12 @@ final class GroupLog {
 
     /** Steps over the entry, or ends the scan at it. */
     private boolean advanceOver(byte[] entry) {
-      long oldest = GroupEntry.parseHead(entry).open().oldest();
+      GroupEntry head = GroupEntry.parseHead(entry);
+      long oldest = head.open().oldest();
       if (oldest > lastWindow) {
         end = next;
         oldestBeyond = oldest;
+        behind = head.behind();
         return false;
       }
       next++;

@@ -5,6 +5,7 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Beat;
@@ -14,6 +15,7 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.Inbox.Letter;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
+import dev.magpie.server.shard.session.Awaited;
 import dev.magpie.server.shard.session.SessionUsage;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;
@@ -21,7 +23,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -36,9 +41,17 @@ final class GroupOwner {
   private static final long TICK_MS = 100;
 
   /**
-   * After an outage, no more overdue windows than this get their grace again. Each costs memory.
+   * The watermarks come just after a window's end. For so long the group saves and looks at them in
+   * these short steps, and not only on the beat.
    */
-  private static final long MAX_OVERDUE_WINDOWS = 6;
+  private static final long TURN_MS = 100;
+
+  private static final long TURN_STEP_MS = 10;
+
+  /**
+   * Backpressure on this many sources in one tick is the group's outage, not one sender's flood.
+   */
+  private static final int REFUSED_SOURCES = 4;
 
   private final Context context;
   private final Layout layout;
@@ -46,22 +59,32 @@ final class GroupOwner {
   private final Loop loop;
   private final GroupLog log;
   private final LongSupplier published;
+  private final BooleanSupplier marksAreUsed;
+  private final Follower follower;
   private final Inbox inbox;
   private final GroupMemory memory;
   private final GroupMemory.Lease lease;
   // Completes on the loop, once the log is replayed.
   private final CompletableFuture<Serving> serving = new CompletableFuture<>();
+  // Some of the batches that backpressure has turned away since the last tick.
+  private final Queue<BatchId> refusedSample = new ArrayBlockingQueue<>(16 * REFUSED_SOURCES);
   private volatile long lastAppendMs;
+  // When all that it had appended was last durable, and what is then known to be sealed.
+  private volatile long progressMs = Long.MIN_VALUE;
+  private volatile long sealedBelow = Long.MIN_VALUE;
   private volatile SessionUsage sessionUsage = SessionUsage.NONE;
 
-  /** {@code published} gives the latest window that this node knows to have a result. */
+  /** See {@link Groups} for the last two. */
   GroupOwner(
       Context context,
       int group,
       Tenure tenure,
       Follower follower,
       GroupMemory memory,
-      LongSupplier published) {
+      LongSupplier published,
+      BooleanSupplier marksAreUsed) {
+    this.marksAreUsed = marksAreUsed;
+    this.follower = follower;
     this.memory = memory;
     this.lease = follower.lease();
     this.context = context;
@@ -72,14 +95,30 @@ final class GroupOwner {
     this.published = published;
     this.inbox = new Inbox(tenure, this::scheduleSave);
     this.lastAppendMs = loop.nowMs();
-    loop.execute(() -> start(follower));
+    loop.execute(this::start);
   }
 
   /**
    * Completes with the batch's dating once it is durable, be it from this call or an earlier one.
    */
   CompletableFuture<OpenWindows> save(Batch batch, long roomBytes) {
-    return inbox.post(batch, roomBytes);
+    CompletableFuture<OpenWindows> saved = inbox.post(batch, roomBytes);
+    if (saved.isCompletedExceptionally()) {
+      noteBackpressure(batch);
+    }
+    return saved;
+  }
+
+  void noteBackpressure(Batch refused) {
+    refusedSample.offer(refused.id());
+  }
+
+  /**
+   * Whether it has yet to seal the window, and has replayed or written its log within this time.
+   */
+  boolean isAdvancingTo(long window, long withinMs) {
+    return sealedBelow <= window
+        && Math.max(progressMs, follower.replayedMs()) >= loop.nowMs() - withinMs;
   }
 
   /** As of the last seal. */
@@ -137,7 +176,7 @@ final class GroupOwner {
         loop);
   }
 
-  private void start(Follower follower) {
+  private void start() {
     lease.becomeOwner();
     tenure.atEnd(
         () -> {
@@ -147,22 +186,7 @@ final class GroupOwner {
         });
     tenure.takeOver(
         context.logs(),
-        () -> {
-          long takenMs = loop.nowMs();
-          tenure.after(
-              follower.finish(tenure),
-              state -> new Serving(state, takenMs + graceLeftMs(state)).begin());
-        });
-  }
-
-  /** Senders are owed one grace in all, however many owners give it. */
-  private long graceLeftMs(GroupState state) {
-    long graceMs = context.settings().graceMs();
-    long endMs = layout.endOf(state.oldestOpen());
-    boolean onlyOneOverdue = context.currentWindow() == state.oldestOpen() + 1;
-    return onlyOneOverdue && state.servedUntilMs() > endMs
-        ? Math.max(0, graceMs - (state.servedUntilMs() - endMs))
-        : graceMs;
+        () -> tenure.after(follower.finish(tenure), state -> new Serving(state).begin()));
   }
 
   private void scheduleSave() {
@@ -174,6 +198,7 @@ final class GroupOwner {
         () -> {
           if (serving.isDone()) {
             serving.join().saveWaiting();
+            serving.join().sealWhatIsDue();
           }
         });
   }
@@ -191,19 +216,23 @@ final class GroupOwner {
     private final GroupState state;
     private final SealedParts parts;
     private final Admission admission;
-    // Senders may have been unable to reach the group, so its overdue windows get more time.
-    private final long graceEndMs;
+    private final SealPolicy policy;
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
     private final long beganMs = loop.nowMs();
     private final ServedTime served;
+    private long lookedMs = loop.nowMs();
+    // Whether a sender without watermarks was live at the last look.
+    private boolean unmarked;
     private long trimmedAtMs;
     private CompletableFuture<Void> trim = CompletableFuture.completedFuture(null);
 
-    Serving(GroupState state, long graceEndMs) {
+    Serving(GroupState state) {
       this.state = state;
       this.parts = new SealedParts(context, tenure, log, state, memory);
       this.admission = new Admission(memory, lease, state, parts::heapBytes);
-      this.graceEndMs = graceEndMs;
+      this.policy =
+          new SealPolicy(
+              context.settings(), state.oldestOpen(), state.lastEntryMs(), context.timeMs());
       this.served = new ServedTime(loop, state.stamp());
       this.trimmedAtMs = state.checkpointServedMs();
     }
@@ -222,25 +251,79 @@ final class GroupOwner {
       stamp();
       parts.dropThrough(published.getAsLong());
       admission.settle();
-      long graceMs = context.settings().graceMs();
-      long due =
-          loop.nowMs() < graceEndMs ? Long.MIN_VALUE : layout.windowOf(context.timeMs() - graceMs);
-      long window = Math.max(due, oldestAllowed());
-      if (window > state.oldestOpen()) {
+      tenure.afterAppends(() -> progressMs = loop.nowMs());
+      noteAnyBackpressure();
+      long waitMs = TICK_MS;
+      long sinceEndMs = context.timeMs() - layout.endOf(state.oldestOpen());
+      if (sinceEndMs >= 0) {
         saveWaiting();
+        waitMs = sinceEndMs < TURN_MS && !unmarked ? TURN_STEP_MS : waitMs;
+      }
+      long untilSealMs = sealWhatIsDue() - context.timeMs();
+      tenure.schedule(Math.max(1, Math.min(waitMs, untilSealMs)), this::tick);
+    }
+
+    /** Returns when to look again. */
+    private long sealWhatIsDue() {
+      long nowMs = context.timeMs();
+      noteAnyPause(nowMs);
+      long window = Math.max(state.oldestOpen(), oldestAllowed());
+      long sealAtMs = sealAtMs(window, nowMs);
+      while (sealAtMs <= nowMs) {
+        sealAtMs = sealAtMs(++window, nowMs);
+      }
+      if (window > state.oldestOpen()) {
         sealBelow(window);
       }
-      long untilDueMs =
-          Math.max(
-              layout.endOf(state.oldestOpen()) + graceMs - context.timeMs(),
-              graceEndMs - loop.nowMs());
-      tenure.schedule(Math.max(1, Math.min(TICK_MS, untilDueMs)), this::tick);
+      return sealAtMs;
+    }
+
+    private long sealAtMs(long window, long nowMs) {
+      if (nowMs < layout.endOf(window)) {
+        return layout.endOf(window);
+      }
+      Awaited awaited = state.sessions().awaited(window);
+      unmarked = awaited.unmarked();
+      return policy.sealAtMs(
+          window, awaited, !awaited.established() && marksAreUsed.getAsBoolean());
+    }
+
+    /** After a pause, the senders' batches may still lie in the sockets. */
+    private void noteAnyPause(long nowMs) {
+      long sinceMs = loop.nowMs() - lookedMs;
+      if (sinceMs > 2 * TICK_MS) {
+        policy.noteOutage(nowMs - sinceMs, nowMs);
+      }
+      lookedMs = loop.nowMs();
+    }
+
+    /** Senders that are new or always late do not count, since a flood is made of those. */
+    private void noteAnyBackpressure() {
+      long sources =
+          refusedSample.stream()
+              .filter(state.sessions()::wasPunctual)
+              .map(BatchId::source)
+              .distinct()
+              .count();
+      refusedSample.clear();
+      if (sources >= REFUSED_SOURCES) {
+        policy.noteOutage(context.timeMs() - TICK_MS, context.timeMs());
+      }
     }
 
     /** Events must not be put in a window that is already published without this group. */
     private long oldestAllowed() {
-      long due = layout.windowOf(context.timeMs() - context.settings().graceMs());
-      return Math.max(published.getAsLong() + 1, due - MAX_OVERDUE_WINDOWS);
+      return Math.max(published.getAsLong() + 1, policy.oldestAllowed(context.timeMs()));
+    }
+
+    /** Overdue windows give way, oldest first, if they keep the senders from catching up. */
+    private void makeRoom() {
+      long oldest = state.oldestOpen();
+      if (context.timeMs() >= layout.endOf(oldest) + context.settings().graceMs()
+          && parts.sealedBelow() == oldest
+          && state.heapBytes() > memory.allowance() / 2) {
+        sealBelow(oldest + 1);
+      }
     }
 
     void saveWaiting() {
@@ -259,6 +342,9 @@ final class GroupOwner {
       List<Runnable> answers = new ArrayList<>(letters.size());
       List<Batch> fresh = new ArrayList<>();
       int freshBytes = 0;
+      boolean memoryFull = false;
+      long nowMs = context.timeMs();
+      noteAnyPause(nowMs);
       for (Letter letter : letters) {
         Batch batch = letter.batch();
         try {
@@ -266,10 +352,14 @@ final class GroupOwner {
           OpenWindows dating = earlier != null ? earlier : admit(batch, open, hasRoom);
           answers.add(() -> letter.answer().complete(dating));
           if (earlier == null) {
+            if (policy.wasHeldUp(batch, nowMs) && state.sessions().wasPunctual(batch.id())) {
+              policy.noteCatchingUp(batch, open.oldest(), nowMs);
+            }
             fresh.add(batch);
             freshBytes += Columns.bytesOf(batch);
           }
         } catch (Refusal refusal) {
+          memoryFull |= refusal.reason() == Reason.MEMORY_FULL;
           answers.add(() -> letter.answer().completeExceptionally(refusal));
         }
         if (freshBytes >= GroupEntry.FULL_BYTES) {
@@ -287,6 +377,9 @@ final class GroupOwner {
             inbox.answered(unanswered.removeFirst(), beganMs);
             answers.forEach(Runnable::run);
           });
+      if (memoryFull) {
+        makeRoom();
+      }
     }
 
     private OpenWindows admit(Batch batch, OpenWindows open, boolean hasRoom) {
@@ -313,11 +406,12 @@ final class GroupOwner {
       }
       long checkpoint = state.checkpoint();
       sessionUsage = state.sessions().usage();
-      long sealedBelow = state.oldestOpen();
+      long below = state.oldestOpen();
       long end = tenure.nextIndex();
       tenure.afterAppends(
           () -> {
-            parts.sealBelow(sealedBelow, end);
+            parts.sealBelow(below, end);
+            sealedBelow = below;
             trimIfDue(checkpoint, stamp);
             admission.noteSeal();
           });

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -29,11 +28,6 @@ import java.util.function.Consumer;
  * so is every entry that has events of it.
  */
 final class GroupState {
-  /**
-   * It takes this many batches of one entry to tell the time, since a sender's clock may be wrong.
-   */
-  private static final int WITNESSES_OF_TIME = 8;
-
   /** A checkpoint of up to this size is written at every seal. The reference load's is smaller. */
   private static final int SMALL_CHECKPOINT_BYTES = 32 << 10;
 
@@ -56,7 +50,7 @@ final class GroupState {
   private long checkpointBytes;
   // The batches since the last checkpoint, and a small checkpoint's worth for each seal.
   private long bytesSinceCheckpoint;
-  private long servedUntilMs = Long.MIN_VALUE;
+  private long lastEntryMs;
 
   /** Empty, and will summarise the windows from this one on. */
   GroupState(Context context, int group, long firstWindow) {
@@ -67,6 +61,7 @@ final class GroupState {
     this.sessions = newSessions();
     this.oldestOpen = context.firstWindow();
     this.reached = oldestOpen;
+    this.lastEntryMs = context.layout().startOf(oldestOpen);
     this.recordedFrom = firstWindow;
   }
 
@@ -91,7 +86,8 @@ final class GroupState {
     }
 
     void apply(GroupEntry entry, long published) {
-      oldestOpen = entry.open().oldest();
+      noteSeal(entry.open().oldest(), entry.behind());
+      lastEntryMs = entry.timeMs();
       reached = entry.reached();
       checkpoint = entry.checkpoint();
       stamp = entry.stamp();
@@ -121,14 +117,6 @@ final class GroupState {
         }
       }
       summarise(columns, entry);
-      LongSummaryStatistics latest =
-          columns.heads().stream()
-              .filter(batch -> batch.size() > 0)
-              .mapToLong(BatchHead::latestMs)
-              .summaryStatistics();
-      if (latest.getCount() >= WITNESSES_OF_TIME) {
-        servedUntilMs = Math.max(servedUntilMs, latest.getMin());
-      }
       next++;
     }
 
@@ -157,9 +145,9 @@ final class GroupState {
     return sessions;
   }
 
-  /** Earlier owners were still saving batches at this time of day, as far as the log shows. */
-  long servedUntilMs() {
-    return servedUntilMs;
+  /** The cluster's time at the last entry that was replayed. */
+  long lastEntryMs() {
+    return lastEntryMs;
   }
 
   long oldestOpen() {
@@ -208,12 +196,15 @@ final class GroupState {
   Deque<GroupEntry> sealBelow(long window, long index, boolean hasRoom, boolean nearlyFull) {
     sessions.setBudget(sessionBudget());
     GroupEntry.Kind seal = GroupEntry.Kind.UNTIMELY_SEAL;
+    long behind = 0;
     if (window > oldestOpen) {
-      oldestOpen = window;
+      behind = sessions.sourcesBehind(window - 1).filter(this::speaksFor).count();
+      noteSeal(window, behind);
       reached = Math.max(reached, window);
       // Windows are sealed in a burst when they are overdue, or are published while this node's
       // time is behind. That must not pass for time.
-      if (window == context.layout().windowOf(context.timeMs() - context.settings().graceMs())) {
+      long due = context.layout().windowOf(context.timeMs() - context.settings().graceMs());
+      if (window >= due && window <= context.currentWindow()) {
         sessions.age(window);
         seal = GroupEntry.Kind.SEAL;
       }
@@ -222,7 +213,7 @@ final class GroupState {
     Deque<GroupEntry> entries = new ArrayDeque<>();
     bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
     if (!isCheckpointDue(hasRoom, nearlyFull)) {
-      entries.add(newEntry(seal, open, 0, List.of()));
+      entries.add(newEntry(seal, open, behind, List.of()));
       return entries;
     }
     List<byte[]> parts = sessions.checkpoint();
@@ -234,9 +225,26 @@ final class GroupState {
       }
       GroupEntry.Kind kind =
           last ? GroupEntry.Kind.CHECKPOINT_END : GroupEntry.Kind.CHECKPOINT_PART;
-      entries.add(newEntry(kind, open, 0, List.of(part)));
+      entries.add(newEntry(kind, open, behind, List.of(part)));
     }
     return entries;
+  }
+
+  /**
+   * All groups of a row hear of each batch. The first counts the source, so that it counts once.
+   */
+  private boolean speaksFor(String source) {
+    return context.layout().groupOf(context.layout().rowStartOf(source)) == group;
+  }
+
+  private void noteSeal(long below, long behind) {
+    if (below > oldestOpen) {
+      if (behind > 0 && below > recordedFrom) {
+        recorders.computeIfAbsent(below - 1, this::newRecorder);
+      }
+      recorders.subMap(oldestOpen, below).values().forEach(one -> one.sources().noteBehind(behind));
+    }
+    oldestOpen = below;
   }
 
   private GroupEntry newEntry(

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -57,19 +58,26 @@ public final class Groups {
   private final Loop loop;
   private final Map<Integer, Following> followers = new HashMap<>();
   private final LongSupplier published;
+  private final BooleanSupplier marksAreUsed;
   private final AtomicReferenceArray<GroupOwner> owners;
   private final AtomicLongArray events;
+  private final AtomicLongArray standInMs;
   private final GroupMemory memory;
   // What the batches take that wait for an answer: by group, and of all together.
   private final AtomicLongArray unansweredBytes;
   private final AtomicLong allUnansweredBytes = new AtomicLong();
 
-  /** {@code published} gives the latest window that this node knows to have a result. */
-  public Groups(Context context, Loop loop, LongSupplier published) {
+  /**
+   * @param published gives the latest window that this node knows to have a result
+   * @param marksAreUsed whether that result shows that some sources send watermarks
+   */
+  public Groups(Context context, Loop loop, LongSupplier published, BooleanSupplier marksAreUsed) {
+    this.marksAreUsed = marksAreUsed;
     this.context = context;
     this.loop = loop;
     this.published = published;
     this.owners = new AtomicReferenceArray<>(context.layout().groups());
+    this.standInMs = new AtomicLongArray(context.layout().groups());
     this.events = new AtomicLongArray(context.layout().groups());
     this.unansweredBytes = new AtomicLongArray(context.layout().groups());
     long openMs = 3 * context.layout().windowMs() + context.settings().graceMs();
@@ -127,6 +135,7 @@ public final class Groups {
 
   /** Like {@link #partOf}, for a group that this node only stands by for. */
   public CompletableFuture<WindowPart> standIn(int group, long window) {
+    standInMs.set(group, loop.nowMs());
     return CompletableFuture.supplyAsync(
             () ->
                 runs(group) || window <= published.getAsLong()
@@ -139,7 +148,9 @@ public final class Groups {
   /** What those need who wait for {@link #standIn}. Call on the loop. */
   public Demand demandOn(int group) {
     Following following = followers.get(group);
-    return following == null ? Demand.NONE : following.follower().demand();
+    // The publisher stops asking once it hears that a new owner waits for its senders.
+    boolean asked = following != null && loop.nowMs() - standInMs.get(group) < FOLLOWER_IDLE_MS / 3;
+    return following == null || !asked ? Demand.NONE : following.follower().demand();
   }
 
   /** Replays a group that this node may soon run, as far as the mark. Call on the loop. */
@@ -163,7 +174,8 @@ public final class Groups {
   /** Runs the group until the tenure ends. Call on the loop. */
   public void start(int group, Tenure tenure) {
     GroupOwner owner =
-        new GroupOwner(context, group, tenure, takeFollower(group), memory, published);
+        new GroupOwner(
+            context, group, tenure, takeFollower(group), memory, published, marksAreUsed);
     owners.set(group, owner);
     tenure.loop().execute(() -> tenure.atEnd(() -> owners.compareAndSet(group, owner, null)));
   }
@@ -179,6 +191,7 @@ public final class Groups {
     long ownBytes = unansweredBytes.get(group);
     int bytes = batch.heapBytes();
     if (freeBytes <= 0 && Math.min(bytes, ownBytes) >= OWN_INBOX_BYTES) {
+      noteBackpressure(group, batch);
       return CompletableFuture.failedFuture(
           Refusal.overloaded("this node's shards have too much to save"));
     }
@@ -191,6 +204,14 @@ public final class Groups {
     addUnanswered(group, bytes);
     // The room is given back before the caller hears, or a batch would keep its own withdrawal out.
     return saved.whenComplete((dating, failure) -> addUnanswered(group, -bytes));
+  }
+
+  /** Says that this node had no room for a batch, so that its window may wait for the retry. */
+  public void noteBackpressure(int group, Batch batch) {
+    GroupOwner owner = owners.get(group);
+    if (owner != null) {
+      owner.noteBackpressure(batch);
+    }
   }
 
   private void addUnanswered(int group, long bytes) {
@@ -220,6 +241,12 @@ public final class Groups {
     return window <= published.getAsLong()
         ? CompletableFuture.failedFuture(Refusal.unavailable("window " + window + " is published"))
         : ask(group, owner -> owner.partOf(window));
+  }
+
+  /** Whether the group has yet to seal the window, but made durable progress within this time. */
+  public boolean isAdvancingTo(int group, long window, long withinMs) {
+    GroupOwner owner = owners.get(group);
+    return owner != null && owner.isAdvancingTo(window, withinMs);
   }
 
   /** Whether {@link #partOf} was refused only until an older window is published. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SealedParts {
   /** While the publisher is away. Well above the windows that it works on at once. */
-  private static final int KEPT = 32;
+  static final int KEPT = 32;
 
   /** Parts may take this fraction of the group's allowance. The oldest is kept in any case. */
   private static final int CACHE_FRACTION = 4;
@@ -209,6 +209,7 @@ final class SealedParts {
         .thenCompose(
             scan ->
                 scan.forEach(record)
+                    .thenRun(() -> recorder.sources().noteBehind(scan.behind()))
                     .thenCompose(done -> fold(recorder))
                     .thenApply(
                         part ->

@@ -3,11 +3,13 @@ package dev.magpie.server.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
+import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
@@ -36,7 +38,7 @@ final class Model {
   static final long UNSAVED = Long.MIN_VALUE;
 
   /** A batch that a source made, and the window in which each of its events is saved. */
-  record Sent(BatchId id, List<Event> events, long[] windows) {
+  record Sent(BatchId id, List<Event> events, long[] windows, long watermarkMs) {
     boolean isSaved() {
       return Arrays.stream(windows).noneMatch(window -> window == UNSAVED);
     }
@@ -52,11 +54,12 @@ final class Model {
     }
   }
 
-  private record Piece(BatchId id, List<Event> events, boolean withdrawal) {}
+  private record Piece(BatchId id, long settledBelow, List<Event> events, boolean withdrawal) {}
 
   private static final class Group {
     long sealedBelow = Long.MIN_VALUE;
     boolean inCheckpoint;
+    final LiveSenders senders = new LiveSenders();
     // For each entry, the last window in which it has an event.
     final List<Long> lastWindows = new ArrayList<>();
   }
@@ -94,7 +97,11 @@ final class Model {
   }
 
   Sent send(BatchId id, List<Event> events) {
-    Sent batch = new Sent(id, events, new long[events.size()]);
+    return send(id, events, Batch.NO_WATERMARK);
+  }
+
+  Sent send(BatchId id, List<Event> events, long watermarkMs) {
+    Sent batch = new Sent(id, events, new long[events.size()], watermarkMs);
     Arrays.fill(batch.windows(), UNSAVED);
     sent.put(id, batch);
     return batch;
@@ -258,12 +265,11 @@ final class Model {
     in.signed(); // These two only help the server to find its way.
     in.signed();
     skipStamp(in);
-    in.signed(); // The owner's time.
+    long ownersTimeMs = in.signed();
     in.unsigned(); // The sources that were behind.
     serviceOf(groupLogs.get(number)).wrote(oldest);
     scheduler.check(
-        oldest >= group.sealedBelow
-            && (oldest == firstWindow || isOlderThan(oldest - 1, settings.graceMs())),
+        oldest >= group.sealedBelow && (oldest == firstWindow || isOlderThan(oldest - 1, 0)),
         Promise.SEALED_ON_TIME,
         () -> "group " + number + " seals below " + oldest + ", after " + group.sealedBelow);
     scheduler.check(
@@ -272,6 +278,9 @@ final class Model {
         () -> "group " + number + " takes events for window " + newest);
     if (oldest - 32 > Math.max(firstWindow, group.sealedBelow)) {
       scheduler.reach(Rare.SEAL_OF_OVER_32_WINDOWS);
+    }
+    if (oldest > Math.max(firstWindow, group.sealedBelow)) {
+      judgeSeal(number, oldest - 1, ownersTimeMs);
     }
     group.sealedBelow = oldest;
     group.inCheckpoint = kind == 1;
@@ -290,6 +299,22 @@ final class Model {
       }
     }
     group.lastWindows.add(lastWindow);
+  }
+
+  private void judgeSeal(int group, long window, long ownersTimeMs) {
+    LiveSenders senders = groups.get(group).senders;
+    long sinceEndMs = ownersTimeMs - layout.endOf(window);
+    if (window > latest() && sinceEndMs < settings.graceMs()) {
+      scheduler.reach(Rare.EARLY_SEAL);
+      List<String> awaited = senders.awaited(window, layout);
+      scheduler.check(
+          sinceEndMs >= 0 && awaited.isEmpty(),
+          Promise.SEALED_ON_TIME,
+          () ->
+              "group %d seals %d after %d ms, without %s"
+                  .formatted(group, window, sinceEndMs, awaited));
+    }
+    senders.noteSeal();
   }
 
   private byte[] unpack(byte[] packed, boolean batches) {
@@ -322,7 +347,7 @@ final class Model {
     long latestMs = 0;
     for (ByteSource senders = columns.get(0), heads = columns.get(1); senders.hasMore(); ) {
       BatchId id = new BatchId(senders.text(), senders.text(), heads.unsigned());
-      heads.unsigned(); // What is settled.
+      long settledBelow = id.sequence() - heads.unsigned();
       long size = heads.unsigned();
       latestMs += size > 0 ? heads.signed() : 0;
       long timeMs = size > 0 ? latestMs - heads.unsigned() : 0;
@@ -349,7 +374,7 @@ final class Model {
         usualRegion = region == regionBefore ? region : usualRegion;
         events.add(new Event(timeMs, merchants.get(number - 1), regions.get(region), latencyUs));
       }
-      pieces.add(new Piece(id, events, withdrawal));
+      pieces.add(new Piece(id, settledBelow, events, withdrawal));
     }
     scheduler.check(
         columns.stream().noneMatch(ByteSource::hasMore),
@@ -364,7 +389,18 @@ final class Model {
     if (piece.withdrawal() && piece.events().isEmpty() && withdrawn.contains(id)) {
       return UNSAVED;
     }
-    Sent batch = sent.getOrDefault(id, new Sent(id, List.of(), new long[0]));
+    Sent batch = sent.getOrDefault(id, new Sent(id, List.of(), new long[0], Batch.NO_WATERMARK));
+    if (Fingerprint.of(id) == null) {
+      groups
+          .get(group)
+          .senders
+          .note(
+              piece.id(),
+              piece.settledBelow(),
+              piece.events().size(),
+              batch.watermarkMs(),
+              newest - 1);
+    }
     List<Event> expected = new ArrayList<>();
     long lastWindow = UNSAVED;
     for (int i = 0; i < batch.events().size(); i++) {

@@ -37,6 +37,8 @@ record Plan(
             (nodes + shards) % 5 != 0,
             graceMs,
             dice.pick(List.of(graceMs + 1000, graceMs + 2500, 8000L, FOREVER_MS)),
+            // A short longest wait in a third of the runs.
+            nodes * shards % 3 == 1 ? 3000 : ClusterSettings.DEFAULT_MAX_WAIT_MS,
             dice.pick(List.of(1L, 2000L, 8000L, FOREVER_MS))),
         dice.pick(List.of(5000L, FOREVER_MS)),
         dice.pick(List.of(Readiness.values())));

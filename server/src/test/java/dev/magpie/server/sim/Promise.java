@@ -16,7 +16,10 @@ enum Promise {
   TRUE_RECEIPT,
   /** An event is redated only if its window is sealed or more than one ahead. */
   OWN_WINDOW,
-  /** No window is sealed before its time, or opened again. */
+  /**
+   * No window is sealed before its end, or within its grace while a sender owes it events; none is
+   * opened again.
+   */
   SEALED_ON_TIME,
   /** A result counts each event of the shards that it includes exactly once. */
   COUNTED_ONCE,

@@ -73,7 +73,8 @@ class SecondRoundScenariosTest {
     int shards = Math.max(4, nodes);
     Layout layout = new Layout(WINDOW_MS, shards, shards, shards);
     ClusterSettings settings =
-        new ClusterSettings(layout, "auto", "auto", false, secondRound, GRACE_MS, 8000, 60_000);
+        new ClusterSettings(
+            layout, "auto", "auto", false, secondRound, GRACE_MS, 8000, 60_000, 60_000);
     return Scenario.settled(seed, new Plan(nodes, nodes, settings, 600_000));
   }
 

@@ -105,6 +105,10 @@ final class Simulation {
       world.addSource(scheduler.between(100, 800), scheduler.chance(0.5) ? errorMs : -errorMs);
     }
     world.sources.get(0).reuseNumbers();
+    // All senders send watermarks in three runs of five, all but one in the fourth, and none in the
+    // fifth.
+    int unmarked = List.of(0, 0, 0, 1, world.sources.size()).get((int) (seed / 2 % 5));
+    world.sources.stream().skip(unmarked).forEach(Source::endEachWindow);
     // It takes flat traffic to leave the top merchants in doubt, and that is costly to run.
     if (seed % 20 == 3) {
       for (int i = 0; i < 3; i++) {

@@ -21,11 +21,15 @@ import java.util.function.LongSupplier;
  * overtake each other; and it sends some again afterwards, as if the answer had been lost.
  */
 final class Source {
-  private static final int REMEMBERED = 1024;
+  static final int REMEMBERED = 1024;
+
+  /** A random event is dated up to this long before it is sent. */
+  private static final long LAG_MS = 100;
 
   private final Scheduler scheduler;
   private final Model model;
   private final Calls calls;
+  private final List<Host> hosts;
   private final Layout layout;
   private final String name;
   private final String session;
@@ -39,11 +43,17 @@ final class Source {
   private boolean reusesNumbers;
   private boolean mayBeTooLarge;
   private int buffered = Integer.MAX_VALUE;
+  private long longestRetryMs = 2000;
+  private boolean staysWithItsNode;
+  private Host node;
+  private LongSupplier watermark = () -> Batch.NO_WATERMARK;
 
   Source(Simulation world, String name, String session, long clockErrorMs) {
     this.scheduler = world.scheduler;
     this.model = world.model;
     this.calls = world.calls;
+    this.hosts = world.hosts;
+    this.node = hosts.get(0);
     this.layout = world.plan.layout();
     this.name = name;
     this.session = session;
@@ -75,6 +85,33 @@ final class Source {
     buffered = batches;
   }
 
+  /** As a client does, it sends new batches to the node that last gave it a receipt. */
+  void retryWithin(long ms) {
+    staysWithItsNode = true;
+    longestRetryMs = ms;
+  }
+
+  /** From now on its batches have watermarks that are this far behind its clock. */
+  void sendWatermarks(long lagMs) {
+    watermark = () -> clockMs() - lagMs;
+  }
+
+  /** Likewise for its random events, and it ends each window with an empty batch. */
+  void endEachWindow() {
+    sendWatermarks(LAG_MS);
+    long waitMs = layout.windowMs() - Math.floorMod(clockMs() - LAG_MS, layout.windowMs());
+    scheduler.after(
+        waitMs + scheduler.between(0, 30),
+        () -> {
+          send(List.of());
+          endEachWindow();
+        });
+  }
+
+  long clockMs() {
+    return scheduler.timeOfDayMs() + clockErrorMs;
+  }
+
   void send(long size, long merchants) {
     send(
         size,
@@ -93,7 +130,7 @@ final class Source {
     for (int i = 0; i < size; i++) {
       events.add(
           new Event(
-              scheduler.timeOfDayMs() + clockErrorMs - scheduler.between(0, 100),
+              clockMs() - scheduler.between(0, LAG_MS),
               "m" + merchant.getAsLong(),
               scheduler.pick(Regions.NAMES),
               scheduler.upTo(10_000_000)));
@@ -110,13 +147,13 @@ final class Source {
     if (mayBeTooLarge) {
       model.withdrawn.add(id);
     }
-    persist(model.send(id, events));
+    persist(model.send(id, events, watermark.getAsLong()));
   }
 
   private void persist(Sent batch) {
     if (unanswered.containsKey(batch.id().sequence())) {
       attempt(batch);
-      scheduler.after(scheduler.between(10, 2000), () -> persist(batch));
+      scheduler.after(scheduler.between(10, longestRetryMs), () -> persist(batch));
     }
   }
 
@@ -127,12 +164,20 @@ final class Source {
     }
     BatchBuilder builder = new BatchBuilder();
     batch.events().forEach(builder::add);
-    Batch bytes = Batch.parse(builder.toBytes(batch.id(), Math.min(settledBelow, sequence)));
+    Batch bytes =
+        Batch.parse(builder.toBytes(batch.id(), Math.min(settledBelow, sequence)))
+            .withWatermark(batch.watermarkMs());
     boolean wasSaved = batch.isSaved();
     boolean someWasSaved = Arrays.stream(batch.windows()).anyMatch(w -> w != Model.UNSAVED);
-    calls.askAny(
+    boolean isNew = unanswered.getOrDefault(sequence, -1L) == scheduler.nowMs();
+    Host asked = staysWithItsNode && isNew ? node : scheduler.pick(hosts);
+    calls.ask(
+        asked,
         core -> core.ingest().save(bytes),
-        receipt -> received(batch, receipt, wasSaved),
+        receipt -> {
+          node = asked;
+          received(batch, receipt, wasSaved);
+        },
         refusal -> refused(batch, refusal, someWasSaved));
   }
 

@@ -55,7 +55,7 @@ public final class Recorder implements AutoCloseable {
     fleet =
         new Fleet(
             seedNodes, plan.mix().sources() / plan.part().count(), plan.batchInterval(), receipts);
-    pacer = new Pacer(plan, fleet);
+    pacer = new Pacer(plan, fleet, layout.windowMs());
     Duties.Span span = duties.span();
     long startMs = span == null ? notebook.nowMs() : awaitStart(span.startMs());
     long firstOpen = span == null ? awaitFirstResult(target) + 1 : layout.windowOf(startMs) - 1;

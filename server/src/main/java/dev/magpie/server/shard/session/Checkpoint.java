@@ -18,7 +18,8 @@ final class Checkpoint {
     TOMBSTONE,
     FORGOTTEN_SESSIONS,
     FORGOTTEN_EXPORTS,
-    EARLY_EXPORT
+    EARLY_EXPORT,
+    UNTRACKED
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

@@ -5,6 +5,7 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of one session's recent batches a group has saved, with their digests and datings. A
@@ -35,10 +36,13 @@ final class Session {
   private long floor;
   private long highest;
   private long newestMs;
-  private long idleSeals;
+  private int idleSeals;
   // In order of sequence, all within [floor, floor + REMEMBERED).
   private long[] history = NOTHING;
   private int size;
+
+  /** Absent unless the session is live. */
+  @Nullable Progress progress;
 
   Session(Account.Source source, long floor, long knownFromMs) {
     this.source = source;
@@ -75,6 +79,15 @@ final class Session {
     return place < size && sequenceAt(place) == sequence ? place : ABSENT;
   }
 
+  /** The first batch from this one on that has not come, and still may. */
+  long firstMissingFrom(long sequence) {
+    long missing = Math.max(sequence, floor);
+    for (int place = placeOf(missing); place < size && sequenceAt(place) == missing; place++) {
+      missing++;
+    }
+    return missing;
+  }
+
   int digestAt(int place) {
     return (int) (history[place] >> Integer.SIZE);
   }
@@ -100,7 +113,8 @@ final class Session {
 
   /** Returns how many seals have passed since the last batch. */
   long age() {
-    return ++idleSeals;
+    idleSeals = Math.min(idleSeals, Integer.MAX_VALUE - 1) + 1;
+    return idleSeals;
   }
 
   /** Forgets all but this many of the latest batches, and frees the room that is not needed. */
@@ -132,13 +146,17 @@ final class Session {
       out.unsigned(sequenceAt(i) - previous).fixed(digestAt(i)).unsigned(datingAt(i));
       previous = sequenceAt(i);
     }
+    out.unsigned(progress == null ? 0 : 1);
+    if (progress != null) {
+      progress.writeTo(out, this);
+    }
   }
 
   static Session readFrom(ByteSource in, Account.Source source) {
     Session session = new Session(source, in.unsigned(), in.unsigned());
     session.highest += in.unsigned();
     session.newestMs = in.unsigned();
-    session.idleSeals = in.unsigned();
+    session.idleSeals = (int) in.unsigned();
     session.size = in.count();
     session.history = session.size == 0 ? NOTHING : new long[capacityFor(session.size)];
     long sequence = session.floor;
@@ -146,6 +164,7 @@ final class Session {
       sequence += in.unsigned();
       session.history[i] = pack(sequence, in.fixed(), (int) in.unsigned());
     }
+    session.progress = in.unsigned() == 0 ? null : Progress.readFrom(in, session);
     return session;
   }
 

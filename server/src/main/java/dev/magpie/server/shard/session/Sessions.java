@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,11 +57,14 @@ public final class Sessions {
   private static final double SHARE_OF_EACH = 0.7;
   private static final double SHARE_OF_BOTH = 0.8;
 
+  private static final double SHARE_OF_PROGRESS = 0.08;
+
   // Dynamic thresholds: each may hold this multiple of what is free, and so always leaves some.
   private static final double SOURCE_PER_FREE = 1.0 / 3;
   private static final double TOKEN_PER_FREE = 4;
 
   private static final long UNCOUNTED = -1;
+  private static final long NOT_LIVE = Long.MIN_VALUE;
 
   // Objects with compressed pointers. A map's entry is the larger kind that colliding names get.
   private static final int MAP_ENTRY_BYTES = 56 + 11;
@@ -88,6 +92,8 @@ public final class Sessions {
   // Age is counted in seals, so neither an outage nor a leap of the clock makes a session old.
   private final long shrinkAfterSeals;
   private final long expireAfterSeals;
+  // A sender is live if it was heard in the open windows, or in so many before them.
+  private final long liveWindows;
   private final Map<Key, Session> sessions = new HashMap<>();
   private final Map<String, Account> accounts = new TreeMap<>();
   private final Datings datings = new Datings();
@@ -99,12 +105,17 @@ public final class Sessions {
   private long historyBytes;
   // Those whose time is far ahead. They are counted when first needed after a seal.
   private long lastingSessions = UNCOUNTED;
+  private long liveSessions;
+  // The last window in which a live sender was heard whose progress is not known: an exporter, or a
+  // session for whose progress there was no room.
+  private long untrackedWindow = NOT_LIVE;
 
   public Sessions(ClusterSettings settings, long budgetBytes) {
     this.layout = settings.layout();
     setBudget(budgetBytes);
     fingerprints = new Fingerprints(layout.windowMs(), budgetBytes);
     tombstones = new Tombstones(budgetBytes);
+    liveWindows = 1 + settings.graceMs() / layout.windowMs();
     shrinkAfterSeals = IDLE_MS / layout.windowMs() + 2;
     long shrunkMs = Math.min(settings.retentionMs(), MAX_SHRUNK_MS);
     expireAfterSeals = shrinkAfterSeals + shrunkMs / layout.windowMs() + 1;
@@ -290,6 +301,7 @@ public final class Sessions {
     OpenWindows dating = OpenWindows.ALL;
     if (fingerprint != null) {
       addExport(fingerprint, batch, open);
+      untrackedWindow = open.newest() - 1;
     } else {
       dating = datingFor(batch, open);
       Session session = sessionOf(batch);
@@ -303,9 +315,23 @@ public final class Sessions {
         lastingSessions++;
       }
       session.noteTime(madeMs);
+      noteProgress(session, batch, open, dating.equals(open));
     }
     shortenHistoriesToFit();
     return dating;
+  }
+
+  private void noteProgress(Session session, BatchHead batch, OpenWindows open, boolean redated) {
+    long window = open.newest() - 1;
+    if (session.progress == null) {
+      if ((liveSessions + 1) * Progress.BYTES > SHARE_OF_PROGRESS * budgetBytes) {
+        untrackedWindow = window;
+        return;
+      }
+      liveSessions++;
+      session.progress = new Progress();
+    }
+    session.progress.add(batch, redated, window, session, layout);
   }
 
   private void addExport(byte[] fingerprint, BatchHead batch, OpenWindows open) {
@@ -361,7 +387,8 @@ public final class Sessions {
   /** Histories keep their share even if the log came from a node with a larger budget. */
   private long freeForHistories() {
     long excess = sessionBytes + fingerprints.bytes() - (long) (SHARE_OF_BOTH * budgetBytes);
-    return budgetBytes + Math.max(0, excess) - heapBytes();
+    long progressExcess = liveSessions * Progress.BYTES - (long) (SHARE_OF_PROGRESS * budgetBytes);
+    return budgetBytes + Math.max(0, excess) + Math.max(0, progressExcess) - heapBytes();
   }
 
   private void keepLatest(Session session, int batches) {
@@ -376,19 +403,64 @@ public final class Sessions {
     historyBytes += more;
   }
 
-  /** To be called at each seal, before its checkpoint. */
+  /** What the live senders still owe to an open window. */
+  public Awaited awaited(long window) {
+    boolean established = false;
+    boolean unmarked = untrackedWindow != NOT_LIVE;
+    boolean late = false;
+    double usual = 0;
+    double owed = 0;
+    for (Session session : sessions.values()) {
+      Progress progress = session.progress;
+      if (progress != null) {
+        established |= progress.isEstablished();
+        unmarked |= !progress.sendsWatermarks();
+        usual += progress.usualEvents();
+        if (progress.sendsWatermarks() && !progress.isDoneWith(window)) {
+          late = true;
+          owed += progress.owedEvents(window, session, layout);
+        }
+      }
+    }
+    return new Awaited(established, unmarked, late, usual == 0 ? 1 : owed / usual);
+  }
+
+  /** Whether the batch's session was on time until the last seal that was. */
+  public boolean wasPunctual(BatchId id) {
+    Session session = sessions.get(new Key(id));
+    return session != null && session.progress != null && session.progress.wasPunctual();
+  }
+
+  /** The names of the sources that have a live session which is not done with the window. */
+  public Stream<String> sourcesBehind(long window) {
+    return sessions.values().stream()
+        .filter(session -> session.progress != null && !session.progress.isDoneWith(window))
+        .map(session -> session.source.name)
+        .distinct();
+  }
+
+  /** To be called at each seal that is on time, before its checkpoint. */
   public void age(long oldestOpen) {
+    long liveFrom = oldestOpen - liveWindows;
+    untrackedWindow = untrackedWindow < liveFrom ? NOT_LIVE : untrackedWindow;
     fingerprints.age(layout.startOf(oldestOpen));
     lastingSessions = UNCOUNTED;
     for (Iterator<Map.Entry<Key, Session>> all = sessions.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Key, Session> named = all.next();
       Key key = named.getKey();
       Session session = named.getValue();
+      if (session.progress != null && session.progress.heardWindow() >= liveFrom) {
+        session.progress.sealBelow(oldestOpen, session, layout);
+      } else if (session.progress != null) {
+        liveSessions--;
+        session.progress = null;
+      }
       long idleSeals = session.age();
       keepLatest(session, idleSeals >= shrinkAfterSeals ? 0 : Session.REMEMBERED);
       if (idleSeals >= expireAfterSeals && session.newestMs() < horizonMs(oldestOpen)) {
         tombstones.add(key.source, key.session, session);
         chargeSession(session.source, key.session, -1);
+        liveSessions -= session.progress == null ? 0 : 1;
         all.remove();
       }
     }
@@ -407,6 +479,9 @@ public final class Sessions {
     datings.writeTo(checkpoint);
     tombstones.writeTo(checkpoint);
     fingerprints.writeTo(checkpoint);
+    if (untrackedWindow != NOT_LIVE) {
+      checkpoint.begin(Checkpoint.Item.UNTRACKED).signed(untrackedWindow);
+    }
     for (Account account : accounts.values()) {
       checkpoint.begin(Checkpoint.Item.ACCOUNT).text(account.token).unsigned(account.depth);
     }
@@ -426,6 +501,7 @@ public final class Sessions {
         case FORGOTTEN_SESSIONS -> tombstones.loadForgotten(in);
         case FORGOTTEN_EXPORTS -> fingerprints.loadForgotten(in);
         case EARLY_EXPORT -> fingerprints.loadEarly(in, this::accountOf);
+        case UNTRACKED -> untrackedWindow = in.signed();
         case TOMBSTONE -> tombstones.load(in);
         case FINGERPRINTS -> fingerprints.load(in, this::accountOf);
         case ACCOUNT -> accountOf(in.text()).depth = (int) in.unsigned();
@@ -457,6 +533,7 @@ public final class Sessions {
   public long heapBytes() {
     return sessionBytes
         + historyBytes
+        + liveSessions * Progress.BYTES
         + datings.bytes()
         + tombstones.bytes()
         + fingerprints.bytes()
@@ -476,6 +553,7 @@ public final class Sessions {
     // With the source's own copy of its name, which all its sessions share.
     sessions.put(new Key(session.source.name, name), session);
     chargeSession(session.source, name, 1);
+    liveSessions += session.progress == null ? 0 : 1;
     chargeHistory(session, 0);
   }
 

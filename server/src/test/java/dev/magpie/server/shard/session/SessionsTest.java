@@ -299,7 +299,7 @@ class SessionsTest {
             "18056170692d310173056170692d310173056170692d310173 28050301c0fc15000067a158ae000006060002d29bca5fc0a23300070501c0a2330000d29bca5f0000 020172 020001 016d 020001 00 020000 020101 020000 00 00 00");
     assertThat(hexOf(sessions.checkpoint()))
         .isEqualTo(
-            "001416050000060000010080080200056170692d310173020006c0cf2400030367a158ae0201d29bca5f0101d29bca5f00");
+            "001416050000060000010080080200056170692d310173020006c0cf2400030367a158ae0201d29bca5f0101d29bca5f0001140201010a10");
   }
 
   @Test
@@ -349,7 +349,7 @@ class SessionsTest {
       }
     }
 
-    assertThat(sessions.checkpoint()).singleElement().matches(part -> part.length < 375 * 55);
+    assertThat(sessions.checkpoint()).singleElement().matches(part -> part.length < 375 * 65);
   }
 
   @Test

@@ -1,0 +1,137 @@
+package dev.magpie.server.shard;
+
+import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.shard.session.Awaited;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Decides when a group seals a window. Its caller owns the clock and the log. All times are the
+ * cluster's. Not thread-safe.
+ *
+ * <ul>
+ *   <li><b>Early:</b> once the window has ended, and its live senders are done with it.
+ *   <li><b>At the grace,</b> if some are late or send no watermarks.
+ *   <li><b>Late,</b> after an outage in which the group could not take events. The grace is then
+ *       suspended for as long as the events that were held up keep arriving. A sender can stretch
+ *       that only to a multiple of the outage, and cannot begin it.
+ * </ul>
+ */
+final class SealPolicy {
+  /** Late senders are not awaited if they owe less than this share of the group's events. */
+  private static final double NEGLIGIBLE_SHARE = 0.001;
+
+  /** But they are for this long, by when the punctual ones have arrived, whatever their clocks. */
+  private static final long PUNCTUAL_MS = 50;
+
+  /** Senders catch up within this multiple of an outage, if a quarter of the capacity is spare. */
+  private static final long CATCH_UP_PER_OUTAGE = 4;
+
+  /** Above a client's longest pause between two tries. */
+  private static final long MAX_RETRY_MS = 3000;
+
+  /** A backlog has ended when none of it has come for this long. */
+  private static final long BACKLOG_GAP_MS = 500;
+
+  private final Layout layout;
+  private final long graceMs;
+  private final long maxWaitMs;
+  // The last outage. Those that follow each other closely count as one.
+  private long outageBeganMs;
+  private long resumedMs;
+  // When the group first served again in it, and for how long a window was then overdue.
+  private long firstResumedMs;
+  private long overdueMs;
+  // For each open window, when events last came that the outage had held up.
+  private final NavigableMap<Long, Long> lastArrivalMs = new TreeMap<>();
+
+  /**
+   * For a new owner, whose takeover is the first outage.
+   *
+   * @param lastEntryMs when the log last showed an owner at work
+   */
+  SealPolicy(ClusterSettings settings, long oldestOpen, long lastEntryMs, long nowMs) {
+    layout = settings.layout();
+    graceMs = settings.graceMs();
+    maxWaitMs = Math.max(graceMs, settings.maxWaitMs());
+    // The last owner may itself have been waiting, for an outage before.
+    long dueMs = layout.endOf(oldestOpen) + graceMs;
+    beginOutage(Math.min(lastEntryMs, dueMs), nowMs);
+    overdueMs = nowMs - dueMs;
+  }
+
+  private void beginOutage(long beganMs, long nowMs) {
+    outageBeganMs = Math.min(beganMs, nowMs);
+    overdueMs = 0;
+    firstResumedMs = nowMs;
+    resumedMs = nowMs;
+  }
+
+  /** The group has not taken all that it was offered since then: it stood still, or was full. */
+  void noteOutage(long beganMs, long nowMs) {
+    if (beganMs > Math.min(resumedMs + MAX_RETRY_MS, catchUpEndMs())) {
+      beginOutage(beganMs, nowMs);
+    }
+    overdueMs = Math.max(overdueMs, nowMs - beganMs);
+    resumedMs = nowMs;
+  }
+
+  /** Whether a new batch seems to have been held up by the last outage. */
+  boolean wasHeldUp(BatchHead batch, long nowMs) {
+    long dueBeforeMs = layout.startOf(layout.windowOf(nowMs - graceMs));
+    return nowMs <= catchUpEndMs() && batch.earliestMs() < Math.max(resumedMs, dueBeforeMs);
+  }
+
+  /** Such a batch has come, from a sender that is not always late. */
+  void noteCatchingUp(BatchHead batch, long oldestOpen, long nowMs) {
+    lastArrivalMs.headMap(oldestOpen).clear();
+    lastArrivalMs.put(Math.max(oldestOpen, layout.windowOf(batch.earliestMs())), nowMs);
+  }
+
+  /** The windows below this one are sealed whatever is owed. Each overdue one takes memory. */
+  long oldestAllowed(long nowMs) {
+    return Math.max(
+        layout.windowOf(nowMs - maxWaitMs), layout.windowOf(nowMs - graceMs) - SealedParts.KEPT);
+  }
+
+  /**
+   * When to seal a window, unless more is heard.
+   *
+   * @param marksAreUsed whether the cluster's senders are known to send watermarks. Otherwise a
+   *     group that knows no sender, or only new ones, cannot tell who else is to come
+   */
+  long sealAtMs(long window, Awaited awaited, boolean marksAreUsed) {
+    long endMs = layout.endOf(window);
+    long heldUntilMs = heldUntilMs(window, awaited);
+    if (!awaited.unmarked() && (awaited.established() || marksAreUsed)) {
+      if (!awaited.late()) {
+        // Senders that began during an outage have not been heard yet.
+        return awaited.established() ? endMs : Math.max(endMs, heldUntilMs);
+      }
+      if (awaited.owedShare() < NEGLIGIBLE_SHARE) {
+        return Math.max(endMs + Math.min(graceMs, PUNCTUAL_MS), heldUntilMs);
+      }
+    }
+    return Math.max(endMs + graceMs, heldUntilMs);
+  }
+
+  private long heldUntilMs(long window, Awaited awaited) {
+    // A quiet log makes an outage seem longer than it was, so its full length counts only for
+    // senders whose watermarks show that they are behind.
+    long outageMs = awaited.late() ? resumedMs - outageBeganMs : overdueMs;
+    // Clients pause between tries in proportion to it.
+    long heldMs = resumedMs + Math.max(graceMs, Math.min(MAX_RETRY_MS, outageMs / 2));
+    // They work through a backlog in order, so an older window's events speak for this one too.
+    for (long arrivalMs : lastArrivalMs.headMap(window, true).values()) {
+      heldMs = Math.max(heldMs, arrivalMs + BACKLOG_GAP_MS);
+    }
+    // An overload that goes on for longer is a lack of capacity, and no wait will mend that.
+    return Math.min(Math.min(heldMs, catchUpEndMs()), firstResumedMs + maxWaitMs);
+  }
+
+  private long catchUpEndMs() {
+    return resumedMs + CATCH_UP_PER_OUTAGE * (resumedMs - outageBeganMs);
+  }
+}

@@ -1,0 +1,11 @@
+package dev.magpie.server.shard.session;
+
+/**
+ * What a group's live senders still owe to one window.
+ *
+ * @param established whether some of them were already live at the last seal
+ * @param unmarked whether some send no watermarks, and so can never be done
+ * @param late whether some send watermarks, and are not done
+ * @param owedShare an estimate of what those still owe, as a share of the group's usual events
+ */
+public record Awaited(boolean established, boolean unmarked, boolean late, double owedShare) {}

@@ -1,0 +1,131 @@
+package dev.magpie.server.shard.session;
+
+import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Layout;
+
+/**
+ * How far one live session has come in sending its events. It only guides when a window is sealed,
+ * so a sender that lies here cannot make any answer wrong. Not thread-safe.
+ */
+final class Progress {
+  /** This object, and its part of a checkpoint. */
+  static final int BYTES = 64 + 48;
+
+  private static final long NO_MARK = -1;
+  private static final int UNKNOWN = -1;
+
+  // The cluster's window when the last batch came.
+  private long heardWindow;
+  // The latest watermark, and the first batch that had one in the same window.
+  private long markMs;
+  private long markSequence = NO_MARK;
+  // The window of the latest watermark before which no batch was missing.
+  private long doneBelow;
+  // The first batch that is still expected.
+  private long expected;
+  private int events;
+  private int eventsLastWindow = UNKNOWN;
+  private boolean redated;
+  private boolean punctual;
+
+  long heardWindow() {
+    return heardWindow;
+  }
+
+  boolean sendsWatermarks() {
+    return markSequence != NO_MARK;
+  }
+
+  boolean isDoneWith(long window) {
+    return doneBelow > window;
+  }
+
+  /** Whether it was already live at the last seal. */
+  boolean isEstablished() {
+    return eventsLastWindow != UNKNOWN;
+  }
+
+  /** Whether it has had events before the last seal, and none of the latest was redated. */
+  boolean wasPunctual() {
+    return punctual;
+  }
+
+  /** About how many events it sends in a window. */
+  long usualEvents() {
+    return Math.max(events, eventsLastWindow);
+  }
+
+  /**
+   * Its usual events for the rest of the window after its watermark; all, if a batch is missing.
+   */
+  double owedEvents(long window, Session session, Layout layout) {
+    double unheard = (double) layout.endOf(window) - markMs;
+    boolean inOrder = expected > session.highest();
+    return usualEvents() * (inOrder ? Math.min(1, unheard / layout.windowMs()) : 1);
+  }
+
+  /** Notes a batch that the session has just added, in this window of the cluster's time. */
+  void add(BatchHead batch, boolean hasRedated, long window, Session session, Layout layout) {
+    long sequence = batch.id().sequence();
+    heardWindow = window;
+    redated |= hasRedated;
+    events = (int) Math.min(Integer.MAX_VALUE, (long) events + batch.size());
+    // The sequences of a timed session are times, so it has no way to show that one is missing.
+    expected = batch.id().isTimed() ? session.highest() + 1 : session.firstMissingFrom(expected);
+    if (batch.label().hasWatermark()) {
+      long markedMs = Math.max(0, batch.label().watermarkMs());
+      if (sendsWatermarks() && layout.windowOf(markedMs) == layout.windowOf(markMs)) {
+        markMs = Math.max(markMs, markedMs);
+        markSequence = Math.min(markSequence, sequence);
+      } else if (sequence > markSequence) {
+        markMs = markedMs;
+        markSequence = sequence;
+      }
+    }
+    if (markSequence < expected) {
+      doneBelow = layout.windowOf(markMs);
+    }
+  }
+
+  /** Notes that the windows below this one are sealed. */
+  void sealBelow(long window, Session session, Layout layout) {
+    long markWindow = layout.windowOf(markMs);
+    punctual = events > 0 ? !redated : punctual;
+    eventsLastWindow = events;
+    events = 0;
+    redated = false;
+    // A batch that has missed this seal may have been refused or skipped, and so may never come.
+    if (markWindow >= window && doneBelow < window) {
+      expected = session.firstMissingFrom(markSequence + 1);
+      doneBelow = markWindow;
+    }
+  }
+
+  void writeTo(ByteSink out, Session session) {
+    out.signed(heardWindow).unsigned(events).signed(eventsLastWindow);
+    out.unsigned((redated ? 1 : 0) | (punctual ? 2 : 0));
+    out.signed(session.highest() - expected).signed(session.highest() - markSequence);
+    if (sendsWatermarks()) {
+      out.signed(markMs - session.newestMs()).signed(doneBelow - heardWindow);
+    }
+  }
+
+  static Progress readFrom(ByteSource in, Session session) {
+    Progress progress = new Progress();
+    progress.heardWindow = in.signed();
+    progress.events = (int) in.unsigned();
+    progress.eventsLastWindow = (int) in.signed();
+    long flags = in.unsigned();
+    progress.redated = (flags & 1) != 0;
+    progress.punctual = (flags & 2) != 0;
+    progress.expected = session.highest() - in.signed();
+    progress.markSequence = session.highest() - in.signed();
+    if (progress.sendsWatermarks()) {
+      progress.markMs = session.newestMs() + in.signed();
+      progress.doneBelow = progress.heardWindow + in.signed();
+    }
+    return progress;
+  }
+}

@@ -1,0 +1,70 @@
+package dev.magpie.server.sim;
+
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Senders that behave like the Java client. Each has events at a steady pace, sends them every half
+ * second and just after each window's end, and has a clock that is wrong by up to 10 ms.
+ */
+final class Fleet {
+  private static final long INTERVAL_MS = 500;
+
+  final class Sender {
+    final Source source;
+    private final long gapMs;
+    private long nextEventMs;
+
+    /** For how long it is held up at each window's end. */
+    long stallMs;
+
+    boolean dead;
+
+    private Sender(String name, long gapMs) {
+      this.gapMs = gapMs;
+      source = new Source(world, name, "fleet", scheduler.between(0, 20) - 10);
+      source.retryWithin(200);
+      nextEventMs = source.clockMs() + scheduler.between(0, gapMs);
+      world.sources.add(source);
+      scheduler.after(scheduler.between(0, INTERVAL_MS), this::cut);
+    }
+
+    private void cut() {
+      if (dead) {
+        return;
+      }
+      long nowMs = source.clockMs();
+      List<Event> events = new ArrayList<>();
+      for (; nextEventMs < nowMs; nextEventMs += gapMs) {
+        events.add(new Event(nextEventMs, "m" + scheduler.upTo(20), "eu", scheduler.upTo(1000)));
+      }
+      source.send(events);
+      long untilEndMs = layout.endOf(layout.windowOf(nowMs)) - nowMs;
+      long lateMs = stallMs + scheduler.between(10, 30);
+      scheduler.after(untilEndMs <= INTERVAL_MS ? untilEndMs + lateMs : INTERVAL_MS, this::cut);
+    }
+  }
+
+  final List<Sender> senders = new ArrayList<>();
+  private final Simulation world;
+  private final Scheduler scheduler;
+  private final Layout layout;
+
+  Fleet(Simulation world) {
+    this.world = world;
+    this.scheduler = world.scheduler;
+    this.layout = world.plan.layout();
+  }
+
+  /** Adds a sender that has an event in every so many ms. */
+  Sender add(long gapMs, boolean watermarks) {
+    Sender sender = new Sender("fleet-" + senders.size(), gapMs);
+    if (watermarks) {
+      sender.source.sendWatermarks(0);
+    }
+    senders.add(sender);
+    return sender;
+  }
+}
