@@ -33,7 +33,7 @@ public final class EventLoops implements AutoCloseable {
   public static final AttributeKey<Boolean> TO_NODE = AttributeKey.valueOf("to-node");
 
   private static final int MAX_THREADS = 8;
-  private static final int ACCEPTS_PER_ROUND = 256;
+  private static final int ACCEPTS_PER_ROUND = 4096;
   private static final boolean EPOLL = Epoll.isAvailable();
 
   private final EventLoopGroup group;
@@ -84,7 +84,7 @@ public final class EventLoops implements AutoCloseable {
 
   /**
    * By default Netty accepts one connection in each round of its loop. A busy node would then reach
-   * each caller in the queue only after that caller had given up and queued again.
+   * each caller in the queue only after that caller had given up and queued again. So it takes all of the usual queue, and decides itself whom to serve first.
    */
   private static RecvByteBufAllocator acceptingMany() {
     return new ServerChannelRecvByteBufAllocator()

@@ -1,6 +1,5 @@
 package dev.magpie.server.api.port;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Frames;
@@ -40,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class ApiServer implements AutoCloseable {
   private static final long DRAIN_MS = 2000;
 
+  /** What belongs to one event loop, which wakes once to tick all its connections. */
+  private record OnLoop(Set<Connection> connections, HeldBytes held, Handshakes handshakes) {}
+
   private final Backend backend;
   private final Limits limits;
   private final Gate.Port port;
@@ -51,9 +53,7 @@ public final class ApiServer implements AutoCloseable {
   private final ExecutorService workers;
   private final Router router;
   private final ChannelGroup channels;
-  // Each set belongs to its loop, which wakes once to tick them all.
-  private final Map<EventExecutor, Set<Connection>> connectionsByLoop = new HashMap<>();
-  private final Map<EventExecutor, HeldBytes> heldByLoop = new HashMap<>();
+  private final Map<EventExecutor, OnLoop> byLoop = new HashMap<>();
   private final List<Future<?>> tickers = new ArrayList<>();
   private final Channel listener;
   private final AuditLog audit;
@@ -87,14 +87,17 @@ public final class ApiServer implements AutoCloseable {
     audit = security == null ? new AuditLog() : security.audit();
     router = Routes.of(backend, workers, limits, audit, this::describe);
     channels = new DefaultChannelGroup(loops.group().next(), true);
-    loops.group().forEach(loop -> connectionsByLoop.put(loop, new HashSet<>()));
-    long heldOnEach = limits.heldBytes() / connectionsByLoop.size();
-    loops.group().forEach(loop -> heldByLoop.put(loop, new HeldBytes(heldOnEach)));
+    List<EventExecutor> threads = new ArrayList<>();
+    loops.group().forEach(threads::add);
+    for (EventExecutor loop : threads) {
+      HeldBytes held = new HeldBytes(limits.heldBytes() / threads.size());
+      byLoop.put(loop, new OnLoop(new HashSet<>(), held, new Handshakes(loop)));
+    }
     listener = loops.listen(listen, this::accept);
     long tickMs = limits.patienceMs() / 20;
-    connectionsByLoop.forEach(
-        (loop, connections) -> {
-          Runnable tick = () -> List.copyOf(connections).forEach(each -> each.tick(tickMs));
+    byLoop.forEach(
+        (loop, own) -> {
+          Runnable tick = () -> List.copyOf(own.connections).forEach(each -> each.tick(tickMs));
           tickers.add(loop.scheduleWithFixedDelay(tick, tickMs, tickMs, MILLISECONDS));
         });
   }
@@ -124,8 +127,8 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private void accept(Channel channel) {
-    Set<Connection> neighbours = connectionsByLoop.get(channel.eventLoop());
-    if (closed || neighbours == null || !slots.tryTake(1)) {
+    OnLoop own = byLoop.get(channel.eventLoop());
+    if (closed || own == null || !slots.tryTake(1)) {
       refusals.ofConnection();
       channel.close();
       return;
@@ -133,19 +136,19 @@ public final class ApiServer implements AutoCloseable {
     Connection connection =
         new Connection(
             channel,
-            new Gate(channel, port),
+            new Gate(channel, port, own.handshakes),
             limits,
             unreadAnswers,
             strangersAnswers,
-            requireNonNull(heldByLoop.get(channel.eventLoop())),
+            own.held,
             refusals);
-    neighbours.add(connection);
+    own.connections.add(connection);
     channels.add(channel);
     channel
         .closeFuture()
         .addListener(
             gone -> {
-              neighbours.remove(connection);
+              own.connections.remove(connection);
               slots.giveBack(1);
             });
     channel.pipeline().addLast(connection, new ProtocolChooser(connection));

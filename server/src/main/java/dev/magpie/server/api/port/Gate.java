@@ -16,7 +16,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -60,20 +61,22 @@ final class Gate implements HeldBytes.Holder {
   private final Port port;
   private final @Nullable Tokens tokens;
   private final Runnable leaveLobby;
-  private @Nullable Tls tls;
+  private HeldBytes.Holder undecoded = () -> 0;
   private final Set<Scope> used = EnumSet.noneOf(Scope.class);
   private Tokens.@Nullable Pass pass;
   private boolean refused;
 
   /** If the port is secured, also puts TLS at the head of the channel's pipeline. */
-  Gate(Channel channel, Port port) {
+  Gate(Channel channel, Port port, Handshakes handshakes) {
     this.channel = channel;
     this.port = port;
     if (port.security == null) {
       tokens = null;
       leaveLobby = () -> {};
     } else {
-      channel.pipeline().addFirst(new TlsOnly(port.security.tls()));
+      TlsOnly first = new TlsOnly(port.security.tls(), handshakes);
+      undecoded = first;
+      channel.pipeline().addFirst(first);
       tokens = port.security.tokens();
       leaveLobby = port.strangers.enter(channel);
     }
@@ -150,44 +153,58 @@ final class Gate implements HeldBytes.Holder {
 
   @Override
   public int heldBytes() {
-    return tls == null ? 0 : tls.undecodedBytes();
+    return undecoded.heldBytes();
   }
 
-  private static final class Tls extends SslHandler {
+  private static final class Tls extends SslHandler implements HeldBytes.Holder {
     Tls(SSLEngine engine) {
       super(engine);
     }
 
-    int undecodedBytes() {
+    @Override
+    public int heldBytes() {
       return HeldBytes.of(internalBuffer());
     }
   }
 
-  /** Gives way to TLS, and tells a caller that tries plain HTTP what is wrong. */
-  private final class TlsOnly extends ChannelInboundHandlerAdapter {
+  /** Gives way to TLS in its turn, and tells a caller that tries plain HTTP what is wrong. */
+  private final class TlsOnly extends ByteToMessageDecoder implements HeldBytes.Holder {
     private static final byte HANDSHAKE = 22;
     private static final byte[] ADVICE =
         "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: 26\r\n\r\nthis port takes only https"
             .getBytes(UTF_8);
 
     private final SslContext settings;
+    private final Handshakes handshakes;
+    private boolean queued;
 
-    TlsOnly(SslContext settings) {
+    TlsOnly(SslContext settings, Handshakes handshakes) {
       this.settings = settings;
+      this.handshakes = handshakes;
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-      ByteBuf first = (ByteBuf) message;
-      if (first.getByte(first.readerIndex()) == HANDSHAKE) {
-        tls = new Tls(settings.newEngine(context.alloc()));
-        context.pipeline().replace(this, "tls", tls);
-        context.fireChannelRead(first);
-      } else {
-        first.release();
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> none) {
+      if (in.getByte(in.readerIndex()) != HANDSHAKE) {
+        in.skipBytes(in.readableBytes());
         context.writeAndFlush(Unpooled.wrappedBuffer(ADVICE));
         context.close();
+      } else if (!queued) {
+        queued = true;
+        handshakes.enqueue(channel, this::giveWay);
       }
+    }
+
+    /** A decoder that is replaced passes on what it has kept. */
+    private void giveWay() {
+      Tls tls = new Tls(settings.newEngine(channel.alloc()));
+      undecoded = tls;
+      channel.pipeline().replace(this, "tls", tls);
+    }
+
+    @Override
+    public int heldBytes() {
+      return HeldBytes.of(internalBuffer());
     }
   }
 }
