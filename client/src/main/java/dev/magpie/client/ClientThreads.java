@@ -1,31 +1,31 @@
 package dev.magpie.client;
 
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Daemon threads that many clients can share. Close the clients first. */
 public final class ClientThreads implements AutoCloseable {
-  private final EventLoopGroup loops;
+  private static final AtomicInteger STARTED = new AtomicInteger();
+
+  private final List<EventLoop> loops = new ArrayList<>();
+  private final AtomicInteger given = new AtomicInteger();
 
   public ClientThreads(int count) {
     if (count < 1) {
       throw new IllegalArgumentException("clients need at least one thread");
     }
-    loops =
-        new MultiThreadIoEventLoopGroup(
-            count, new DefaultThreadFactory("magpie-client", true), NioIoHandler.newFactory());
+    for (int i = 0; i < count; i++) {
+      loops.add(EventLoop.start("magpie-client-" + STARTED.incrementAndGet()));
+    }
   }
 
   EventLoop next() {
-    return loops.next();
+    return loops.get(Math.floorMod(given.getAndIncrement(), loops.size()));
   }
 
   @Override
   public void close() {
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    loops.forEach(EventLoop::close);
   }
 }

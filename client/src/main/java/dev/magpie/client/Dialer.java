@@ -3,9 +3,10 @@ package dev.magpie.client;
 import dev.magpie.protocol.Credentials;
 import dev.magpie.protocol.Frames;
 import dev.magpie.protocol.Pem;
-import io.netty.channel.Channel;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -14,6 +15,7 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /** How a client reaches nodes: all in the clear, or all by TLS and with its token. */
@@ -58,12 +60,17 @@ final class Dialer {
         uri.getHost(), uri.getPort() < 0 ? PORTS.getOrDefault(scheme, 0) : uri.getPort());
   }
 
-  /** TLS holds back what is written until the node has proved that it has this name. */
-  void protect(Channel channel, InetSocketAddress node) {
-    if (tls != null) {
-      String host = node.getHostString().replaceAll("[\\[\\]]", "");
-      channel.pipeline().addFirst(tls.newHandler(channel.alloc(), host, node.getPort()));
-    }
+  /** One that demands the node's name of its certificate, or none for a link in the clear. */
+  @Nullable SSLEngine engineFor(InetSocketAddress node) {
+    String host = node.getHostString().replaceAll("[\\[\\]]", "");
+    return tls == null
+        ? null
+        : tls.newEngine(UnpooledByteBufAllocator.DEFAULT, host, node.getPort());
+  }
+
+  /** BoringSSL's engines hold memory outside the heap. */
+  static void release(SSLEngine engine) {
+    ReferenceCountUtil.release(engine);
   }
 
   byte[] opening() throws IOException {

@@ -4,7 +4,6 @@ import dev.magpie.protocol.Credentials;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
-import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -13,9 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +48,7 @@ public final class MagpieClient implements AutoCloseable {
     this.loop = loop;
     outbox = new Outbox(bufferBytes);
     SplittableRandom random = new SplittableRandom(SESSIONS.nextLong());
-    sender = new Sender(settings, new NettyHost(loop, dialer, clock), outbox, random);
+    sender = new Sender(settings, new SocketHost(loop, dialer, clock), outbox, random);
   }
 
   /** The URLs are of any nodes that take events. The client learns of the others from them. */
@@ -93,9 +89,9 @@ public final class MagpieClient implements AutoCloseable {
       return false;
     }
     if (admission == Outbox.Admission.FILLED) {
-      onLoop(sender::advance);
+      loop.offer(sender::advance);
     } else if (admission == Outbox.Admission.STRAGGLER) {
-      onLoop(sender::straggled);
+      loop.offer(sender::straggled);
     } else if (admission == Outbox.Admission.DROPPED) {
       String reason = closing.get() ? "it is closed" : "its buffer is full";
       Warnings.DROPPED.warn("{} drops events: {}", settings.source(), reason);
@@ -112,7 +108,7 @@ public final class MagpieClient implements AutoCloseable {
   public CompletableFuture<ClientStats> flush() {
     CompletableFuture<ClientStats> done = new CompletableFuture<>();
     long position = outbox.accepted();
-    if (!onLoop(() -> sender.flush(position, done))) {
+    if (!loop.offer(() -> sender.flush(position, done))) {
       done.complete(stats());
     }
     return done;
@@ -131,7 +127,7 @@ public final class MagpieClient implements AutoCloseable {
   @Override
   public void close() {
     CompletableFuture<ClientStats> done = closeAsync(CLOSE_TIMEOUT);
-    if (!loop.inEventLoop()) {
+    if (!loop.isCurrent()) {
       done.join();
     }
   }
@@ -140,7 +136,7 @@ public final class MagpieClient implements AutoCloseable {
   public CompletableFuture<ClientStats> closeAsync(Duration timeout) {
     if (closing.compareAndSet(false, true)) {
       outbox.close();
-      if (!onLoop(() -> stopOnceFlushed(timeout))) {
+      if (!loop.offer(() -> stopOnceFlushed(timeout))) {
         closed.complete(stats());
       }
     }
@@ -153,24 +149,9 @@ public final class MagpieClient implements AutoCloseable {
           sender.stop();
           closed.complete(stats());
         };
-    Future<?> limit = loop.schedule(stop, timeout.toMillis(), TimeUnit.MILLISECONDS);
-    flush()
-        .thenRunAsync(
-            () -> {
-              limit.cancel(false);
-              stop.run();
-            },
-            loop);
-  }
-
-  /** False if the threads have been closed. */
-  private boolean onLoop(Runnable task) {
-    try {
-      loop.execute(task);
-      return true;
-    } catch (RejectedExecutionException threadsClosed) {
-      return false;
-    }
+    loop.runAt(EventLoop.nowMs() + Math.min(timeout.toMillis(), Integer.MAX_VALUE), stop);
+    // In a task of its own, since the sender may be in the middle of settling a batch.
+    flush().thenRun(() -> loop.offer(stop));
   }
 
   /** A client's settings. Each method throws {@link IllegalArgumentException} for a bad value. */
@@ -261,7 +242,9 @@ public final class MagpieClient implements AutoCloseable {
       if (threads == null) {
         client.closed.thenRun(used::close);
       }
-      client.loop.execute(client.sender::advance);
+      if (!client.loop.offer(client.sender::advance)) {
+        throw new IllegalStateException("the client's threads have been closed");
+      }
       return client;
     }
 

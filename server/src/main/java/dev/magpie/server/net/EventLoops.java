@@ -84,7 +84,8 @@ public final class EventLoops implements AutoCloseable {
 
   /**
    * By default Netty accepts one connection in each round of its loop. A busy node would then reach
-   * each caller in the queue only after that caller had given up and queued again. So it takes all of the usual queue, and decides itself whom to serve first.
+   * each caller in the queue only after that caller had given up and queued again. So it takes all
+   * of the usual queue, and decides itself whom to serve first.
    */
   private static RecvByteBufAllocator acceptingMany() {
     return new ServerChannelRecvByteBufAllocator()
