@@ -12,21 +12,31 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import javax.net.ServerSocketFactory;
+import javax.net.ssl.SSLServerSocket;
 import org.jspecify.annotations.Nullable;
 
 /** Speaks the binary protocol on a real socket. The script gives a reply's bytes, or none. */
 final class ScriptedNode implements AutoCloseable {
-  private final ServerSocket listener = new ServerSocket(0, 500, InetAddress.getLoopbackAddress());
+  private final ServerSocket listener;
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final Function<Batch, byte @Nullable []> script;
 
   ScriptedNode(Function<Batch, byte @Nullable []> script) throws IOException {
+    this(ServerSocketFactory.getDefault(), script);
+  }
+
+  ScriptedNode(ServerSocketFactory factory, Function<Batch, byte @Nullable []> script)
+      throws IOException {
+    listener = factory.createServerSocket(0, 500, InetAddress.getLoopbackAddress());
     this.script = script;
     new Thread(this::accept).start();
   }
 
   String url() {
-    return "http://127.0.0.1:" + listener.getLocalPort();
+    return (listener instanceof SSLServerSocket ? "https" : "http")
+        + "://127.0.0.1:"
+        + listener.getLocalPort();
   }
 
   private void accept() {

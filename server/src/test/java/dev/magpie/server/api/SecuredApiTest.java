@@ -10,6 +10,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -28,9 +29,12 @@ import dev.magpie.server.security.AuditLog;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Secrets;
 import dev.magpie.server.security.TokenFile;
+import io.netty.channel.epoll.Epoll;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -41,9 +45,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +88,35 @@ class SecuredApiTest extends ServedApi {
   @AfterEach
   void stopFollowingTokens() {
     guard.close();
+  }
+
+  @Test
+  void aCallerThatGaveUpWhileTheNodeWasBusyCostsNoHandshake() throws Exception {
+    assumeTrue(
+        Epoll.isAvailable(), "only epoll reports a hang-up together with the bytes before it");
+    SSLEngine engine = trusting.createSSLEngine();
+    engine.setUseClientMode(true);
+    ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+    engine.wrap(ByteBuffer.allocate(0), hello);
+    CompletableFuture<Void> free = new CompletableFuture<>();
+    for (EventExecutor loop : loops.group()) {
+      CompletableFuture<Void> busy = new CompletableFuture<>();
+      loop.execute(
+          () -> {
+            busy.complete(null);
+            free.join();
+          });
+      busy.join();
+    }
+    Socket gone = connect();
+    Socket patient = connect();
+    gone.getOutputStream().write(hello.array(), 0, hello.position());
+    patient.getOutputStream().write(hello.array(), 0, hello.position());
+    gone.shutdownOutput();
+    free.complete(null);
+
+    assertThat(patient.getInputStream().read()).as("a handshake record").isEqualTo(22);
+    assertThat(readToEnd(gone)).isEmpty();
   }
 
   @ParameterizedTest

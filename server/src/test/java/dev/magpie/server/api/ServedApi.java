@@ -36,7 +36,7 @@ abstract class ServedApi {
   static final HttpClient HTTP = HttpClient.newHttpClient();
 
   final MemoryBackend backend = new MemoryBackend();
-  private final EventLoops loops = new EventLoops();
+  final EventLoops loops = new EventLoops();
   private final List<Socket> sockets = new ArrayList<>();
   @Nullable ApiSecurity security;
   ApiServer server = start(loops, backend, ROOMY);
