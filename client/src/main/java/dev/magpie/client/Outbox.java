@@ -11,6 +11,7 @@ import dev.magpie.protocol.Refusal;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -204,7 +205,7 @@ final class Outbox {
   }
 
   void settle(SentBatch batch, Outcome outcome) {
-    List<Draft> parts = outcome instanceof Outcome.Split ? byRegion(batch) : List.of();
+    List<Draft> parts = outcome instanceof Outcome.Split why ? split(batch, why.refusal()) : List.of();
     synchronized (this) {
       bufferedBytes -= bytesOf(batch);
       pending -= batch.size();
@@ -229,13 +230,14 @@ final class Outbox {
     return batch.size() == 0 ? 0 : batch.bytes().length;
   }
 
-  private static List<Draft> byRegion(SentBatch sent) {
+  private static List<Draft> split(SentBatch sent, Refusal why) {
     Batch batch = sent.decode();
+    boolean halves = why.status() == Refusal.TOO_LARGE;
     List<Draft> parts =
-        batch.regions().stream().map(r -> new Draft().start(sent.position)).toList();
+        Stream.generate(() -> new Draft().start(sent.position)).limit(halves ? 2 : batch.regions().size()).toList();
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
       parts
-          .get(event.regionIndex())
+          .get(halves ? 2 * event.index() / batch.size() : event.regionIndex())
           .add(
               event.timeMs(),
               batch.bytes(),

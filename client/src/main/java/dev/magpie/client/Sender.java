@@ -275,7 +275,8 @@ final class Sender implements Host.Guest {
     }
     boolean oneRegionMayBeBad =
         refusal.status() == Refusal.INVALID && batch.decode().regions().size() > 1;
-    return oneRegionMayBeBad ? new Outcome.Split(refusal) : new Outcome.Refused(refusal);
+    boolean halvesMayFit = refusal.status() == Refusal.TOO_LARGE && batch.size() > 1;
+    return oneRegionMayBeBad || halvesMayFit ? new Outcome.Split(refusal) : new Outcome.Refused(refusal);
   }
 
   private void sendNew(long nowMs) {

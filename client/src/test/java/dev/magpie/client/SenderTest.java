@@ -453,6 +453,18 @@ class SenderTest {
   }
 
   @Test
+  void aBatchThatIsTooLargeIsHalvedUntilItFits() {
+    World world = new World();
+    Refusal tooLarge = new Refusal(Refusal.TOO_LARGE, "events", "too large");
+    world.a.refuse = batch -> batch.size() > 2 ? tooLarge : null;
+
+    world.load(1000);
+
+    world.assertAllSavedOnce();
+    assertThat(world.outcomes).hasAtLeastOneElementOfType(Outcome.Split.class);
+  }
+
+  @Test
   void everyEventIsSavedOnceThroughRandomFaults() {
     for (int seed = 0; seed < 300; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
