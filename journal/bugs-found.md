@@ -875,7 +875,8 @@ could not account for. That is its proof of a damaged index. On two nodes at onc
 ## The heap's shares did not add up on small heaps
 
 **Cause.** Several limits had a minimum that took no notice of its share: two of the largest bodies for each of three buffers, two parsers, two replays, and a fifth of the heap for each of two folds.
-**Fix.** The largest body and the folds now follow from their shares, connections give way to the first replay, and a node refuses a heap under 105 MB. The publisher's minimums remain.
+**Fix.** The largest body and the folds now follow from their shares, connections give way to the first replays, and a node refuses a heap under 105 MB. The publisher's minimums remain.
+My first fix left a 300 MB heap one replay, and `HostileCallersIT` failed: a reader's next replay came before the last had given its place back.
 **Test.** `HeapSharesTest` adds up the limits that the port really gets, for every heap.
 **Why it was missed.** The percentages were added up by hand, and the minimums were in other classes.
 

@@ -205,7 +205,8 @@ final class Outbox {
   }
 
   void settle(SentBatch batch, Outcome outcome) {
-    List<Draft> parts = outcome instanceof Outcome.Split why ? split(batch, why.refusal()) : List.of();
+    List<Draft> parts =
+        outcome instanceof Outcome.Split why ? split(batch, why.refusal()) : List.of();
     synchronized (this) {
       bufferedBytes -= bytesOf(batch);
       pending -= batch.size();
@@ -234,7 +235,9 @@ final class Outbox {
     Batch batch = sent.decode();
     boolean halves = why.status() == Refusal.TOO_LARGE;
     List<Draft> parts =
-        Stream.generate(() -> new Draft().start(sent.position)).limit(halves ? 2 : batch.regions().size()).toList();
+        Stream.generate(() -> new Draft().start(sent.position))
+            .limit(halves ? 2 : batch.regions().size())
+            .toList();
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
       parts
           .get(halves ? 2 * event.index() / batch.size() : event.regionIndex())

@@ -11,7 +11,9 @@ public sealed interface Outcome {
   /** No event is saved. */
   record Refused(Refusal refusal) implements Outcome {}
 
-  /** No event is saved, and all are sent again in new batches: one for each region, or two halves. */
+  /**
+   * No event is saved, and all are sent again in new batches: one for each region, or two halves.
+   */
   record Split(Refusal refusal) implements Outcome {}
 
   /** Each event is saved once or not at all; a replay settles which. */

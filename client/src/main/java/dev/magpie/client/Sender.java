@@ -276,7 +276,9 @@ final class Sender implements Host.Guest {
     boolean oneRegionMayBeBad =
         refusal.status() == Refusal.INVALID && batch.decode().regions().size() > 1;
     boolean halvesMayFit = refusal.status() == Refusal.TOO_LARGE && batch.size() > 1;
-    return oneRegionMayBeBad || halvesMayFit ? new Outcome.Split(refusal) : new Outcome.Refused(refusal);
+    return oneRegionMayBeBad || halvesMayFit
+        ? new Outcome.Split(refusal)
+        : new Outcome.Refused(refusal);
   }
 
   private void sendNew(long nowMs) {

@@ -91,14 +91,17 @@ public record HeapShares(long heapBytes, boolean onlyShards) {
     return percent(2);
   }
 
-  /** What open connections hold, even when they are idle. They give way to the first replay. */
+  /** What open connections hold, even when they are idle. They give way to the first replays. */
   public long connections() {
     return percent(11) - replays();
   }
 
-  /** Saved events on their way from the logs to a reader. */
+  /**
+   * Saved events on their way from the logs to a reader. Only the smallest heaps have fewer than
+   * two replays, since a reader's next one can come before its last one has given its place back.
+   */
   public long replays() {
-    return Math.max(percent(4), BYTES_PER_REPLAY);
+    return Math.max(percent(4), Math.min(2, percent(8) / BYTES_PER_REPLAY) * BYTES_PER_REPLAY);
   }
 
   /** Of an HTTP request. Two fit the port's buffer, and parsing one takes three times as much. */

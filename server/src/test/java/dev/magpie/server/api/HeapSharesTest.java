@@ -30,7 +30,7 @@ class HeapSharesTest {
 
       assertThat(sum).as("of %d MB", bytes >> 20).isLessThanOrEqualTo(bytes * 89 / 100);
       assertThat(heap.parsers()).isGreaterThanOrEqualTo(2);
-      assertThat(limits.replays()).isPositive();
+      assertThat(limits.replays()).isGreaterThanOrEqualTo(bytes < 200 << 20 ? 1 : 2);
       assertThat(limits.connections()).isGreaterThan(400);
       assertThat(limits.bufferBytes())
           .isGreaterThanOrEqualTo(Math.max(Batch.MAX_BYTES, 2L * heap.largestBody()));
