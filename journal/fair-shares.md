@@ -28,8 +28,9 @@ cost no processor time. So they are now counted apart, and the others get 6 MB f
 | Fair shares alone, two runs | 632, 2,115, 2,842 and 720, 2,620, 3,038 | 4 and 2 | 3,369 and 3,621 |
 | With a fixed limit of 12 MB, which would refuse ordinary senders in a takeover | 123, 447, 912 | 0 | 4,219 |
 | **With 6 MB a core, and stalled groups apart** | 112, 334, 1,334 | 0 | 4,698 |
+| The same, after other work had made events cheaper, two runs | 67, 267, 431 and 70, 271, 654 | 0 and 0 | 6,799 and 6,684 |
 
-These are single runs on a shared machine, and the nodes were cold when the flood began. The longest wait of the last run was in its first second.
+These are single runs on a shared machine, and the nodes were cold when the flood began. In the last two rows the longest wait was in the first second.
 I also considered a limit that adapts to the shortest recent wait. It needs three more timings, and lets a flood fill the whole share whenever it starts anew. It was not built.
 
 ## A group's memory
