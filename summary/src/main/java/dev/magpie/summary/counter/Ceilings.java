@@ -22,13 +22,13 @@ public final class Ceilings {
   private final int cellsPerColumn;
   private final long[] floors;
   private final long[] excesses;
-  // Within one addition, 1 + the entry with the highest count in each cell. Otherwise zeros.
-  private final int[] heaviest;
+  // Within one addition, the highest excess in each cell. Otherwise zeros.
+  private final long[] highest;
   private long total;
 
   public Ceilings(int columns) {
     cellsPerColumn = cellsPerColumn(columns);
-    heaviest = new int[cellsPerColumn];
+    highest = new long[cellsPerColumn];
     floors = new long[columns];
     excesses = new long[columns * cellsPerColumn];
   }
@@ -37,19 +37,15 @@ public final class Ceilings {
   public void add(CounterTable table, int column) {
     long floor = table.floor();
     int firstCell = column * cellsPerColumn;
-    int[] cells = new int[table.size()];
+    int[] cells = table.cells(cellsPerColumn);
     for (int entry = 0; entry < cells.length; entry++) {
-      int cell = cellOf(table.hash(entry), cellsPerColumn);
-      cells[entry] = cell;
-      if (heaviest[cell] == 0 || table.upper(entry) > table.upper(heaviest[cell] - 1)) {
-        heaviest[cell] = entry + 1;
-      }
+      long more = table.upper(entry) - floor - highest[cells[entry]];
+      // A maximum, without the branch that would often be guessed wrong.
+      highest[cells[entry]] += more & ~(more >> 63);
     }
-    for (int entry = 0; entry < cells.length; entry++) {
-      if (heaviest[cells[entry]] == entry + 1) {
-        heaviest[cells[entry]] = 0;
-        excesses[firstCell + cells[entry]] += Math.max(0, table.upper(entry) - floor);
-      }
+    for (int cell : cells) {
+      excesses[firstCell + cell] += highest[cell];
+      highest[cell] = 0;
     }
     floors[column] += floor;
     total += table.total();
@@ -72,12 +68,10 @@ public final class Ceilings {
           out.writeVarint(total);
           Arrays.stream(floors).forEach(out::writeVarint);
           int previous = -1;
-          for (int cell = 0; cell < excesses.length; cell++) {
-            if (excesses[cell] > 0) {
-              out.writeVarint(cell - previous);
-              out.writeVarint(excesses[cell]);
-              previous = cell;
-            }
+          for (int cell : occupied()) {
+            out.writeVarint(cell - previous);
+            out.writeVarint(excesses[cell]);
+            previous = cell;
           }
         });
   }
@@ -85,43 +79,38 @@ public final class Ceilings {
   /** The highest cells that reach {@code count}, {@code limit} of them at most. */
   public Shortlist shortlist(long count, int limit) {
     long[] others = floors.clone();
-    IntStream.Builder found = IntStream.builder();
-    for (int cell = 0; cell < excesses.length; cell++) {
-      if (excesses[cell] > 0) {
-        sortOut(cell, ceilingOf(cell) >= count, found, others);
-      }
+    int[] cells = occupied();
+    long[] ceilings = new long[cells.length];
+    for (int i = 0; i < cells.length; i++) {
+      ceilings[i] = floors[cells[i] / cellsPerColumn] + excesses[cells[i]];
     }
-    int[] reaching = found.build().toArray();
-    long[] ceilings = Arrays.stream(reaching).mapToLong(this::ceilingOf).toArray();
     Cut cut = new Cut(ceilings, limit);
     IntStream.Builder chosen = IntStream.builder();
-    for (int i = 0; i < reaching.length; i++) {
-      sortOut(reaching[i], cut.keeps(ceilings[i]), chosen, others);
+    for (int i = 0; i < cells.length; i++) {
+      if (cut.keeps(ceilings[i]) && ceilings[i] >= count) {
+        chosen.add(cells[i]);
+      } else {
+        // A cell that is not kept raises the bound on the other keys of its column.
+        int column = cells[i] / cellsPerColumn;
+        others[column] = Math.max(others[column], ceilings[i]);
+      }
     }
     return new Shortlist(chosen.build().toArray(), others, total);
   }
 
-  /** A cell that is not kept raises the bound on the other keys of its column. */
-  private void sortOut(int cell, boolean keep, IntStream.Builder kept, long[] others) {
-    if (keep) {
-      kept.add(cell);
-    } else {
-      int column = cell / cellsPerColumn;
-      others[column] = Math.max(others[column], ceilingOf(cell));
+  /** The cells with an excess. Each of the others is overwritten by the next. */
+  private int[] occupied() {
+    int[] cells = new int[excesses.length];
+    int size = 0;
+    for (int cell = 0; cell < excesses.length; cell++) {
+      cells[size] = cell;
+      size += (int) (-excesses[cell] >>> 63);
     }
+    return Arrays.copyOf(cells, size);
   }
 
   static int cellsPerColumn(int columns) {
     return Math.max(1, CELLS / columns);
-  }
-
-  /** Counted from the first cell of the key's column. */
-  static int cellOf(int hash, int cellsPerColumn) {
-    return (int) ((Integer.toUnsignedLong(hash) * cellsPerColumn) >>> Integer.SIZE);
-  }
-
-  private long ceilingOf(int cell) {
-    return floors[cell / cellsPerColumn] + excesses[cell];
   }
 
   private Ceilings addFrom(WireReader in) {

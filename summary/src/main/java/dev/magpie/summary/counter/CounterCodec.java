@@ -55,7 +55,7 @@ final class CounterCodec {
 
   /** Unless it is {@code whole}, the summary speaks of only some of its streams' keys. */
   static CounterSummary read(WireReader in, boolean whole) {
-    int columnCount = in.readInt("the number of columns", 1, Integer.MAX_VALUE);
+    int columnCount = in.readInt("the number of columns", 1, CounterSummary.MAX_COLUMNS);
     int[] ids = new int[in.readCount("the number of columns with events", MIN_COLUMN_BYTES)];
     Column[] listed = new Column[ids.length];
     // The events of each column that no lower count has claimed yet.

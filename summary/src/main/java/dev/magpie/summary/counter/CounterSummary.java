@@ -29,6 +29,8 @@ public final class CounterSummary {
    */
   public static final int DEFAULT_MERGE_KEEP = 4096;
 
+  static final int MAX_COLUMNS = 1 << 16;
+
   private static final Envelope ENVELOPE = new Envelope('C', 1);
 
   private final int columnCount;
@@ -47,7 +49,7 @@ public final class CounterSummary {
 
   static CounterSummary ofColumn(
       int column, int columnCount, long total, long floor, List<Entry> entries) {
-    if (column < 0 || column >= columnCount) {
+    if (column < 0 || column >= columnCount || columnCount > MAX_COLUMNS) {
       throw new IllegalArgumentException("there is no column " + column + " of " + columnCount);
     }
     SortedMap<Integer, Column> columns = new TreeMap<>();
@@ -177,28 +179,29 @@ public final class CounterSummary {
       throw new IllegalArgumentException("there is nothing to merge");
     }
     int columnCount = parts.get(0).columnCount;
-    Map<Integer, Column> columns = new HashMap<>();
-    List<Entry> excesses = new ArrayList<>();
+    SortedMap<Integer, Column> columns = new TreeMap<>();
+    List<Entry> excesses = new ArrayList<>(parts.stream().mapToInt(CounterSummary::size).sum());
     for (CounterSummary part : parts) {
       if (part.columnCount != columnCount) {
         throw new IllegalArgumentException(
             "cannot merge summaries of " + columnCount + " and " + part.columnCount + " columns");
       }
       part.columns.forEach((id, column) -> columns.merge(id, column, Column::plus));
-      Map<Integer, Column> floors = new HashMap<>(part.columns);
+      long[] floors = floorsOf(part.columns);
       for (Entry entry : part.entries) {
-        long excess = entry.upper() - floorOf(entry, floors);
+        long excess = entry.upper() - floors[entry.column()];
         excesses.add(new Entry(entry.key(), entry.column(), entry.lower(), excess));
       }
     }
     excesses = Entry.sorted(excesses);
 
     // No sum below overflows: it is at most the column's total, which was added exactly.
-    List<Entry> sums = new ArrayList<>();
+    long[] floors = floorsOf(columns);
+    List<Entry> sums = new ArrayList<>(excesses.size());
     for (int next = 0; next < excesses.size(); ) {
       Entry first = excesses.get(next);
       long lower = 0;
-      long upper = floorOf(first, columns);
+      long upper = floors[first.column()];
       while (next < excesses.size() && Arrays.equals(excesses.get(next).key(), first.key())) {
         Entry entry = excesses.get(next++);
         if (entry.column() != first.column()) {
@@ -210,7 +213,7 @@ public final class CounterSummary {
       }
       sums.add(new Entry(first.key(), first.column(), lower, upper));
     }
-    return new CounterSummary(columnCount, new TreeMap<>(columns), sums);
+    return new CounterSummary(columnCount, columns, sums);
   }
 
   /** A dropped key raises the floor of its own column, and of no other, to its upper count. */
@@ -221,20 +224,24 @@ public final class CounterSummary {
     long[] uppers = new long[entries.size()];
     Arrays.setAll(uppers, i -> entries.get(i).upper());
     Cut cut = new Cut(uppers, keep);
-    Map<Integer, Column> raised = new HashMap<>(columns);
+    long[] floors = floorsOf(columns);
     List<Entry> kept = new ArrayList<>(keep);
     for (Entry entry : entries) {
       if (cut.keeps(entry.upper())) {
         kept.add(entry);
-      } else if (entry.upper() > floorOf(entry, raised)) {
-        raised.computeIfPresent(
-            entry.column(), (id, column) -> column.withFloorAtLeast(entry.upper()));
+      } else {
+        floors[entry.column()] = Math.max(floors[entry.column()], entry.upper());
       }
     }
-    return new CounterSummary(columnCount, new TreeMap<>(raised), kept);
+    SortedMap<Integer, Column> raised = new TreeMap<>(columns);
+    raised.replaceAll((id, column) -> column.withFloorAtLeast(floors[id]));
+    return new CounterSummary(columnCount, raised, kept);
   }
 
-  private static long floorOf(Entry entry, Map<Integer, Column> columns) {
-    return Objects.requireNonNull(columns.get(entry.column())).floor();
+  /** By column, for loops that would otherwise search the map for each key. */
+  private static long[] floorsOf(SortedMap<Integer, Column> columns) {
+    long[] floors = new long[columns.isEmpty() ? 0 : columns.lastKey() + 1];
+    columns.forEach((id, column) -> floors[id] = column.floor());
+    return floors;
   }
 }

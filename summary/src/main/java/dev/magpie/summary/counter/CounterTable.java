@@ -201,9 +201,14 @@ public final class CounterTable {
     return store.count(entry);
   }
 
-  /** The same for a key in every table and process. */
-  int hash(int entry) {
-    return store.hash(entry, KeyHash.PUBLIC);
+  /** For each entry, one of so many cells. It is the same for a key in every table and process. */
+  int[] cells(int cellCount) {
+    int[] cells = new int[store.size()];
+    for (int entry = 0; entry < cells.length; entry++) {
+      long hash = Integer.toUnsignedLong(store.hash(entry, KeyHash.PUBLIC));
+      cells[entry] = (int) (hash * cellCount >>> Integer.SIZE);
+    }
+    return cells;
   }
 
   /** No key that is not in the table was seen more often. */

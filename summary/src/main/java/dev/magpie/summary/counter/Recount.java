@@ -1,9 +1,8 @@
 package dev.magpie.summary.counter;
 
 import dev.magpie.summary.wire.Envelope;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * What whole tables know about the keys in the cells of one {@link Shortlist}. Immutable.
@@ -26,17 +25,20 @@ public final class Recount {
   public static Recount of(CounterTable table, int column, int columns, int[] cells) {
     int cellsPerColumn = Ceilings.cellsPerColumn(columns);
     int firstCell = column * cellsPerColumn;
-    BitSet asked = new BitSet();
+    byte[] asked = new byte[cellsPerColumn];
     for (int cell : cells) {
       if (cell >= firstCell && cell < firstCell + cellsPerColumn) {
-        asked.set(cell - firstCell);
+        asked[cell - firstCell] = 1;
       }
     }
-    int[] chosen =
-        IntStream.range(0, table.size())
-            .filter(entry -> asked.get(Ceilings.cellOf(table.hash(entry), cellsPerColumn)))
-            .toArray();
-    return new Recount(table.select(column, columns, chosen, 0));
+    int[] cellOf = table.cells(cellsPerColumn);
+    int[] chosen = new int[cellOf.length];
+    int size = 0;
+    for (int entry = 0; entry < cellOf.length; entry++) {
+      chosen[size] = entry;
+      size += asked[cellOf[entry]];
+    }
+    return new Recount(table.select(column, columns, Arrays.copyOf(chosen, size), 0));
   }
 
   /** The parts are of disjoint streams, and of the same cells. */

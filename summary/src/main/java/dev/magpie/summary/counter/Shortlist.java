@@ -50,24 +50,31 @@ public final class Shortlist {
     SortedMap<Integer, Column> columns = new TreeMap<>(a.floors());
     columns.replaceAll(
         (id, column) -> new Column(column.total(), Math.min(column.floor(), b.floorOf(id))));
-    List<Entry> all = new ArrayList<>(a.entries());
-    all.addAll(b.entries());
-    all.sort(Entry.BY_KEY);
     List<Entry> entries = new ArrayList<>();
-    for (int i = 0; i < all.size(); i++) {
-      byte[] key = all.get(i).key();
-      if (i == 0 || !Arrays.equals(key, all.get(i - 1).key())) {
-        int column = all.get(i).column();
-        KeyCount x = a.countOf(key, column);
-        KeyCount y = b.countOf(key, column);
-        long lower = Math.max(x.lower(), y.lower());
-        long upper = Math.min(x.upper(), y.upper());
-        if (lower > upper) {
-          throw new IllegalArgumentException("the two rounds disagree: " + x + " and " + y);
-        }
-        entries.add(new Entry(key, column, lower, upper));
+    // Both lists are sorted, so one walk along them meets each key once.
+    for (int i = 0, j = 0; i < a.size() || j < b.size(); ) {
+      int order =
+          i == a.size() || j == b.size()
+              ? (i == a.size() ? 1 : -1)
+              : Entry.BY_KEY.compare(a.entries().get(i), b.entries().get(j));
+      Entry any = order <= 0 ? a.entries().get(i) : b.entries().get(j);
+      Entry x = order <= 0 ? a.entries().get(i++) : unlisted(any, a);
+      Entry y = order >= 0 ? b.entries().get(j++) : unlisted(any, b);
+      long lower = Math.max(x.lower(), y.lower());
+      long upper = Math.min(x.upper(), y.upper());
+      if (lower > upper) {
+        throw new IllegalArgumentException(
+            "the two rounds disagree: "
+                + a.countOf(any.key(), any.column())
+                + " and "
+                + b.countOf(any.key(), any.column()));
       }
+      entries.add(new Entry(any.key(), any.column(), lower, upper));
     }
     return new CounterSummary(a.columns(), columns, entries);
+  }
+
+  private static Entry unlisted(Entry like, CounterSummary in) {
+    return new Entry(like.key(), like.column(), 0, in.floorOf(like.column()));
   }
 }
