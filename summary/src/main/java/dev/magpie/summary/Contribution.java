@@ -5,7 +5,6 @@ import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.counter.Recount;
 import dev.magpie.summary.counter.Shortlist;
 import dev.magpie.summary.counter.TopKeys;
-import dev.magpie.summary.latency.LatencyPool;
 import dev.magpie.summary.latency.LatencySettings.Parts;
 import dev.magpie.summary.latency.LatencySummary;
 import dev.magpie.summary.tree.MergePlan;
@@ -17,7 +16,6 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 
 /**
  * The counts and latencies of one window over one set of shards. Immutable.
@@ -110,28 +108,14 @@ public final class Contribution {
         storyOf(latencies, plan, stage, (leaf, size) -> ordered.get(leaf).latencies.with(size)));
   }
 
-  /**
-   * Seals a group's recorders and folds them at {@link Stage#GROUP}. That has the guarantees of
-   * sealing each by itself, at a fraction of the work, and it takes one region at a time.
-   *
-   * @param recorders at least one, with these settings, and in the order of their shards
-   * @param whenFolded is told of each region whose latencies are no longer needed
-   */
-  public static Contribution seal(
+  /** The end of a {@link GroupFold}, which has run the plan for the latencies. */
+  static Contribution ofGroup(
       List<ShardRecorder> recorders,
       FoldSettings settings,
       long window,
-      Consumer<String> whenFolded) {
+      MergePlan plan,
+      RegionLatencies.Fold latencies) {
     long[] weights = recorders.stream().mapToLong(ShardRecorder::events).toArray();
-    MergePlan plan = settings.latencyShape().plan(weights);
-    RegionLatencies.Fold latencies =
-        RegionLatencies.seal(
-            recorders,
-            plan,
-            mergeAt(Stage.GROUP),
-            new LatencyPool(settings.latency(), Stage.GROUP.slackSpent(1)),
-            maxUnpackedBytes(recorders.size()),
-            whenFolded);
     List<Folded<CounterSummary>> counters =
         ShardRecorder.countsOf(recorders, MERGE_KEEP).stream()
             .map(counts -> Folded.leaf(counts, 0, Gauge.COUNTERS))
@@ -156,7 +140,7 @@ public final class Contribution {
         Gauge.COUNTERS);
   }
 
-  private static MergePlan.Merge<LatencySummary> mergeAt(Stage stage) {
+  static MergePlan.Merge<LatencySummary> mergeAt(Stage stage) {
     return (inputs, share) -> LatencySummary.merge(alike(inputs), stage.slackSpent(share));
   }
 
@@ -185,7 +169,7 @@ public final class Contribution {
         .with(fold.root());
   }
 
-  /** How much of the latencies {@link #seal} leaves as objects. Small groups come in numbers. */
+  /** What a group's part holds as objects, beyond the room that its recorders leave. */
   public static long maxUnpackedBytes(int shards) {
     return Math.min(MAX_UNPACKED_BYTES, 100_000L * shards);
   }

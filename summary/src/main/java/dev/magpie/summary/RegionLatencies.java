@@ -1,7 +1,5 @@
 package dev.magpie.summary;
 
-import dev.magpie.summary.latency.LatencyPool;
-import dev.magpie.summary.latency.LatencyRecorder;
 import dev.magpie.summary.latency.LatencySettings;
 import dev.magpie.summary.latency.LatencySettings.Parts;
 import dev.magpie.summary.latency.LatencySummary;
@@ -12,14 +10,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -61,16 +57,13 @@ final class RegionLatencies {
   /** The map's entry and the objects around a region's arrays. */
   private static final int REGION_BYTES = 300;
 
-  /** Enough for a group of the reference load over 1,000 regions. */
-  private static final int MAX_REUSED_BYTES = 6_000_000;
-
   private final SortedMap<String, Held> byName = new TreeMap<>();
   private long events;
   private long unpackedBytes;
   private long packedBytes;
   private long heapBytes;
 
-  private RegionLatencies() {}
+  RegionLatencies() {}
 
   RegionLatencies(SortedMap<String, LatencySummary> summaries) {
     summaries.forEach(this::put);
@@ -90,57 +83,12 @@ final class RegionLatencies {
       LatencySummary summary =
           foldRegion(leaf -> parts.get(leaf).summaryOf(name), plan, merge, sizes).orElseThrow();
       sizes[plan.nodes() - 1] = sizes[plan.nodes() - 1].plus(summary);
-      root.put(name, summary, maxUnpackedBytes, () -> pack(summary));
+      root.put(name, summary, maxUnpackedBytes);
     }
     return new Fold(root, List.of(sizes));
   }
 
-  /**
-   * The same for the shards of a group. Their GK summaries go through the plan, and what is exact
-   * joins at its root.
-   *
-   * @param whenFolded is told of each region that is done
-   */
-  static Fold seal(
-      List<ShardRecorder> shards,
-      MergePlan plan,
-      MergePlan.Merge<LatencySummary> merge,
-      LatencyPool pool,
-      long maxUnpackedBytes,
-      Consumer<String> whenFolded) {
-    NavigableMap<String, List<LatencyRecorder>> regions =
-        new TreeMap<>(ShardRecorder.latenciesOf(shards));
-    Size[] sizes = noSizes(plan);
-    RegionLatencies root = new RegionLatencies();
-    long freedBytes = 0;
-    while (!regions.isEmpty()) {
-      String name = regions.firstKey();
-      List<LatencyRecorder> recorders = regions.pollFirstEntry().getValue();
-      boolean anyFlushed = false;
-      for (int leaf = 0; leaf < recorders.size(); leaf++) {
-        LatencyRecorder recorder = recorders.get(leaf);
-        freedBytes += recorder.reservedBytes();
-        anyFlushed |= recorder.count() > recorder.pending();
-        if (leaf < plan.nodes() - 1 && pool.keepsRanks()) {
-          sizes[leaf] = new Size(sizes[leaf].tuples + recorder.pending(), sizes[leaf].rankError);
-        }
-      }
-      LatencySummary summary =
-          pool.finish(
-              recorders,
-              anyFlushed
-                  ? foldRegion(leaf -> recorders.get(leaf).flushedRanks(), plan, merge, sizes)
-                  : Optional.empty());
-      sizes[plan.nodes() - 1] = sizes[plan.nodes() - 1].plus(summary);
-      // The part may also take the room that the recorders have left.
-      long room = Math.min(MAX_REUSED_BYTES, freedBytes - root.packedBytes);
-      root.put(name, summary, maxUnpackedBytes + room, () -> pack(summary));
-      whenFolded.accept(name);
-    }
-    return new Fold(root, List.of(sizes));
-  }
-
-  private static Size[] noSizes(MergePlan plan) {
+  static Size[] noSizes(MergePlan plan) {
     return Collections.nCopies(plan.nodes(), Size.NONE).toArray(Size[]::new);
   }
 
@@ -148,7 +96,7 @@ final class RegionLatencies {
    * A leaf is made only for its step, so a chain holds two summaries however long it is. Measures
    * every node but the root.
    */
-  private static Optional<LatencySummary> foldRegion(
+  static Optional<LatencySummary> foldRegion(
       IntFunction<Optional<LatencySummary>> leaf,
       MergePlan plan,
       MergePlan.Merge<LatencySummary> merge,
@@ -229,6 +177,10 @@ final class RegionLatencies {
     return heapBytes;
   }
 
+  long packedBytes() {
+    return packedBytes;
+  }
+
   Size size() {
     Size size = Size.NONE;
     for (Held held : byName.values()) {
@@ -288,7 +240,12 @@ final class RegionLatencies {
   }
 
   private void put(String name, LatencySummary summary) {
-    put(name, summary, Contribution.MAX_UNPACKED_BYTES, () -> pack(summary));
+    put(name, summary, Contribution.MAX_UNPACKED_BYTES);
+  }
+
+  /** Packs the summary if the objects would otherwise take more than so many bytes. */
+  void put(String name, LatencySummary summary, long maxUnpackedBytes) {
+    put(name, summary, maxUnpackedBytes, () -> pack(summary));
   }
 
   private void put(

@@ -163,9 +163,13 @@ public final class ShardRecorder {
         settings, window, ShardSet.of(shard), counts(), 0, new RegionLatencies(latencies), 0);
   }
 
-  /** Gives up a region's latencies. The recorder can then no longer be sealed. */
-  public void forget(String region) {
+  void forget(String region) {
     regions.remove(region);
+  }
+
+  /** Unlike {@link #events}, it does not depend on when a queue of counts was released. */
+  long latencyCount() {
+    return regions.values().stream().mapToLong(region -> region.latencies.count()).sum();
   }
 
   int shard() {

@@ -81,7 +81,7 @@ class ContributionTest {
       }
     }
 
-    CounterSummary together = Contribution.seal(shards, SETTINGS, 7, region -> {}).counters();
+    CounterSummary together = new GroupFold(shards, SETTINGS).seal(7, region -> {}).counters();
     CounterSummary apart =
         fold(shards.stream().map(shard -> shard.seal(7)).toArray(Contribution[]::new)).counters();
 

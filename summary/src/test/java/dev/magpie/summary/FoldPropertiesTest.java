@@ -43,13 +43,20 @@ class FoldPropertiesTest {
   @MethodSource("seeds")
   void everyClaimHoldsWhenShardsAreSealedInGroups(long seed) {
     RandomWindow window = new RandomWindow(seed, 150_000, seed % 5 == 0);
-    List<ShardRecorder> shards = window.recorders();
+    List<ShardRecorder> shards = window.emptyRecorders();
     int size = 1 + window.random.nextInt(1 << window.random.nextInt(7));
-    List<Contribution> groups = new ArrayList<>();
+    List<GroupFold> folds = new ArrayList<>();
     for (int first = 0; first < shards.size(); first += size) {
-      List<ShardRecorder> group = shards.subList(first, Math.min(shards.size(), first + size));
-      groups.add(Contribution.seal(group, window.settings, window.window, region -> {}));
+      int end = Math.min(shards.size(), first + size);
+      folds.add(new GroupFold(shards.subList(first, end), window.settings));
     }
+    double early = Math.min(1, 1.2 * window.random.nextDouble());
+    window.record(shards, 0, early);
+    folds.stream().filter(fold -> window.random.nextInt(3) > 0).forEach(GroupFold::foldEarly);
+    window.record(shards, early, 1);
+
+    List<Contribution> groups =
+        folds.stream().map(fold -> fold.seal(window.window, region -> {})).toList();
     window.check(window.foldInStages(groups), 100);
   }
 

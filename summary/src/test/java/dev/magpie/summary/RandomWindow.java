@@ -88,16 +88,28 @@ final class RandomWindow {
   }
 
   List<ShardRecorder> recorders() {
+    List<ShardRecorder> recorders = emptyRecorders();
+    record(recorders, 0, 1);
+    return recorders;
+  }
+
+  List<ShardRecorder> emptyRecorders() {
     List<ShardRecorder> recorders = new ArrayList<>();
     for (int shard = 0; shard < settings.shards(); shard++) {
-      ShardRecorder recorder = new ShardRecorder(settings, shard);
-      recorder.region("idle");
-      for (Event event : eventsByShard.get(shard)) {
-        recorder.add(event.merchant, event.region, event.latency);
-      }
-      recorders.add(recorder);
+      recorders.add(new ShardRecorder(settings, shard));
+      recorders.get(shard).region("idle");
     }
     return recorders;
+  }
+
+  /** Gives each shard those of its events that lie between two fractions of them. */
+  void record(List<ShardRecorder> recorders, double from, double to) {
+    for (int shard = 0; shard < settings.shards(); shard++) {
+      List<Event> events = eventsByShard.get(shard);
+      for (Event event : events.subList((int) (from * events.size()), (int) (to * events.size()))) {
+        recorders.get(shard).add(event.merchant, event.region, event.latency);
+      }
+    }
   }
 
   /** Folds through all three stages in random batches, with each result sent as bytes. */

@@ -3,6 +3,7 @@ package dev.magpie.lab.offline;
 import dev.magpie.protocol.Layout;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.Stage;
 import java.util.HashSet;
@@ -51,6 +52,6 @@ final class WindowFold {
   private Contribution group(int group) {
     List<ShardRecorder> members =
         shards.subList(layout.firstShardOf(group), layout.firstShardOf(group + 1));
-    return Contribution.seal(members, settings, window, region -> {});
+    return new GroupFold(members, settings).seal(window, region -> {});
   }
 }

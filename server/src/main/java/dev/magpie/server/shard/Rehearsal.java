@@ -107,7 +107,8 @@ public final class Rehearsal {
               0,
               0,
               Columns.of(batches).items());
-      recorder.add(GroupEntry.parse(entry.toBytes()).columns(), OPEN);
+      long timeMs = LAYOUT.startOf(WINDOW) + LAYOUT.windowMs() * sequence / ENTRIES_PER_GROUP;
+      recorder.add(GroupEntry.parse(entry.toBytes()).columns(), OPEN, timeMs);
       stopIfNeedless();
     }
     for (int fold = 1; fold < FOLDS; fold++) {

@@ -198,7 +198,7 @@ final class SealedParts {
     Consumer<GroupEntry> record =
         entry -> {
           reached.accumulateAndGet(entry.reached(), Math::max);
-          recorder.add(entry.columns(), entry.open());
+          recorder.add(entry.columns(), entry.open(), entry.timeMs());
           long bytes = recorder.charge().bytes();
           if (bytes > memory.allowance() || !lease.tryResize(bytes + memory.readBytes())) {
             recorder.measure();

@@ -155,13 +155,19 @@ final class WindowCharge {
   /**
    * Lowers the charge to what the shards have reserved. No event may wait in a queue.
    *
+   * @param foldedBytes for the latencies that have left the shards in an early fold
    * @param coming the events that were charged for, and are still on their way to the log
    */
-  void measure(ShardRecorder[] recorded, Set<String> usedRegions, int seenSources, long coming) {
+  void measure(
+      ShardRecorder[] recorded,
+      long foldedBytes,
+      Set<String> usedRegions,
+      int seenSources,
+      long coming) {
     long seenEvents = coming;
     long seenKeyBytes = bytesForKeys(coming, coming * Names.MAX_BYTES);
     long seenRecorders = coming;
-    long seenLatencyBytes = coming * LatencyRecorder.MAX_BYTES_PER_VALUE;
+    long seenLatencyBytes = foldedBytes + coming * LatencyRecorder.MAX_BYTES_PER_VALUE;
     long listBytes = 0;
     for (ShardRecorder shard : recorded) {
       seenEvents += shard.events();

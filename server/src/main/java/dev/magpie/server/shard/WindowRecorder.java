@@ -7,8 +7,8 @@ import dev.magpie.protocol.Names;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.shard.WindowCharge.Growth;
 import dev.magpie.server.shard.entry.Columns;
-import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.ShardTable;
 import dev.magpie.summary.counter.CountQueue;
@@ -41,10 +41,11 @@ final class WindowRecorder {
   }
 
   private final Layout layout;
-  private final FoldSettings foldSettings;
   private final long window;
   private final int firstShard;
   private final ShardRecorder[] shards;
+  private final GroupFold fold;
+  private final long foldEarlyAtMs;
   private final CountQueue[] counts;
   // For each region, its handle in each shard that has seen it: one lookup an entry, not an event.
   private final Map<String, Handles> regions = new HashMap<>();
@@ -57,11 +58,14 @@ final class WindowRecorder {
 
   WindowRecorder(Layout layout, FoldSettings foldSettings, int group, long window) {
     this.layout = layout;
-    this.foldSettings = foldSettings;
     this.window = window;
     this.firstShard = layout.firstShardOf(group);
     this.shards = new ShardRecorder[layout.firstShardOf(group + 1) - firstShard];
     Arrays.setAll(shards, i -> new ShardRecorder(foldSettings, firstShard + i));
+    this.fold = new GroupFold(List.of(shards), foldSettings);
+    // From 2% to 8% before the window's end, so that the groups of a node take turns.
+    this.foldEarlyAtMs =
+        layout.endOf(window) - layout.windowMs() * (20 + 60L * group / layout.groups()) / 1000;
     this.counts =
         Arrays.stream(shards).map(ShardRecorder::newCountQueue).toArray(CountQueue[]::new);
     this.charge = new WindowCharge(shards.length);
@@ -124,8 +128,12 @@ final class WindowRecorder {
     coming += batch.size();
   }
 
-  /** Records those of an entry's events that count in this window. */
-  void add(Columns columns, OpenWindows open) {
+  /**
+   * Records those of an entry's events that count in this window.
+   *
+   * @param timeMs as the entry has it, so that a replay folds early at the same entry
+   */
+  void add(Columns columns, OpenWindows open, long timeMs) {
     long events = 0;
     for (BatchHead head : columns.heads()) {
       events += mayCount(head, open) ? head.size() : 0;
@@ -151,6 +159,9 @@ final class WindowRecorder {
       from += head.size();
     }
     tally.finish(region -> handlesOf(columns.regions().get(region)));
+    if (timeMs >= foldEarlyAtMs) {
+      fold.foldEarly();
+    }
   }
 
   /** Takes the batch whose events begin at this index of the entry. */
@@ -185,7 +196,7 @@ final class WindowRecorder {
   void measure() {
     if (!measured) {
       flush();
-      charge.measure(shards, regions.keySet(), sources.size(), coming);
+      charge.measure(shards, fold.reservedBytes(), regions.keySet(), sources.size(), coming);
       measured = true;
     }
   }
@@ -214,7 +225,7 @@ final class WindowRecorder {
     return fold(
         region -> {
           regions.remove(region);
-          Arrays.stream(shards).forEach(shard -> shard.forget(region));
+          fold.forget(region);
         });
   }
 
@@ -225,8 +236,6 @@ final class WindowRecorder {
 
   private WindowPart fold(Consumer<String> whenFolded) {
     flush();
-    return new WindowPart(
-        Contribution.seal(List.of(shards), foldSettings, window, whenFolded),
-        sources.counts(redated));
+    return new WindowPart(fold.seal(window, whenFolded), sources.counts(redated));
   }
 }

@@ -35,7 +35,15 @@ class WindowChargeTest {
     System.setProperty("jol.magicFieldOffset", "true");
   }
 
-  record Traffic(String name, int events, BiFunction<Integer, SplittableRandom, Event> event) {
+  record Traffic(
+      String name,
+      int events,
+      int foldEarlyAfter,
+      BiFunction<Integer, SplittableRandom, Event> event) {
+    Traffic(String name, int events, BiFunction<Integer, SplittableRandom, Event> event) {
+      this(name, events, Integer.MAX_VALUE, event);
+    }
+
     @Override
     public String toString() {
       return name;
@@ -44,6 +52,11 @@ class WindowChargeTest {
 
   static Stream<Traffic> traffic() {
     return Stream.of(
+        new Traffic(
+            "regions that are folded early, and go on",
+            300_000,
+            200_000,
+            (i, dice) -> new Event(0, "m" + i % 50, "r" + i % 20, dice.nextLong(1L << i % 41))),
         new Traffic(
             "long latencies over 1,024 regions",
             200_000,
@@ -102,7 +115,7 @@ class WindowChargeTest {
       expect(careful, batch, careful.growthOf(batch, OPEN));
       long charged = careful.charge().bytes();
       for (WindowRecorder recorder : List.of(neverMeasured, careful, replay)) {
-        recorder.add(Columns.of(List.of(batch)), OPEN);
+        recorder.add(Columns.of(List.of(batch)), OPEN, sent > traffic.foldEarlyAfter() ? 9990 : 0);
       }
       replay.measure();
       assertThat(replay.charge().bytes())

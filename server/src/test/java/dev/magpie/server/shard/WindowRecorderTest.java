@@ -9,8 +9,8 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.shard.entry.Columns;
-import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.ShardRecorder;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -60,15 +60,33 @@ class WindowRecorderTest {
         batches.add(Batch.of(new BatchId(source, "t", entry), events));
       }
       Columns columns = Columns.of(batches);
-      owner.add(columns, open);
-      replay.add(Columns.parse(new ArrayList<>(columns.items())), open);
+      owner.add(columns, open, 0);
+      replay.add(Columns.parse(new ArrayList<>(columns.items())), open, 0);
     }
 
-    byte[] expected = Contribution.seal(oneByOne, settings, 5, region -> {}).toBytes();
+    byte[] expected = new GroupFold(oneByOne, settings).seal(5, region -> {}).toBytes();
     for (WindowPart part : List.of(owner.seal(), replay.seal())) {
       assertThat(part.summaries().toBytes()).isEqualTo(expected);
       assertThat(part.counts().redated()).isEqualTo(redated);
     }
+  }
+
+  @Test
+  void mostLatenciesAreFoldedBeforeTheWindowEndsAndTheSealAddsTheRest() {
+    WindowRecorder recorder =
+        new WindowRecorder(new Layout(10_000, 16, 1, 1), FoldSettings.of(16, 1), 0, 0);
+    long[] charges = new long[100];
+    for (int i = 0; i < charges.length; i++) {
+      List<Event> events =
+          IntStream.range(0, 1000).mapToObj(j -> new Event(0, "m" + j % 99, "r", 31L * j)).toList();
+      Batch batch = Batch.of(new BatchId("s", "t", i), events);
+      recorder.add(Columns.of(List.of(batch)), new OpenWindows(0, 1), 100L * i);
+      recorder.measure();
+      charges[i] = recorder.charge().bytes();
+    }
+
+    assertThat(charges[97] - charges[98]).as("what the buffers took").isGreaterThan(400_000);
+    assertThat(recorder.seal().summaries().events()).isEqualTo(100_000);
   }
 
   @Test
@@ -87,7 +105,7 @@ class WindowRecorderTest {
     for (int i = 0; i < 400; i++) {
       Columns columns = Columns.of(List.of(batch));
       entries.add(new WeakReference<>(columns));
-      recorder.add(columns, new OpenWindows(0, 1));
+      recorder.add(columns, new OpenWindows(0, 1), 0);
     }
     System.gc();
 

@@ -206,7 +206,7 @@ public final class CounterTable {
     int[] cells = new int[store.size()];
     for (int entry = 0; entry < cells.length; entry++) {
       long hash = Integer.toUnsignedLong(store.hash(entry, KeyHash.PUBLIC));
-      cells[entry] = (int) (hash * cellCount >>> Integer.SIZE);
+      cells[entry] = (int) ((hash * cellCount) >>> Integer.SIZE);
     }
     return cells;
   }

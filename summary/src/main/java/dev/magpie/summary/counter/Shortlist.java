@@ -1,7 +1,6 @@
 package dev.magpie.summary.counter;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;

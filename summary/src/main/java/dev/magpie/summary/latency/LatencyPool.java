@@ -1,7 +1,6 @@
 package dev.magpie.summary.latency;
 
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,26 +20,37 @@ public final class LatencyPool {
   private final int target;
   private RankSummary ranks = RankSummary.EMPTY;
 
-  /** {@code spent} is as for {@link LatencySummary#merge}. */
+  /** The settings keep the histogram. {@code spent} is as for {@link LatencySummary#merge}. */
   public LatencyPool(LatencySettings settings, double spent) {
+    if (!settings.keepsHistogram()) {
+      throw new IllegalArgumentException("a pool needs histograms");
+    }
     this.settings = settings;
     this.target = settings.errorAt(spent);
-  }
-
-  public boolean keepsRanks() {
-    return settings.keepsRanks();
   }
 
   /**
    * Summarises all values of the recorders, which it leaves as they are.
    *
-   * @param flushedRanks the merge of their {@link LatencyRecorder#flushedRanks}, if any has some
+   * @param parts cover the recorders' {@link LatencyRecorder#flushedRanks} once. Those with these
+   *     settings are of other values, and are added whole
    */
-  public LatencySummary finish(
-      List<LatencyRecorder> recorders, Optional<LatencySummary> flushedRanks) {
-    ranks = flushedRanks.map(LatencySummary::ranks).orElse(RankSummary.EMPTY);
+  public LatencySummary finish(List<LatencySummary> parts, List<LatencyRecorder> recorders) {
+    List<RankSummary> staircases = parts.stream().map(LatencySummary::ranks).toList();
+    ranks =
+        switch (parts.size()) {
+          case 0 -> RankSummary.EMPTY;
+          case 1 -> staircases.get(0);
+          default -> RankSummary.merge(staircases, target);
+        };
     CellCounts cells = Scratch.get().cells;
     long count = 0;
+    for (LatencySummary part : parts) {
+      if (part.settings().equals(settings)) {
+        count += part.count();
+        part.histogram().addTo(cells);
+      }
+    }
     for (LatencyRecorder recorder : recorders) {
       if (size + recorder.pending() > lowBits.length) {
         flush(cells);
@@ -70,7 +80,7 @@ public final class LatencyPool {
     if (settings.keepsRanks()) {
       long[] sorted = sorter.sort(lowBits, highBits, size);
       ranks = ranks.plus(sorted, size, target);
-      cells.addSorted(sorted, settings.keepsHistogram() ? size : 0);
+      cells.addSorted(sorted, size);
     } else {
       cells.add(sorter.sortEnds(lowBits, highBits, size), size);
     }

@@ -103,6 +103,16 @@ public final class LatencyRecorder {
         settings.keepsHistogram() ? histogram().summarize(sorted, pending) : Histogram.EMPTY);
   }
 
+  /** Forgets all values, and gives up its arrays. */
+  public void clear() {
+    ranks = null;
+    histogram = null;
+    flushed = 0;
+    pending = 0;
+    lowBits = new int[FIRST_CAPACITY];
+    highBits = null;
+  }
+
   /** How many values wait in the buffer. */
   public int pending() {
     return pending;

@@ -124,6 +124,10 @@ public final class LatencySummary {
     return settings;
   }
 
+  Histogram histogram() {
+    return histogram;
+  }
+
   RankSummary ranks() {
     return ranks;
   }
