@@ -11,6 +11,7 @@ import dev.magpie.protocol.Layout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +23,8 @@ class LauncherTest {
           Layout.of(1000, 256, 16), "auto", "auto", 300, 8_000, Durations.FOREVER_MS);
   // The JVM prints its flags and ends before it calls the main method, so no node starts.
   private static final String PRINT_FLAGS = "-XX:+PrintCommandLineFlags --dry-run";
+  // The flags for an archive of classes depend on the starts before. ClassArchiveIT tests those.
+  private static final Map<String, String> NO_CACHE = Map.of("CACHE_DIRECTORY", "/proc/read-only");
 
   @Test
   void aLocalNodeHasExactlyTheFlagsThatTheLauncherGivesItsConfiguration(@TempDir Path folder)
@@ -50,6 +53,7 @@ class LauncherTest {
 
   private static List<String> localFlagsOf(LocalNode node) throws Exception {
     Files.writeString(node.configFile().resolveSibling("jvm.options"), PRINT_FLAGS);
+    node.setEnvironment(NO_CACHE);
     node.start();
     node.process().ifPresent(process -> process.onExit().join());
     return flagsIn(Files.readString(node.logFile()));
@@ -59,6 +63,7 @@ class LauncherTest {
     ProcessBuilder launcher =
         new ProcessBuilder("src/release/magpie", "node", "--config", node.configFile().toString());
     launcher.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    launcher.environment().putAll(NO_CACHE);
     launcher.environment().put("MAGPIE_JAVA_OPTS", options);
     return flagsIn(new String(launcher.start().getInputStream().readAllBytes(), UTF_8));
   }

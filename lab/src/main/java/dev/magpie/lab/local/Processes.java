@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -71,7 +72,10 @@ final class Processes {
         .put(
             "CLASSPATH",
             Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-                .map(entry -> new File(entry).getAbsolutePath())
+                .map(File::new)
+                // The JVM can archive classes only from jars that no folder comes before.
+                .sorted(Comparator.comparing(File::isDirectory))
+                .map(File::getAbsolutePath)
                 .collect(Collectors.joining(File.pathSeparator)));
     return builder.redirectErrorStream(true).redirectOutput(Redirect.DISCARD);
   }
