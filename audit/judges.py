@@ -205,15 +205,21 @@ def own_window(record):
 
 @judge
 def redating(record):
-    """A window is open from one window before its start until its grace ends. No event is redated to the future."""
+    """A window is open from one window before its start until its grace ends. No event is redated to the future.
+
+    Beside senders with watermarks, only a session that was heard in the window or the last is owed the grace."""
     length = record["window_ms"]
+    heard = {(tuple(batch["id"][:2]), int(answers(batch, 200)[0]["ended"] * 1000) // length)
+             for batch in record["batches"] if answers(batch, 200)
+             and len({int(t * 1000) // length for t in (batch["attempts"][0]["began"], answers(batch, 200)[0]["ended"])}) == 1}
     for batch in record["batches"]:
         if answers(batch, 200):
             earliest = min(a["began"] for a in batch["attempts"]) * 1000 - CLOCK_SLACK_MS
             latest = answers(batch, 200)[0]["ended"] * 1000 + CLOCK_SLACK_MS
             for event, window in receipted(record, batch):
                 own = event[0] // length
-                opens, closes = (own - 1) * length, (own + 1) * length + GRACE_MS
+                live = any((tuple(batch["id"][:2]), each) in heard for each in (own - 1, own))
+                opens, closes = (own - 1) * length, (own + 1) * length + (GRACE_MS if live or not record["client"] else 0)
                 if window == own:
                     yield unless(opens <= latest, "far ahead, yet not redated", batch["id"], event, latest)
                 else:

@@ -36,7 +36,7 @@ no index to keep right.
 
 Senders could not reach the group, so its overdue windows get their grace again. Two limits: a window
 that is already published is sealed first, and at most six overdue windows stay open, since each
-holds summaries in memory.
+holds summaries in memory. ([Watermarks](watermarks.md) have since replaced this rule.)
 
 ## A session's age
 

@@ -90,13 +90,13 @@ public final class ClusterCommand {
     @Option(
         names = "--grace",
         paramLabel = "D",
-        description = "How long after its end a window still takes events (500ms).")
+        description = "How long after its end a window waits for late sources (500ms).")
     private String grace = "500ms";
 
     @Option(
         names = "--partial-after",
         paramLabel = "D",
-        description = "How long after its end a window waits for missing shards (8s), or never.")
+        description = "How long a window waits for shards that make no progress (8s), or never.")
     private String partialAfter = "8s";
 
     @Option(

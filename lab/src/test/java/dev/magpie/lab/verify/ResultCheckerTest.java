@@ -73,6 +73,16 @@ class ResultCheckerTest {
   }
 
   @Test
+  void theSourcesThatReportedAreCounted() throws IOException {
+    truth.addSource("a");
+    truth.addSource("b");
+    edit("", "{'sources':{'reporting':2,'behind':5}}");
+    assertThat(check().violations()).isEmpty();
+    edit("", "{'sources':{'reporting':3,'behind':0}}");
+    assertThat(check().violations()).containsExactly("sources.reporting is 3, not 2");
+  }
+
+  @Test
   void wideBoundsHoldAndAreMeasured() throws IOException {
     edit("/top_merchants/0", "{'lower':90,'upper':150}");
     edit("/regions/0/percentiles/0", "{'upper_us':3993}");

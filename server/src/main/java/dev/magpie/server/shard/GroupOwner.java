@@ -22,7 +22,9 @@ import dev.magpie.summary.ShardTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -49,9 +51,12 @@ final class GroupOwner {
   private static final long TURN_STEP_MS = 10;
 
   /**
-   * Backpressure on this many sources in one tick is the group's outage, not one sender's flood.
+   * Backpressure on this many sources within a second is the group's outage, not one sender's
+   * flood.
    */
   private static final int REFUSED_SOURCES = 4;
+
+  private static final long REFUSED_WITHIN_MS = 1000;
 
   private final Context context;
   private final Layout layout;
@@ -104,13 +109,13 @@ final class GroupOwner {
   CompletableFuture<OpenWindows> save(Batch batch, long roomBytes) {
     CompletableFuture<OpenWindows> saved = inbox.post(batch, roomBytes);
     if (saved.isCompletedExceptionally()) {
-      noteBackpressure(batch);
+      noteBackpressure(batch.id());
     }
     return saved;
   }
 
-  void noteBackpressure(Batch refused) {
-    refusedSample.offer(refused.id());
+  void noteBackpressure(BatchId refused) {
+    refusedSample.offer(refused);
   }
 
   /**
@@ -220,6 +225,7 @@ final class GroupOwner {
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
     private final long beganMs = loop.nowMs();
     private final ServedTime served;
+    private final Map<String, Long> refusedAtMs = new HashMap<>();
     private long lookedMs = loop.nowMs();
     // Whether a sender without watermarks was live at the last look.
     private boolean unmarked;
@@ -299,14 +305,17 @@ final class GroupOwner {
 
     /** Senders that are new or always late do not count, since a flood is made of those. */
     private void noteAnyBackpressure() {
-      long sources =
-          refusedSample.stream()
-              .filter(state.sessions()::wasPunctual)
-              .map(BatchId::source)
-              .distinct()
-              .count();
-      refusedSample.clear();
-      if (sources >= REFUSED_SOURCES) {
+      long nowMs = loop.nowMs();
+      boolean refused = false;
+      for (int left = refusedSample.size(); left > 0; left--) {
+        BatchId id = refusedSample.remove();
+        if (state.sessions().wasPunctual(id)) {
+          refusedAtMs.put(id.source(), nowMs);
+          refused = true;
+        }
+      }
+      refusedAtMs.values().removeIf(atMs -> nowMs - atMs > REFUSED_WITHIN_MS);
+      if (refused && refusedAtMs.size() >= REFUSED_SOURCES) {
         policy.noteOutage(context.timeMs() - TICK_MS, context.timeMs());
       }
     }
@@ -353,7 +362,7 @@ final class GroupOwner {
           answers.add(() -> letter.answer().complete(dating));
           if (earlier == null) {
             if (policy.wasHeldUp(batch, nowMs) && state.sessions().wasPunctual(batch.id())) {
-              policy.noteCatchingUp(batch, open.oldest(), nowMs);
+              policy.noteCatchingUp(layout.windowOf(batch.earliestMs()), open.oldest(), nowMs);
             }
             fresh.add(batch);
             freshBytes += Columns.bytesOf(batch);

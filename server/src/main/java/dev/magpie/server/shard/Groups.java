@@ -46,10 +46,18 @@ public final class Groups {
 
   public record Limit(long batchBytes) {}
 
+  /** Tells an owner that another node had no room for one of its group's batches. */
+  public record Backpressure(int group, BatchId id) implements Peers.Request<Noted> {}
+
+  public record Noted() {}
+
   private record Following(Follower follower, long askedMs) {}
 
   /** A follower that has not been needed for this long is not worth its memory. */
   private static final long FOLLOWER_IDLE_MS = 3000;
+
+  /** A node tells an owner of one refusal in so long, which is sample enough. */
+  private static final long BACKPRESSURE_PAUSE_MS = 100;
 
   /** A group may have this much waiting, even if those that are stuck have filled the share. */
   private static final long OWN_INBOX_BYTES = 256 << 10;
@@ -61,6 +69,7 @@ public final class Groups {
   private final BooleanSupplier marksAreUsed;
   private final AtomicReferenceArray<GroupOwner> owners;
   private final AtomicLongArray events;
+  private final AtomicLongArray toldOfBackpressureMs;
   private final AtomicLongArray standInMs;
   private final GroupMemory memory;
   // What the batches take that wait for an answer: by group, and of all together.
@@ -78,6 +87,7 @@ public final class Groups {
     this.published = published;
     this.owners = new AtomicReferenceArray<>(context.layout().groups());
     this.standInMs = new AtomicLongArray(context.layout().groups());
+    this.toldOfBackpressureMs = new AtomicLongArray(context.layout().groups());
     this.events = new AtomicLongArray(context.layout().groups());
     this.unansweredBytes = new AtomicLongArray(context.layout().groups());
     long openMs = 3 * context.layout().windowMs() + context.settings().graceMs();
@@ -95,6 +105,15 @@ public final class Groups {
             ask(
                 query.group(),
                 owner -> CompletableFuture.completedFuture(new Limit(memory.batchLimit()))));
+    peers.serve(
+        Backpressure.class,
+        news ->
+            ask(
+                news.group(),
+                owner -> {
+                  owner.noteBackpressure(news.id());
+                  return CompletableFuture.completedFuture(new Noted());
+                }));
     loop.repeat(FOLLOWER_IDLE_MS / 12, this::tidy);
   }
 
@@ -210,7 +229,15 @@ public final class Groups {
   public void noteBackpressure(int group, Batch batch) {
     GroupOwner owner = owners.get(group);
     if (owner != null) {
-      owner.noteBackpressure(batch);
+      owner.noteBackpressure(batch.id());
+      return;
+    }
+    long toldMs = toldOfBackpressureMs.get(group);
+    if (loop.nowMs() - toldMs >= BACKPRESSURE_PAUSE_MS
+        && toldOfBackpressureMs.compareAndSet(group, toldMs, loop.nowMs())) {
+      // It is only a hint, so nothing depends on the answer.
+      context.askOwner(
+          Context.groupLog(group), new Backpressure(group, batch.id()), BACKPRESSURE_PAUSE_MS);
     }
   }
 

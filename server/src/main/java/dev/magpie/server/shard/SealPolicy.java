@@ -38,12 +38,14 @@ final class SealPolicy {
   private final Layout layout;
   private final long graceMs;
   private final long maxWaitMs;
-  // The last outage. Those that follow each other closely count as one.
-  private long outageBeganMs;
-  private long resumedMs;
-  // When the group first served again in it, and for how long a window was then overdue.
+  // Outages that follow each other closely form one spell. These say when the group first and last
+  // served again in it, and for how long it did not serve: at most, and for certain.
   private long firstResumedMs;
-  private long overdueMs;
+  private long resumedMs;
+  private long outageMs;
+  private long certainOutageMs;
+  // Each outage adds to the time for catching up.
+  private long catchUpEndMs;
   // For each open window, when events last came that the outage had held up.
   private final NavigableMap<Long, Long> lastArrivalMs = new TreeMap<>();
 
@@ -58,36 +60,41 @@ final class SealPolicy {
     maxWaitMs = Math.max(graceMs, settings.maxWaitMs());
     // The last owner may itself have been waiting, for an outage before.
     long dueMs = layout.endOf(oldestOpen) + graceMs;
-    beginOutage(Math.min(lastEntryMs, dueMs), nowMs);
-    overdueMs = nowMs - dueMs;
-  }
-
-  private void beginOutage(long beganMs, long nowMs) {
-    outageBeganMs = Math.min(beganMs, nowMs);
-    overdueMs = 0;
+    outageMs = Math.max(0, nowMs - Math.min(lastEntryMs, dueMs));
+    certainOutageMs = Math.max(0, nowMs - dueMs);
     firstResumedMs = nowMs;
     resumedMs = nowMs;
+    catchUpEndMs = nowMs + Math.min(maxWaitMs, CATCH_UP_PER_OUTAGE * outageMs);
   }
 
   /** The group has not taken all that it was offered since then: it stood still, or was full. */
   void noteOutage(long beganMs, long nowMs) {
-    if (beganMs > Math.min(resumedMs + MAX_RETRY_MS, catchUpEndMs())) {
-      beginOutage(beganMs, nowMs);
+    if (beganMs > resumedMs + MAX_RETRY_MS) {
+      firstResumedMs = nowMs;
+      outageMs = 0;
+      certainOutageMs = 0;
     }
-    overdueMs = Math.max(overdueMs, nowMs - beganMs);
+    long lengthMs = Math.max(0, nowMs - Math.max(beganMs, resumedMs));
+    outageMs += lengthMs;
+    certainOutageMs += lengthMs;
     resumedMs = nowMs;
+    // An overload that goes on for longer is a lack of capacity, and no wait will mend that.
+    catchUpEndMs =
+        Math.min(
+            Math.max(catchUpEndMs, nowMs) + CATCH_UP_PER_OUTAGE * lengthMs,
+            firstResumedMs + maxWaitMs);
   }
 
   /** Whether a new batch seems to have been held up by the last outage. */
   boolean wasHeldUp(BatchHead batch, long nowMs) {
     long dueBeforeMs = layout.startOf(layout.windowOf(nowMs - graceMs));
-    return nowMs <= catchUpEndMs() && batch.earliestMs() < Math.max(resumedMs, dueBeforeMs);
+    return nowMs <= catchUpEndMs && batch.earliestMs() < Math.max(resumedMs, dueBeforeMs);
   }
 
-  /** Such a batch has come, from a sender that is not always late. */
-  void noteCatchingUp(BatchHead batch, long oldestOpen, long nowMs) {
+  /** A sender that is not always late has offered such a batch, with events of this window. */
+  void noteCatchingUp(long window, long oldestOpen, long nowMs) {
     lastArrivalMs.headMap(oldestOpen).clear();
-    lastArrivalMs.put(Math.max(oldestOpen, layout.windowOf(batch.earliestMs())), nowMs);
+    lastArrivalMs.put(Math.max(oldestOpen, window), nowMs);
   }
 
   /** The windows below this one are sealed whatever is owed. Each overdue one takes memory. */
@@ -120,18 +127,13 @@ final class SealPolicy {
   private long heldUntilMs(long window, Awaited awaited) {
     // A quiet log makes an outage seem longer than it was, so its full length counts only for
     // senders whose watermarks show that they are behind.
-    long outageMs = awaited.late() ? resumedMs - outageBeganMs : overdueMs;
+    long lengthMs = awaited.late() ? outageMs : certainOutageMs;
     // Clients pause between tries in proportion to it.
-    long heldMs = resumedMs + Math.max(graceMs, Math.min(MAX_RETRY_MS, outageMs / 2));
+    long heldMs = resumedMs + Math.max(graceMs, Math.min(MAX_RETRY_MS, lengthMs / 2));
     // They work through a backlog in order, so an older window's events speak for this one too.
     for (long arrivalMs : lastArrivalMs.headMap(window, true).values()) {
       heldMs = Math.max(heldMs, arrivalMs + BACKLOG_GAP_MS);
     }
-    // An overload that goes on for longer is a lack of capacity, and no wait will mend that.
-    return Math.min(Math.min(heldMs, catchUpEndMs()), firstResumedMs + maxWaitMs);
-  }
-
-  private long catchUpEndMs() {
-    return resumedMs + CATCH_UP_PER_OUTAGE * (resumedMs - outageBeganMs);
+    return Math.min(heldMs, catchUpEndMs);
   }
 }

@@ -87,6 +87,10 @@ class PlantedBugsTest {
             List.of(SAVED_ONCE),
             new Edit(SERVER + "shard/GroupState.java", "sessions.add(batch, entry.open());", "")),
         new Bug(
+            "sealing early although a sender is late",
+            List.of(SEALED_ON_TIME),
+            new Edit(SERVER + "shard/SealPolicy.java", "if (!awaited.late())", "if (true)")),
+        new Bug(
             "a latency bound that is too narrow",
             List.of(BOUNDS_HOLD),
             new Edit(

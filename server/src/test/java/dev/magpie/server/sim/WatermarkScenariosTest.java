@@ -8,7 +8,9 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult.Sources;
 import dev.magpie.server.Context;
+import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.sim.Model.Published;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -184,6 +186,53 @@ class WatermarkScenariosTest {
     assertThat(world.model.latest() + 2)
         .isGreaterThanOrEqualTo(world.plan.layout().windowOf(world.scheduler.timeOfDayMs()));
     assertThat(world.model.published()).allMatch(published -> published.result().complete());
+  }
+
+  /** Every node starts again with this heap. */
+  private void restartWithHeap(long bytes) {
+    world.hosts.forEach(Host::crash);
+    world.hosts.forEach(host -> host.heap = new HeapShares(bytes));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    world.scheduler.runFor(10_000);
+  }
+
+  @RepeatedTest(2)
+  void aWindowWaitsForEventsThatBackpressureHeldUp() {
+    restartWithHeap(128 << 20);
+    addSenders(32);
+    // Otherwise a group that cannot keep up would move, and a takeover holds its windows too.
+    world.metadata.down.lastFor(8000);
+    runUntilWindowEnd(-200);
+    world.hosts.forEach(host -> host.entryMs = 100);
+    world.scheduler.after(2000, () -> world.hosts.forEach(host -> host.entryMs = 0));
+    for (Fleet.Sender sender : fleet.senders) {
+      Event event = new Event(sender.source.clockMs(), "m".repeat(128), "eu", 1);
+      sender.source.send(Collections.nCopies(4000, event));
+    }
+    List<Published> results = resultsWithin(world, 8000);
+    assertWhole(results, 0, 8000);
+    assertThat(results.get(0).lateMs()).isGreaterThan(GRACE_MS + 2 * EARLY_MS);
+  }
+
+  @RepeatedTest(2)
+  void overdueWindowsThatFillTheMemoryAreSealedSoThatSendersGoOn() {
+    restartWithHeap(32 << 20);
+    addSenders(4);
+    Source source = fleet.senders.get(0).source;
+    long fromMs = source.clockMs();
+    world.hosts.forEach(host -> host.paused.lastFor(20_000));
+    world.scheduler.runFor(19_990);
+    for (int window = 0; window < 10; window++) {
+      long timeMs = fromMs + window * WINDOW_MS;
+      source.send(
+          IntStream.range(0, 1500)
+              .mapToObj(i -> new Event(timeMs, timeMs + "/" + i, "eu", i))
+              .toList());
+    }
+    long sentMs = world.scheduler.nowMs();
+    // Without the seals they would wait for as long as clients are given to try again.
+    world.await("the backlog is saved", 2500, () -> source.isAnsweredUpTo(sentMs));
   }
 
   /** It sends every 100 ms, with events that are dated so long before. */

@@ -57,13 +57,10 @@ final class Progress {
     return Math.max(events, eventsLastWindow);
   }
 
-  /**
-   * Its usual events for the rest of the window after its watermark; all, if a batch is missing.
-   */
+  /** Its usual events for the time after its watermark. A missing batch may be of any size. */
   double owedEvents(long window, Session session, Layout layout) {
-    double unheard = (double) layout.endOf(window) - markMs;
-    boolean inOrder = expected > session.highest();
-    return usualEvents() * (inOrder ? Math.min(1, unheard / layout.windowMs()) : 1);
+    double unheard = ((double) layout.endOf(window) - markMs) / layout.windowMs();
+    return expected > session.highest() ? usualEvents() * Math.min(1, unheard) : Double.MAX_VALUE;
   }
 
   /** Notes a batch that the session has just added, in this window of the cluster's time. */

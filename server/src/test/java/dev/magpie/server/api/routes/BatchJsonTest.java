@@ -35,6 +35,15 @@ class BatchJsonTest {
     assertThat(batch.events()).containsExactly(new Event(-9, "🐦\0", "é", (1L << 40) - 1));
   }
 
+  @Test
+  void aBatchMayHaveAWatermarkAndNoEvents() {
+    String json =
+        """
+        {"source": "a", "session": "s", "sequence": 0, "watermark_ms": 7000, "events": []}
+        """;
+    assertThat(BatchJson.parse(json.getBytes(UTF_8)).label().watermarkMs()).isEqualTo(7000);
+  }
+
   // Latin-1 turns each character of a case into one byte, so cases can hold bad UTF-8.
   @ParameterizedTest
   @CsvSource(

@@ -341,6 +341,56 @@ class SessionsTest {
   }
 
   @Test
+  void aSessionIsDoneOnlyOnceNoBatchIsMissingBeforeItsWatermark() {
+    offer(marked(0, 10));
+    offer(marked(2, 11));
+    reload();
+    assertThat(sessions.awaited(10).late()).isTrue();
+    assertThat(sessions.sourcesBehind(10)).hasSize(1);
+
+    offer(marked(1, 10));
+    reload();
+    assertThat(sessions.awaited(10).late()).isFalse();
+    assertThat(sessions.awaited(11).late()).isTrue();
+  }
+
+  @Test
+  void aBatchThatNeverComesHoldsUpOnlyOneWindow() {
+    offer(marked(1, 11));
+    assertThat(sessions.awaited(10).late()).isTrue();
+    age(1);
+    offer(marked(2, 12));
+    assertThat(sessions.awaited(11).late()).isFalse();
+  }
+
+  @Test
+  void aRetryMayHaveAnotherWatermark() {
+    offer(marked(0, 10));
+    assertThat(datingOf(marked(0, 11))).isEqualTo(OpenWindows.ALL);
+  }
+
+  @Test
+  void aSessionIsLiveInTheWindowOfItsLastBatchAndTheNext() {
+    offer(batch("s", 0, 0, 10));
+    age(1);
+    assertThat(sessions.awaited(11).unmarked()).isTrue();
+    age(1);
+    assertThat(sessions.awaited(12).unmarked()).isFalse();
+  }
+
+  @Test
+  void sessionsForWhoseProgressThereIsNoRoomAreAwaitedForTheGrace() {
+    fill(i -> firstBatchOf("source-" + i, "s").withWatermark(Long.MAX_VALUE), Reason.SESSIONS_FULL);
+    reload();
+    assertThat(sessions.awaited(10).unmarked()).isTrue();
+    assertThat(sessions.heapBytes()).isLessThanOrEqualTo(budgetBytes);
+  }
+
+  private static Batch marked(long sequence, long markWindow) {
+    return batch("s", sequence, 0, 10).withWatermark(markWindow * WINDOW_MS);
+  }
+
+  @Test
   void aCheckpointOfTheReferenceLoadIsSmall() {
     for (int sequence = 0; sequence < 2000; sequence++) {
       for (int source = 0; source < 6000 / 16; source++) {
