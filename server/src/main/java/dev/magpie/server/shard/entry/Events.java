@@ -122,12 +122,12 @@ public final class Events {
     int copy = names.copy(batch.bytes());
     int i = size;
     for (Batch.Cursor event = batch.cursor(); event.next(); i++) {
-      merchants[i] = NameIndex.spanOf(copy + event.merchantOffset(), event.merchantLength());
+      spareInts[i] = NameIndex.spanOf(copy + event.merchantOffset(), event.merchantLength());
       regions[i] = regionNumbers[event.regionIndex()];
       timesMs[i] = event.timeMs();
       latenciesUs[i] = event.latencyUs();
     }
-    names.number(merchants, size, i);
+    names.number(spareInts, merchants, size, i);
     size = i;
   }
 

@@ -39,7 +39,7 @@ public final class NameIndex {
   // By number: where the name begins in `bytes`, and its length.
   private int[] spans = {};
   private int count;
-  // The number of the last name that hashed to each. Any name may be compared with name 0.
+  // The low bits of the index of the last mention that hashed to each.
   private char[] slots = {};
   private int slotBits;
 
@@ -74,7 +74,6 @@ public final class NameIndex {
       slots = new char[1 << slotBits];
     }
     Arrays.fill(slots, 0, 1 << slotBits, (char) 0);
-    spans[0] = MARGIN << LENGTH_BITS;
   }
 
   private void empty(int names, int nameBytes) {
@@ -97,46 +96,68 @@ public final class NameIndex {
     return offset << LENGTH_BITS | length;
   }
 
-  /** Replaces each {@link #spanOf span} within a {@link #copy} by the number of its name. */
-  void number(int[] mentions, int from, int to) {
-    byte[] bytes = this.bytes;
-    int[] spans = this.spans;
-    char[] slots = this.slots;
-    int shift = Long.SIZE - slotBits;
+  /**
+   * Gives the number of each name that is mentioned, by a {@link #spanOf span} in a {@link #copy}.
+   * It takes four loops, so that no read waits for a write whose place is not yet known.
+   */
+  void number(int[] mentions, int[] numbers, int from, int to) {
+    findSlots(mentions, numbers, from, to);
+    for (int i = from; i < to; i++) {
+      int slot = numbers[i];
+      numbers[i] = (char) (i - slots[slot]);
+      slots[slot] = (char) i;
+    }
+    compare(mentions, numbers, from, to);
     int next = count;
     for (int i = from; i < to; i++) {
-      int span = mentions[i];
-      int offset = span >>> LENGTH_BITS;
-      int length = span & LENGTH_MASK;
-      long firstMask = MASKS[length + 2 * Long.BYTES];
-      long secondMask = MASKS[length + Long.BYTES];
-      long thirdMask = MASKS[length];
-      long first = Words.get(bytes, offset) & firstMask;
-      long second = Words.get(bytes, offset + Long.BYTES) & secondMask;
-      long third = Words.get(bytes, offset + 2 * Long.BYTES) & thirdMask;
-      long hash = Words.fold((first * ODD + second) * ODD + third, ODD);
+      int distance = numbers[i];
+      numbers[i] = MAX_FOUND;
+      int known = numbers[i - distance];
+      int isNew = (MAX_FOUND - 1 - known) >> 31;
+      numbers[i] = known + ((next - known) & isNew);
+      spans[next] = mentions[i];
+      next -= isNew;
+    }
+    count = next;
+  }
+
+  private void findSlots(int[] mentions, int[] found, int from, int to) {
+    int shift = Long.SIZE - slotBits;
+    for (int i = from; i < to; i++) {
+      int offset = mentions[i] >>> LENGTH_BITS;
+      int length = mentions[i] & LENGTH_MASK;
+      long hash = Words.get(bytes, offset) & MASKS[length + 2 * Long.BYTES];
+      hash = hash * ODD + (Words.get(bytes, offset + Long.BYTES) & MASKS[length + Long.BYTES]);
+      hash = hash * ODD + (Words.get(bytes, offset + 2 * Long.BYTES) & MASKS[length]);
+      hash = Words.fold(hash, ODD);
       if (length > Words.USUAL_NAME_BYTES) {
         hash = hashWithTail(hash, offset, length);
       }
-      int slot = (int) (hash >>> shift);
-      int known = slots[slot];
-      int other = spans[known] >>> LENGTH_BITS;
-      long difference =
-          ((spans[known] ^ span) & LENGTH_MASK)
-              | ((Words.get(bytes, other) & firstMask) ^ first)
-              | ((Words.get(bytes, other + Long.BYTES) & secondMask) ^ second)
-              | ((Words.get(bytes, other + 2 * Long.BYTES) & thirdMask) ^ third);
-      if (length > Words.USUAL_NAME_BYTES) {
-        difference |= tailDifference(offset, other, length);
-      }
-      int isNew = (int) ((difference | -difference) >> 63);
-      int number = known + ((next - known) & isNew);
-      spans[next] = span;
-      next -= isNew;
-      slots[slot] = (char) (number < MAX_FOUND ? number : known);
-      mentions[i] = number;
+      found[i] = (int) (hash >>> shift);
     }
-    count = next;
+  }
+
+  /** Sets to 0 each distance back to a mention that turns out to be of another name. */
+  private void compare(int[] mentions, int[] distances, int from, int to) {
+    for (int i = from; i < to; i++) {
+      int span = mentions[i];
+      int otherSpan = mentions[i - distances[i]];
+      int one = span >>> LENGTH_BITS;
+      int other = otherSpan >>> LENGTH_BITS;
+      int length = span & LENGTH_MASK;
+      long difference = (span ^ otherSpan) & LENGTH_MASK;
+      difference |= differenceAt(one, other, 0) & MASKS[length + 2 * Long.BYTES];
+      difference |= differenceAt(one, other, Long.BYTES) & MASKS[length + Long.BYTES];
+      difference |= differenceAt(one, other, 2 * Long.BYTES) & MASKS[length];
+      if (length > Words.USUAL_NAME_BYTES) {
+        difference |= tailDifference(one, other, length);
+      }
+      distances[i] &= ~(int) ((difference | -difference) >> 63);
+    }
+  }
+
+  private long differenceAt(int one, int other, int at) {
+    return Words.get(bytes, one + at) ^ Words.get(bytes, other + at);
   }
 
   private long hashWithTail(long hash, int offset, int length) {
