@@ -104,14 +104,16 @@ final class WindowRecorder {
   }
 
   /**
-   * An estimate of what the batch's events really add, from every {@code step}-th one. It serves
-   * only to tell which senders fill the group.
+   * An estimate of what the batch's events really add, from one of so many equal runs of them. The
+   * events after that run are not even decoded. It serves only to tell which senders fill the group.
    */
-  long likelyBytes(Batch batch, OpenWindows open, int first, int step) {
+  long likelyBytes(Batch batch, OpenWindows open, int run, int runs) {
     int rowStart = layout.rowStartOf(batch.id().source()) - firstShard;
+    int from = batch.size() * run / runs;
+    int to = batch.size() * (run + 1) / runs;
     long bytes = 0;
-    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
-      if (event.index() % step == first && open.place(layout.windowOf(event.timeMs())) == window) {
+    for (Batch.Cursor event = batch.cursor(); event.next() && event.index() < to; ) {
+      if (event.index() >= from && open.place(layout.windowOf(event.timeMs())) == window) {
         int offset = event.merchantOffset();
         int length = event.merchantLength();
         bytes +=
@@ -119,7 +121,7 @@ final class WindowRecorder {
                 batch.bytes(), offset, length, event.region(), WindowCharge.RECORDER_BYTES);
       }
     }
-    return bytes * step;
+    return bytes * runs;
   }
 
   /** Charges for a batch that {@link #mayCount} here, and is about to be appended. */

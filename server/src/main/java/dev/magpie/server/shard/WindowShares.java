@@ -26,7 +26,8 @@ final class WindowShares {
   /** A source's entry in two shares, with the longest name. */
   private static final int SOURCE_BYTES = 440;
 
-  private static final int EVENT_STEP = 16;
+  /** A look at a batch takes one of this many runs of its events. */
+  private static final int RUNS = 16;
 
   /** One look at a batch stands for at most an event for each so many bytes of the allowance. */
   private static final int BYTES_PER_SAMPLED_EVENT = 64 << 10;
@@ -68,7 +69,7 @@ final class WindowShares {
     long batchStep = 1 + allowance / BYTES_PER_SAMPLED_EVENT / batch.size();
     if (dice.nextLong(batchStep) == 0) {
       bytes +=
-          batchStep * recorder.likelyBytes(batch, dating, dice.nextInt(EVENT_STEP), EVENT_STEP);
+          batchStep * recorder.likelyBytes(batch, dating, dice.nextInt(RUNS), RUNS);
     }
     if (bytes > 0) {
       String token = batch.label().token();
