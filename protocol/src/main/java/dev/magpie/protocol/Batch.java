@@ -40,6 +40,10 @@ public final class Batch implements BatchHead {
   static final int STAMPED_VERSION = 2;
   static final int WATERMARKED_VERSION = 3;
 
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  private static final long NO_TEXT = 0xE7037ED1A0FF28DBL;
+
   private final byte[] bytes;
   private final BatchId id;
   private final long settledBelow;
@@ -50,6 +54,9 @@ public final class Batch implements BatchHead {
   private final long latestMs;
   private final BatchLabel label;
   private final TokenLimits limits;
+
+  /** What one pass over the events finds. */
+  private record Survey(long earliestMs, long latestMs, int digest) {}
 
   /** Works the label out, unless it is given. */
   private Batch(byte[] bytes, @Nullable BatchLabel given, TokenLimits limits) {
@@ -84,9 +91,9 @@ public final class Batch implements BatchHead {
     if (size > MAX_EVENTS) {
       throw tooLarge();
     }
-    EventSurvey survey = new EventSurvey(this, regionHashes);
-    earliestMs = survey.earliestMs();
-    latestMs = survey.latestMs();
+    Survey survey = checkEvents(regionHashes);
+    earliestMs = survey.earliestMs;
+    latestMs = survey.latestMs;
     label = given != null ? given : labelOf(id, stampMs, watermarkMs, survey);
   }
 
@@ -124,14 +131,13 @@ public final class Batch implements BatchHead {
     this.limits = whole.limits;
   }
 
-  private static BatchLabel labelOf(
-      BatchId id, long stampMs, long watermarkMs, EventSurvey survey) {
+  private static BatchLabel labelOf(BatchId id, long stampMs, long watermarkMs, Survey survey) {
     long statedMs = id.isTimed() ? id.sequence() : stampMs;
     boolean stamped = statedMs != NO_STAMP;
     return new BatchLabel(
-        survey.digest(),
+        survey.digest,
         false,
-        stamped ? statedMs : survey.latestMs(),
+        stamped ? statedMs : survey.latestMs,
         stamped,
         false,
         BatchLabel.NO_TOKEN,
@@ -221,8 +227,52 @@ public final class Batch implements BatchHead {
     return parse(builder.toBytes(id, 0));
   }
 
-  int eventsOffset() {
-    return eventsOffset;
+  /**
+   * The digest takes each event's own values, so no choice of the encoder can change it. Digests
+   * are saved, so a change to it is a change of format.
+   */
+  private Survey checkEvents(long[] regionHashes) {
+    long earliest = Long.MAX_VALUE;
+    long latest = Long.MIN_VALUE;
+    long digest = 0;
+    Cursor event = cursor();
+    while (event.next()) {
+      long timeMs = event.timeMs;
+      Event.checkNumbers(timeMs, event.latencyUs);
+      earliest = Math.min(earliest, timeMs);
+      latest = Math.max(latest, timeMs);
+      long numbers = (regionHashes[event.regionIndex] + timeMs) * GOLDEN_RATIO + event.latencyUs;
+      digest = checkMerchant(event.merchantOffset, event.merchantLength, digest + numbers);
+    }
+    if (event.position < bytes.length) {
+      throw ByteSource.malformed("bytes follow the last event");
+    }
+    return new Survey(earliest, latest, (int) mix(digest));
+  }
+
+  /** Returns the digest with the name mixed in, from the same reading of its bytes. */
+  private long checkMerchant(int offset, int length, long digest) {
+    long first = Words.ofName(bytes, offset, length, 0);
+    long second = Words.ofName(bytes, offset, length, Long.BYTES);
+    long third = Words.ofName(bytes, offset, length, 2 * Long.BYTES);
+    long bits = first | second | third;
+    // The constant is not well-formed text, so no name makes a factor zero.
+    long start = Words.fold(first ^ NO_TEXT, second ^ GOLDEN_RATIO) + length;
+    long hash = Words.fold(third ^ NO_TEXT, start + digest);
+    for (int at = Words.USUAL_NAME_BYTES; at < length; at += Long.BYTES) {
+      long word = Words.ofName(bytes, offset, length, at);
+      bits |= word;
+      hash = mix(hash + word);
+    }
+    boolean isPlain = (bits & Words.TOP_BITS) == 0 && length >= 1 && length <= Names.MAX_BYTES;
+    if (!isPlain && !Names.isValid(bytes, offset, length)) {
+      throw Refusal.invalid("merchant", Names.RULE);
+    }
+    return hash;
+  }
+
+  private static long mix(long bits) {
+    return Words.fold(bits, GOLDEN_RATIO);
   }
 
   /** Writes the source and the session as two texts. */
@@ -298,7 +348,11 @@ public final class Batch implements BatchHead {
 
   /** Walks the events without allocating. It starts before the first. */
   public final class Cursor {
-    private final ByteSource in = new ByteSource(bytes, eventsOffset);
+    private static final long FIRST_TWO_TOP_BITS = 0x8080;
+
+    private final int regionCount = regions.size();
+    private final int lastWord = bytes.length - Long.BYTES;
+    private int position = eventsOffset;
     private int index = -1;
     private int merchantOffset;
     private int merchantLength;
@@ -308,16 +362,41 @@ public final class Batch implements BatchHead {
 
     private Cursor() {}
 
+    // The cursor passes itself to no other method, so that the JIT can keep it in registers.
     public boolean next() {
       if (index + 1 == size) {
         return false;
       }
       index++;
-      merchantLength = in.count();
-      merchantOffset = in.skip(merchantLength);
-      regionIndex = (int) in.unsigned();
-      timeMs += in.signed();
-      latencyUs = in.unsigned();
+      int length = position < bytes.length ? bytes[position] : -1;
+      int numbers = position + 1 + length;
+      long word = length >= 0 && numbers <= lastWord ? Words.get(bytes, numbers) : -1;
+      int latency = (int) (word >>> Short.SIZE);
+      int ends = ~latency & (int) Words.TOP_BITS;
+      long region;
+      long step;
+      if ((word & FIRST_TWO_TOP_BITS) == 0 && ends != 0) {
+        // The usual event. Its latency's length is as good as random, so nothing branches on it.
+        merchantOffset = position + 1;
+        region = word & 0xFF;
+        step = word >>> Byte.SIZE & 0xFF;
+        latencyUs = Words.varintIn(latency, ends);
+        position = numbers + 3 + (Integer.numberOfTrailingZeros(ends) >>> 3);
+      } else {
+        ByteSource in = new ByteSource(bytes, position);
+        length = in.count();
+        merchantOffset = in.skip(length);
+        region = in.unsigned();
+        step = in.unsigned();
+        latencyUs = in.unsigned();
+        position = in.position();
+      }
+      if (region < 0 || region >= regionCount) {
+        throw ByteSource.malformed("an event's region is not listed");
+      }
+      merchantLength = length;
+      regionIndex = (int) region;
+      timeMs += (step >>> 1) ^ -(step & 1);
       return true;
     }
 

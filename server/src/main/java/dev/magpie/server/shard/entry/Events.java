@@ -4,7 +4,6 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
-import dev.magpie.protocol.EventReader;
 import java.lang.ref.SoftReference;
 import java.util.Iterator;
 import java.util.List;
@@ -120,16 +119,16 @@ public final class Events {
 
   /** {@code regionNumbers} has the entry's number for each region that the batch lists. */
   void add(Batch batch, int[] regionNumbers) {
-    int to = size + batch.size();
-    int[] spans = spareInts;
-    new EventReader(batch, spans, regions, timesMs, latenciesUs).read(size, to);
-    int copy = names.copy(batch.bytes()) << EventReader.LENGTH_BITS;
-    for (int i = size; i < to; i++) {
-      spans[i] += copy;
-      regions[i] = regionNumbers[regions[i]];
+    int copy = names.copy(batch.bytes());
+    int i = size;
+    for (Batch.Cursor event = batch.cursor(); event.next(); i++) {
+      spareInts[i] = NameIndex.spanOf(copy + event.merchantOffset(), event.merchantLength());
+      regions[i] = regionNumbers[event.regionIndex()];
+      timesMs[i] = event.timeMs();
+      latenciesUs[i] = event.latencyUs();
     }
-    names.number(spans, merchants, size, to);
-    size = to;
+    names.number(spareInts, merchants, size, i);
+    size = i;
   }
 
   /** Adds the packed columns to the list. */
@@ -167,49 +166,32 @@ public final class Events {
 
   private void writeNumbers(
       List<? extends BatchHead> heads, ByteSink steps, ByteSink highs, ByteSink others) {
-    writeLatencies(highs);
-    writeRegions(others);
-    int from = 0;
+    int i = 0;
+    int usual = 0;
     for (BatchHead head : heads) {
-      writeSteps(from, from + head.size(), head.earliestMs(), steps);
-      from += head.size();
-    }
-  }
-
-  // Each of these loops is so small that it fits the processor's registers.
-
-  private void writeLatencies(ByteSink highs) {
-    for (int i = 0; i < size; i++) {
-      long latencyUs = latenciesUs[i];
-      int high = (int) (latencyUs >>> Short.SIZE);
-      if (high >= HIGH_FIELD) {
-        highs.unsigned(high);
-        high = HIGH_FIELD;
+      long timeMs = head.earliestMs();
+      for (int end = i + head.size(); i < end; timeMs = timesMs[i++]) {
+        long step = timesMs[i] - timeMs;
+        if (step < 0 || step >= STEP_FIELD) {
+          steps.signed(step);
+          step = STEP_FIELD;
+        }
+        long latencyUs = latenciesUs[i];
+        long high = latencyUs >>> Short.SIZE;
+        if (high >= HIGH_FIELD) {
+          highs.unsigned(high);
+          high = HIGH_FIELD;
+        }
+        long control = step | high << HIGH_SHIFT;
+        if (regions[i] != usual) {
+          others.unsigned(regions[i]);
+          control |= OTHER_REGION;
+          usual = usualAfter(i, usual);
+        }
+        controls[i] = (byte) control;
+        lows[i] = (byte) latencyUs;
+        middles[i] = (byte) (latencyUs >>> Byte.SIZE);
       }
-      controls[i] = (byte) (high << HIGH_SHIFT);
-      lows[i] = (byte) latencyUs;
-      middles[i] = (byte) (latencyUs >>> Byte.SIZE);
-    }
-  }
-
-  private void writeRegions(ByteSink others) {
-    for (int i = 0, usual = 0; i < size; i++) {
-      if (regions[i] != usual) {
-        others.unsigned(regions[i]);
-        controls[i] |= OTHER_REGION;
-        usual = usualAfter(i, usual);
-      }
-    }
-  }
-
-  private void writeSteps(int from, int to, long timeMs, ByteSink steps) {
-    for (int i = from; i < to; timeMs = timesMs[i++]) {
-      long step = timesMs[i] - timeMs;
-      if (step < 0 || step >= STEP_FIELD) {
-        steps.signed(step);
-        step = STEP_FIELD;
-      }
-      controls[i] |= (byte) step;
     }
   }
 

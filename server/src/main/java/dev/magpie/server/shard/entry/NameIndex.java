@@ -1,6 +1,5 @@
 package dev.magpie.server.shard.entry;
 
-import dev.magpie.protocol.EventReader;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Words;
 import java.util.Arrays;
@@ -20,8 +19,8 @@ public final class NameIndex {
   /** A name with this number or a higher one is never found again. */
   static final int MAX_FOUND = Short.MAX_VALUE;
 
-  private static final int LENGTH_BITS = EventReader.LENGTH_BITS;
-  private static final int LENGTH_MASK = EventReader.LENGTH_MASK;
+  private static final int LENGTH_BITS = 8;
+  private static final int LENGTH_MASK = 0xFF;
   private static final int MAX_SLOT_BITS = 16;
 
   /** Before the first name and after the last, so that whole words can be read and written. */
@@ -93,13 +92,13 @@ public final class NameIndex {
     return used - batch.length;
   }
 
-  private static int spanOf(int offset, int length) {
+  static int spanOf(int offset, int length) {
     return offset << LENGTH_BITS | length;
   }
 
   /**
-   * Gives the number of each name that is mentioned, by a span in a {@link #copy}. It takes four
-   * loops, so that no read waits for a write whose place is not yet known.
+   * Gives the number of each name that is mentioned, by a {@link #spanOf span} in a {@link #copy}.
+   * It takes four loops, so that no read waits for a write whose place is not yet known.
    */
   void number(int[] mentions, int[] numbers, int from, int to) {
     findSlots(mentions, numbers, from, to);
