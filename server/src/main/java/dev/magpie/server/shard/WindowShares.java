@@ -68,8 +68,7 @@ final class WindowShares {
     long bytes = (long) WindowCharge.REGION_BYTES * newRegions;
     long batchStep = 1 + allowance / BYTES_PER_SAMPLED_EVENT / batch.size();
     if (dice.nextLong(batchStep) == 0) {
-      bytes +=
-          batchStep * recorder.likelyBytes(batch, dating, dice.nextInt(RUNS), RUNS);
+      bytes += batchStep * recorder.likelyBytes(batch, dating, dice.nextInt(RUNS), RUNS);
     }
     if (bytes > 0) {
       String token = batch.label().token();
