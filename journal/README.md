@@ -82,6 +82,8 @@ Read these first:
 | [measured-again](measured-again.md) | Did the rules for overload cost anything? | No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy. |
 | [crowds](crowds.md) | What may a node do among a thousand? | Use trees worked out from the view, and pause longer as the cluster grows. |
 | [wake-ups](wake-ups.md) | Why were a thousand nodes slow? | They woke too often. Beyond 128 members the beat is 50 ms. |
+| [cold-starts](cold-starts.md) | Why were cores full for 40 s after a start? | The optimising compiler. Less inlining, a warm-up that gives way to senders, and an archive of classes. |
+| [resident-memory](resident-memory.md) | Why did a node take 2.6 GiB, and what does an idle one do? | G1 grew the heap for its garbage. The limit stays at 2 GB, and the heap follows what is alive. |
 | [peer](peer.md) | What is a fair rival? | Flink on Kafka with three copies, tuned in its favour. |
 
 ## Running it
@@ -106,6 +108,6 @@ Read these first:
 | [common-faults](common-faults.md) | How are faults that strike all nodes alike made and checked? | A preloaded library with an undo log, hostile senders in the record, and a second replay after each fault. |
 | [simulated-storage](simulated-storage.md) | How does the simulation reach our own storage protocol? | It runs the real code over simulated bookies, and judges by what their disks have synced. |
 | [chance-failures](chance-failures.md) | Why did tests fail by chance? | Sleeps that stood for conditions, shared ports, and the collector. |
-| [sorting-the-tests](sorting-the-tests.md) | Which tests belong in the quick run? | All but those tagged slow, with two seeds each, and one real cluster. |
+| [sorting-the-tests](sorting-the-tests.md) | Which tests belong in the quick run, and how does the full one stay short? | All but those tagged slow, with two seeds each, and one real cluster. |
 | [layout](layout.md) | How do the server's folders show an event's way? | Contracts apart from what fulfils them, one job to a folder, and a test for both. |
 | [repeats](repeats.md) | Which repeated code was merged, and which was kept? | Merged within a module; kept where a checker must stand apart. |

@@ -249,6 +249,18 @@ class SessionsTest {
     }
   }
 
+  /** So many that their tombstones, and then their sources' own bounds, have to make room. */
+  @Test
+  void manySourcesThatAreHoursAheadCannotHaveRecentBatchesRefused() {
+    for (int i = 0; i < 3 * Tombstones.MAX; i++) {
+      offer(batch(new BatchId("liar-" + i, "s", 0), 0, 10 + i * 7L % 1400));
+    }
+    for (int hour = 0; hour < 30; hour++) {
+      pass(60);
+      offer(batch("recent-" + hour, 0, 0, oldestOpen - 15));
+    }
+  }
+
   /** The sender's clock may be behind or hours ahead, and the session may be begun again. */
   @ParameterizedTest
   @ValueSource(longs = {-9, 0, 63, 300})
