@@ -54,4 +54,18 @@ with TLS, a node peaked at 662 MB when healthy and at 1,038 MB through twelve fa
 
 ## An idle node
 
-@IDLE@
+Three idle nodes with TLS, a minute after their start, each took 0.07 to 0.10 of a core and woke 950 to 1,400 times a second. The compilers took 0.03 more.
+No thread spins. Nearly all of it is heartbeats, each of which wakes several threads at both ends. One node, which did not lead the voters:
+
+| | CPU, ms a second | Wake-ups a second |
+|---|--:|--:|
+| Heartbeats between nodes, the clock's polls and the voters' probes of their links | 36 | 390 |
+| Probes of storage nodes, and the store's housekeeping | 24 | 265 |
+| ZooKeeper: its client's heartbeat every 100 ms, and its voters' pings every 50 (the leader pays three times this) | 13 | 185 |
+| The groups' timers | 3 | 43 |
+
+These periods set how soon a failure is noticed, so they stay. Two things that served no such purpose went. The JVM no longer samples its performance counters 20 times a second,
+and a node reads its own entry in ZooKeeper once a second, not four times. That is a fifth of its requests, and a few percent of an idle node.
+
+We also let a voter skip its heartbeats to the server in its own process. That changed nothing we could see, because after a start all three nodes used the leader's server,
+which answers first. It was taken out again. To save much more, the 100 ms heartbeats to ZooKeeper and to the storage nodes would have to be replaced by the one between nodes.

@@ -31,6 +31,8 @@ public final class Metadata implements AutoCloseable {
   private static final String CHARTER = "charter";
   private static final long RETRY_MS = 100;
   private static final long TEND_MS = 250;
+  // The view tells when this node's entry is gone. Reading the entry only finds a twin.
+  private static final int QUIET_ROUNDS = 4;
 
   private final NodeConfig config;
   private final Store store;
@@ -211,7 +213,8 @@ public final class Metadata implements AutoCloseable {
     try {
       for (long round = 1; ; round++) {
         Thread.sleep(TEND_MS);
-        boolean due = !inView() || round % Crowd.stretch(directory.view()) == 0;
+        boolean due =
+            !inView() || round % Math.max(QUIET_ROUNDS, Crowd.stretch(directory.view())) == 0;
         if (due && !persist(presence::hold)) {
           LOG.info("Renewed the session with the metadata store");
           persist(this::correctAddress);
