@@ -102,7 +102,7 @@ final class SegmentWriter implements LogWriter {
       return CompletableFuture.failedFuture(failed);
     }
     Append append = new Append(entry, new CompletableFuture<>());
-    shared.writers().send(() -> add(append));
+    shared.loop().execute(() -> add(append));
     return append.durable();
   }
 

@@ -25,25 +25,6 @@ final class Writers {
     }
   }
 
-  private static final long LINGER_MS = Long.getLong("linger", 0);
-  private List<Runnable> waiting = new java.util.ArrayList<>();
-
-  synchronized void send(Runnable append) {
-    waiting.add(append);
-    if (waiting.size() == 1) {
-      loop.schedule(LINGER_MS - System.currentTimeMillis() % 50, this::drain);
-    }
-  }
-
-  private void drain() {
-    List<Runnable> all;
-    synchronized (this) {
-      all = waiting;
-      waiting = new java.util.ArrayList<>();
-    }
-    all.forEach(Runnable::run);
-  }
-
   void remove(SegmentWriter writer) {
     live.remove(writer);
   }

@@ -126,7 +126,7 @@ final class FailStopJournal extends Journal {
 
   private static ServerConfiguration configuration(int fileMegabytes, int queued) {
     ServerConfiguration conf = new ServerConfiguration();
-    conf.setJournalSyncData(true).setJournalMaxGroupWaitMSec(Integer.getInteger("wait", 2));
+    conf.setJournalSyncData(true).setJournalMaxGroupWaitMSec(2);
     // A beat's entries fit, so they take one write and one sync.
     conf.setJournalWriteBufferSizeKB(512).setJournalBufferedWritesThreshold(4 << 20);
     // Dropping its pages from the cache needs access to the insides of the JDK.

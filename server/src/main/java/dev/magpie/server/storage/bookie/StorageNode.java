@@ -6,7 +6,6 @@ import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.LedgerLogStore;
-import dev.magpie.server.storage.fleet.BookieConnections;
 import dev.magpie.server.storage.fleet.OwnFleet;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -134,9 +133,6 @@ public final class StorageNode implements AutoCloseable {
           .guard()
           .begin(fleet.ids().beginRun(fleet.self(), run.bookie().newestLedger()).join());
       run.listen();
-      if (Boolean.getBoolean("bypass")) {
-        ((BookieConnections) fleet.bookies()).bypass(fleet.self(), run.bookie());
-      }
       problem = "is stopping";
       repairWhileRunning(run);
     }

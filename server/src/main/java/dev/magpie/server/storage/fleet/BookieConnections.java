@@ -29,10 +29,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
-import org.apache.bookkeeper.bookie.Bookie;
-import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.bookkeeper.common.util.OrderedExecutor;
@@ -62,9 +58,6 @@ public final class BookieConnections implements Bookies {
 
   private record Target(BookieId id, byte[] key) {}
 
-  private record Local(String node, Bookie bookie) {}
-
-  private volatile @Nullable Local local;
   private final Function<String, byte[]> keyOf;
   private final UnaryOperator<String> bookieOf;
   private final Map<String, BookieId> ids = new ConcurrentHashMap<>();
@@ -142,37 +135,7 @@ public final class BookieConnections implements Bookies {
 
   @Override
   public CompletableFuture<Added> append(String node, LedgerEntry entry) {
-    Local own = local;
-    return own != null && own.node().equals(node)
-        ? addLocally(own, entry)
-        : add(client, node, entry, BookieProtocol.FLAG_NONE);
-  }
-
-  /** Appends to this node go straight to this bookie from now on. */
-  public void bypass(String node, Bookie bookie) {
-    local = new Local(node, bookie);
-  }
-
-  private CompletableFuture<Added> addLocally(Local own, LedgerEntry entry) {
-    CompletableFuture<Added> added = new CompletableFuture<>();
-    try {
-      own.bookie()
-          .addEntry(
-              entry.writeTo(PooledByteBufAllocator.DEFAULT.directBuffer(entry.size())),
-              false,
-              (code, l, e, bookie, context) ->
-                  added.complete(code == 0 ? Added.SYNCED : Added.FAILED),
-              this,
-              keyOf.apply(own.node()));
-    } catch (BookieException e) {
-      added.complete(
-          e.getCode() == BookieException.Code.LedgerFencedException ? Added.FENCED : Added.REFUSED);
-    } catch (IOException | InterruptedException e) {
-      added.complete(Added.FAILED);
-    }
-    Future<?> timeout = sockets.schedule(() -> added.complete(Added.FAILED), TIMEOUT_SECONDS, SECONDS);
-    added.thenRun(() -> timeout.cancel(false));
-    return added;
+    return add(client, node, entry, BookieProtocol.FLAG_NONE);
   }
 
   /**
