@@ -49,7 +49,7 @@ final class LedgerStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerStore.class);
   private static final long WRITE_EVERY_MS = 250;
   private static final long POLL_MS = 100;
-  private static final long CHECKPOINT_EVERY_MS = 5000;
+  private static final long CHECKPOINT_EVERY_MS = 3000;
   // Beyond these, appends fail until the disk has caught up, and their writers send them again.
   private static final long MAX_UNWRITTEN_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 4);
