@@ -852,8 +852,11 @@ keeps only the histograms of its largest regions ([the reasons](heap-shares.md#t
 **Cause.** There a storage node refused every write. But events expire by the time for which their log has been served, and a log is served only once
 its owner has written a marker and a seal. So nothing expired, and only added space helped.
 **Fix.** Below that quarter a node still takes entries that are small beside what is left, and the entries that a takeover writes back. It stores
-each of those once, however often the takeover is tried. Owners put off the checkpoints of their sessions, which could be refused and would hold up the seals behind them.
-**Test.** `SpentReserveIT` leaves 10 MB of a 64 MB reserve on all three nodes, cuts their power, and frees nothing. `CheckpointTest` covers the checkpoints.
+each of those once, however often the takeover is tried. Owners put off a checkpoint of their sessions if it could be refused, since it would hold up the seals behind them.
+That fix had two faults of its own, which showed when the test's disks were made smaller. It put off every checkpoint, and so never trimmed
+events that lay in one segment with the last. And while a large result was refused, its writer sent all later entries again twenty
+times a second, and the disks stored them each time until nothing was left. A writer now sends again only what has failed.
+**Test.** `SpentReserveIT` leaves 5 MB of a 30 MB reserve on all three nodes, cuts their power, and frees nothing. `CheckpointTest` covers the checkpoints.
 **Why it was missed.** Every test of full disks ended by deleting the file that had filled them.
 
 ## A failed sync of the journal and a later power cut looked like damage

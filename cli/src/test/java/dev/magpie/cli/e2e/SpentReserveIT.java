@@ -26,10 +26,10 @@ import org.junit.jupiter.api.Test;
 @EndToEnd
 class SpentReserveIT {
   private static final long RETENTION_MS = 20_000;
-  // The reserve of these disks is 64 MB.
-  private static final int DISK_MB = 400;
-  private static final long LEFT_BYTES = 10 << 20;
-  private static final int BATCHES = 100;
+  // The reserve of these disks is about 30 MB.
+  private static final int DISK_MB = 100;
+  private static final long LEFT_BYTES = 5 << 20;
+  private static final int BATCHES = 140;
 
   private final Random random = new Random(1);
 
@@ -39,7 +39,7 @@ class SpentReserveIT {
         LoopDisks disks = new LoopDisks(rig.cluster, DISK_MB, "storage")) {
       rig.cluster.start();
       for (int batch = 0; batch < BATCHES; batch++) {
-        rig.save(rig.node(1), new BatchId("bulk-" + batch, "s", 0), events(10_000));
+        rig.save(rig.node(1), new BatchId("bulk-" + batch, "s", 0), events(2500));
       }
       long last = rig.receipts.lastWindow();
       spendReserves(rig);

@@ -23,8 +23,8 @@ public interface LogWriter {
   /** False while disks are so full that only the few entries which free space should be written. */
   boolean hasRoom();
 
-  /** Whether a large entry might be refused, which would hold up all that follow it. */
-  boolean isNearlyFull();
+  /** Nearly full disks might refuse a larger entry, which would hold up all that follow it. */
+  long fittingBytes();
 
   /** How many nodes new entries reach: three, or two while one is away. */
   int copies();

@@ -408,7 +408,7 @@ final class GroupOwner {
       stamp();
       Stamp stamp = state.stamp();
       Deque<GroupEntry> entries =
-          state.sealBelow(window, tenure.nextIndex(), tenure.hasRoom(), tenure.isNearlyFull());
+          state.sealBelow(window, tenure.nextIndex(), tenure.hasRoom(), tenure.fittingBytes());
       // Each part is let go once it is packed, so the heap holds one copy of the checkpoint.
       while (!entries.isEmpty()) {
         tenure.append(entries.remove().toBytes(), () -> {});

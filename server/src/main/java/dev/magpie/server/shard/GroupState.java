@@ -193,7 +193,7 @@ final class GroupState {
    * The entries, to go at this index, that seal all windows below the given one: a checkpoint if
    * one is due, and otherwise a bare seal.
    */
-  Deque<GroupEntry> sealBelow(long window, long index, boolean hasRoom, boolean nearlyFull) {
+  Deque<GroupEntry> sealBelow(long window, long index, boolean hasRoom, long fittingBytes) {
     sessions.setBudget(sessionBudget());
     GroupEntry.Kind seal = GroupEntry.Kind.UNTIMELY_SEAL;
     long behind = 0;
@@ -212,11 +212,13 @@ final class GroupState {
     OpenWindows open = openWindows();
     Deque<GroupEntry> entries = new ArrayDeque<>();
     bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
-    if (!isCheckpointDue(hasRoom, nearlyFull)) {
+    List<byte[]> parts = isCheckpointDue(hasRoom) ? sessions.checkpoint() : List.of();
+    // If the disks refused it, the log would never be served long enough for anything to expire.
+    if (parts.isEmpty()
+        || (!hasRoom && sessions.heapBytes() > 0 && bytesOf(parts) > fittingBytes)) {
       entries.add(newEntry(seal, open, behind, List.of()));
       return entries;
     }
-    List<byte[]> parts = sessions.checkpoint();
     noteCheckpoint(parts);
     for (byte[] part : parts) {
       boolean last = entries.size() == parts.size() - 1;
@@ -258,14 +260,9 @@ final class GroupState {
    *
    * <p>The disks' reserve must last until events expire. So without room a checkpoint is written
    * only if the last one keeps them from being trimmed, or so rarely that it adds under 300 bytes
-   * to each seal. On nearly full disks none is written: it could be refused, and the log would then
-   * never be served long enough for anything to expire. A log's first checkpoint has no sessions,
-   * and is therefore always due.
+   * to each seal. A log's first checkpoint has no sessions, and is therefore always due.
    */
-  private boolean isCheckpointDue(boolean hasRoom, boolean nearlyFull) {
-    if (!hasRoom && nearlyFull && sessions.heapBytes() > 0) {
-      return false;
-    }
+  private boolean isCheckpointDue(boolean hasRoom) {
     // The table's heap bounds the next checkpoint, and is the lesser once a flood has expired.
     long bytes = Math.min(checkpointBytes, sessions.heapBytes());
     boolean holdsUpTrimming =
@@ -276,8 +273,12 @@ final class GroupState {
 
   private void noteCheckpoint(Collection<byte[]> parts) {
     checkpointServedMs = stamp.servedMs();
-    checkpointBytes = parts.stream().mapToLong(part -> part.length).sum();
+    checkpointBytes = bytesOf(parts);
     bytesSinceCheckpoint = 0;
+  }
+
+  private static long bytesOf(Collection<byte[]> parts) {
+    return parts.stream().mapToLong(part -> part.length).sum();
   }
 
   /** Where the last whole checkpoint begins. */

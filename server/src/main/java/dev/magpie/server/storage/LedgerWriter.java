@@ -31,7 +31,7 @@ final class LedgerWriter {
   // Counted in ticks, so that a pause of this process is not blamed on the bookies.
   private static final int SLOW_TICKS = 4;
 
-  /** One member's copy. Invariant: it has synced all entries below {@code synced <= next}. */
+  /** One member's copy. It has synced all entries below {@code synced}. */
   private static final class Copy {
     final String node;
     final Health.State health;
@@ -137,8 +137,15 @@ final class LedgerWriter {
     return count(copy -> copy.isLive() && copy.health.isFull()) == 0 || hasRoomyQuorum();
   }
 
-  boolean isNearlyFull() {
-    return count(copy -> copy.isLive() && !copy.health.isNearlyFull()) < quorum;
+  /** The largest entry for which a quorum has room. */
+  long fittingBytes() {
+    long[] sizes =
+        copies.stream()
+            .filter(Copy::isLive)
+            .mapToLong(c -> c.health.fittingBytes())
+            .sorted()
+            .toArray();
+    return sizes.length < quorum ? 0 : sizes[sizes.length - quorum];
   }
 
   /** The members that have not got all that was added. */
@@ -162,7 +169,6 @@ final class LedgerWriter {
       if (copy.failed && copy.entriesInFlight == 0) {
         copy.failed = false;
         copy.next = copy.synced;
-        copy.syncedOutOfOrder.clear();
       }
       feed(copy);
     }
@@ -197,8 +203,12 @@ final class LedgerWriter {
         && !copy.failed
         && !fenced
         && isFed(copy)) {
-      LedgerEntry entry = requireNonNull(kept.get(copy.next++));
-      long id = entry.id();
+      long id = copy.next++;
+      // Only what failed is sent again. A full disk would store the rest anew at each try.
+      if (id < copy.synced || copy.syncedOutOfOrder.contains(id)) {
+        continue;
+      }
+      LedgerEntry entry = requireNonNull(kept.get(id));
       int size = entry.size();
       copy.entriesInFlight++;
       copy.bytesInFlight += size;

@@ -70,7 +70,7 @@ final class SegmentWriter implements LogWriter {
   private int ticksWithoutProgress;
   private volatile @Nullable LogException failure;
   private volatile boolean hasRoom;
-  private volatile boolean nearlyFull;
+  private volatile long fittingBytes;
   private volatile int copies;
   private volatile DurableMark mark;
 
@@ -84,7 +84,7 @@ final class SegmentWriter implements LogWriter {
     this.current = new Open(segment, ledger);
     this.mark = new DurableMark(segment.ledger(), start, segment.ledger());
     this.hasRoom = ledger.hasRoom();
-    this.nearlyFull = ledger.isNearlyFull();
+    this.fittingBytes = ledger.fittingBytes();
     this.copies = ledger.reachedMembers();
     ledger.onChange(this::report);
     shared.writers().add(this);
@@ -122,8 +122,8 @@ final class SegmentWriter implements LogWriter {
   }
 
   @Override
-  public boolean isNearlyFull() {
-    return nearlyFull;
+  public long fittingBytes() {
+    return fittingBytes;
   }
 
   @Override
@@ -183,7 +183,7 @@ final class SegmentWriter implements LogWriter {
       next.ledger().tick();
     }
     hasRoom = ledger.hasRoom();
-    nearlyFull = ledger.isNearlyFull();
+    fittingBytes = ledger.fittingBytes();
     copies = ledger.reachedMembers();
     if (!pending.isEmpty() && ++ticksWithoutProgress > STUCK_TICKS) {
       fail("is waiting for storage node " + String.join(" or ", ledger.laggards()));

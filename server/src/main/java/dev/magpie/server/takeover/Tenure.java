@@ -129,8 +129,8 @@ public final class Tenure {
     return writer().hasRoom();
   }
 
-  public boolean isNearlyFull() {
-    return writer().isNearlyFull();
+  public long fittingBytes() {
+    return writer().fittingBytes();
   }
 
   /** The tasks run in the order of their entries. */

@@ -310,7 +310,7 @@ class AdmissionTest {
 
     void seal() {
       long window = layout.windowOf(nowMs);
-      state.sealBelow(window, 0, true, false);
+      state.sealBelow(window, 0, true, Long.MAX_VALUE);
       state.dropRecordersBelow(window);
       admission.noteSeal();
       admission.settle();

@@ -61,16 +61,16 @@ class CheckpointTest {
   }
 
   @Test
-  void onNearlyFullDisksEvenACheckpointThatHoldsUpTrimmingWaits() {
+  void aCheckpointThatHoldsUpTrimmingWaitsUntilItFitsTheDisks() {
     long checkpoint = owner.checkpoint();
     for (int i = 0; i < RETAINED_WINDOWS + 10; i++) {
       window++;
       owner.advanceStamp(window * WINDOW_MS, window);
-      log.addAll(owner.sealBelow(window, log.size(), false, true));
+      log.addAll(owner.sealBelow(window, log.size(), false, TABLE_BYTES / 10));
     }
     assertThat(owner.checkpoint()).isEqualTo(checkpoint);
 
-    seal(false);
+    log.addAll(owner.sealBelow(++window, log.size(), false, 2 * TABLE_BYTES));
     assertThat(owner.checkpoint()).isGreaterThan(checkpoint);
   }
 
@@ -134,7 +134,7 @@ class CheckpointTest {
   private void seal(boolean hasRoom) {
     window++;
     owner.advanceStamp(window * WINDOW_MS, window);
-    log.addAll(owner.sealBelow(window, log.size(), hasRoom, false));
+    log.addAll(owner.sealBelow(window, log.size(), hasRoom, Long.MAX_VALUE));
   }
 
   private GroupState replay() {

@@ -41,7 +41,7 @@ class FollowerTest {
 
   @BeforeEach
   void followTheFirstWriter() {
-    owner.sealBelow(0, 0, true, false).forEach(entry -> log.append(entry.toBytes()));
+    owner.sealBelow(0, 0, true, Long.MAX_VALUE).forEach(entry -> log.append(entry.toBytes()));
     save("first");
     follower.catchUp(log.mark()).join();
   }
@@ -142,8 +142,8 @@ class FollowerTest {
     }
 
     @Override
-    public boolean isNearlyFull() {
-      return false;
+    public long fittingBytes() {
+      return Long.MAX_VALUE;
     }
 
     @Override

@@ -47,15 +47,15 @@ class GroupStateTest {
     state.sessions().add(export, state.openWindows());
 
     for (long window = 95; window <= 100; window++) {
-      state.sealBelow(window, 0, true, false);
+      state.sealBelow(window, 0, true, Long.MAX_VALUE);
     }
     for (nowMs++; nowMs <= savedMs + Fingerprints.REMEMBERED_MS; nowMs += windowMs) {
-      state.sealBelow(layout.windowOf(nowMs), 0, true, false);
+      state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE);
     }
     assertThat(state.sessions().datingOf(export.id(), export.label())).isNotNull();
 
     for (int more = 0; more < 2; more++, nowMs += windowMs) {
-      state.sealBelow(layout.windowOf(nowMs), 0, true, false);
+      state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE);
     }
     assertThatThrownBy(() -> state.sessions().datingOf(export.id(), export.label()))
         .hasMessageContaining("too old");
@@ -78,7 +78,7 @@ class GroupStateTest {
     state.sessions().add(export, state.openWindows());
 
     for (long window = 1; window < 1000; window++) {
-      state.sealBelow(window, 0, true, false);
+      state.sealBelow(window, 0, true, Long.MAX_VALUE);
     }
     assertThat(state.sessions().datingOf(export.id(), export.label())).isNotNull();
   }

@@ -55,7 +55,7 @@ final class SimulatedBookie {
   }
 
   Report report() {
-    return new Report(guard.trustedFrom(), disk.hasRoom(), false);
+    return new Report(guard.trustedFrom(), disk.hasRoom(), Long.MAX_VALUE);
   }
 
   /** Whether the sender knows of no later run. */

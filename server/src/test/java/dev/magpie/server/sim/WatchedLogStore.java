@@ -203,8 +203,8 @@ final class WatchedLogStore implements LogStore {
     }
 
     @Override
-    public boolean isNearlyFull() {
-      return writer.isNearlyFull();
+    public long fittingBytes() {
+      return writer.fittingBytes();
     }
 
     @Override

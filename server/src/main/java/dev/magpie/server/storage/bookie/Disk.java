@@ -119,6 +119,11 @@ public final class Disk implements AutoCloseable {
     return freeBytes.get() < reserveBytes / 2;
   }
 
+  /** The size of entry that {@link #admit} will take for some time to come. */
+  long fittingBytes() {
+    return isNearlyFull() ? Math.max(0, freeBytes.get()) / LAST_PARTS / 2 : Long.MAX_VALUE;
+  }
+
   /**
    * Whether an entry may be written. It takes its size twice: in the journal, then in a ledger.
    *

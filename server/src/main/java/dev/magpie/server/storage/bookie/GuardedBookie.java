@@ -105,7 +105,7 @@ final class GuardedBookie implements Bookie, LocalStore {
     store.checkRunning();
     if (ledger == OwnFleet.REPORT_LEDGER) {
       byte[] report =
-          Json.toBytes(new Report(guard.trustedFrom(), disk.hasRoom(), disk.isNearlyFull()));
+          Json.toBytes(new Report(guard.trustedFrom(), disk.hasRoom(), disk.fittingBytes()));
       return LedgerEntry.of(ledger, entryId, -1, 0, report).writeTo(Unpooled.buffer());
     }
     if (guard.neverHad(ledger, entryId)) {

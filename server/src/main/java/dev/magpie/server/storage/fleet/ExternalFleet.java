@@ -116,7 +116,8 @@ public final class ExternalFleet implements Fleet {
                 free < 0
                     ? LogException.failed(node + " does not answer")
                     : completedFuture(
-                        new Report(0, free > RESERVE_BYTES && writable.contains(node), false)));
+                        new Report(
+                            0, free > RESERVE_BYTES && writable.contains(node), Long.MAX_VALUE)));
   }
 
   @Override

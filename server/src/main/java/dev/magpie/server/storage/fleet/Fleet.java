@@ -30,9 +30,9 @@ public interface Fleet extends AutoCloseable {
    * What a bookie says of itself.
    *
    * @param trustedFrom it takes no appends to ledgers below this id
-   * @param nearlyFull so little of its reserve is left that it may refuse a large entry
+   * @param fittingBytes it may refuse a larger entry, because little of its reserve is left
    */
-  record Report(long trustedFrom, boolean hasRoom, boolean nearlyFull) {}
+  record Report(long trustedFrom, boolean hasRoom, long fittingBytes) {}
 
   Bookies bookies();
 

@@ -40,7 +40,7 @@ public final class Health {
   // Bookies that this node does not use are probed in turns, so that the cost does not grow.
   private static final int IDLE_PROBES_AT_ONCE = 4;
   private static final int ROUNDS_PER_IDLE_PROBE_IN_CROWD = 10;
-  private static final Report PRESUMED = new Report(0, true, false);
+  private static final Report PRESUMED = new Report(0, true, Long.MAX_VALUE);
   private static final long IN_USE_MS = 5000;
   private static final long LATE_MS = 150;
   private static final long DOWN_MS = 1000;
@@ -72,9 +72,9 @@ public final class Health {
       return last != null && !last.hasRoom();
     }
 
-    public boolean isNearlyFull() {
+    public long fittingBytes() {
       Report last = report;
-      return last != null && last.nearlyFull();
+      return last == null ? Long.MAX_VALUE : last.fittingBytes();
     }
 
     public boolean refuses(long ledger) {
