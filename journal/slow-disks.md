@@ -34,6 +34,23 @@ The two failures were logs that had just begun to roll over to both slow disks. 
 a better roll-over meanwhile. My first guess, to check the members once the marker was durable, came too late for the same reason.
 Now the opening fails as soon as it has no fit quorum and a better choice exists. A marker thus also tests a disk whose mark has run out, before any entry depends on it.
 
+## It is not enough when the slow disks also hold most voters
+
+On five 4-core VMs at the reference load, we capped the disks of two nodes at 20 operations a second for 15 s. Those two were also two of the three voters.
+The worst results of three tries came after 10.6 s (partial), 15.8 s and 8.1 s, with 6, 4 and 13 takeovers. That run still had the old rules for takeovers.
+We have no run on real machines in which the slow disks spare the voters.
+
+A roll-over writes to the metadata twice. It first advances the counter of ledger ids, for which all nodes then compete at once, and only one wins in each round.
+In the simulation, with a temporary delay on the metadata's writes, this is how long it took until no open segment had both slow disks (18 seeds in which one had them):
+
+| A write to the metadata takes | Shortest | Median | Longest |
+|---|--:|--:|--:|
+| No extra time | 0.3 s | 0.45 s | 0.55 s |
+| 0.75 to 1.5 s | 4.5 s | 9.0 s | 15.3 s |
+
+The remedy would be for each writer to take its next id in advance, which leaves one write with no competition. We have not built it. A storage node that
+starts bars every roll-over whose id is taken and not recorded, so each start would then write all manifests, and void all of those ids.
+
 ## What is left
 
 - If a log's owner dies in the half second before it has left two members whose syncs take over four seconds, its recovery times out until one of them is faster.
