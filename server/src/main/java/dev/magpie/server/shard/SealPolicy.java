@@ -26,6 +26,9 @@ final class SealPolicy {
   /** But they are for this long, by when the punctual ones have arrived, whatever their clocks. */
   private static final long PUNCTUAL_MS = 50;
 
+  /** Or in proportion to their share, up to this long. Else busy groups would always use it up. */
+  private static final long NEGLIGIBLE_WAIT_MS = 200;
+
   /** Senders catch up within this multiple of an outage, if a quarter of the capacity is spare. */
   private static final long CATCH_UP_PER_OUTAGE = 4;
 
@@ -118,7 +121,8 @@ final class SealPolicy {
         return awaited.established() ? endMs : Math.max(endMs, heldUntilMs);
       }
       if (awaited.owedShare() < NEGLIGIBLE_SHARE) {
-        return Math.max(endMs + Math.min(graceMs, PUNCTUAL_MS), heldUntilMs);
+        long waitMs = (long) (NEGLIGIBLE_WAIT_MS * awaited.owedShare() / NEGLIGIBLE_SHARE);
+        return Math.max(endMs + Math.min(graceMs, Math.max(PUNCTUAL_MS, waitMs)), heldUntilMs);
       }
     }
     return Math.max(endMs + graceMs, heldUntilMs);
