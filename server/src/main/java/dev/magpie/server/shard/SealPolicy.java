@@ -20,6 +20,15 @@ import java.util.TreeMap;
  * </ul>
  */
 final class SealPolicy {
+  /** Late senders are not awaited if they owe less than this share of the group's events. */
+  private static final double NEGLIGIBLE_SHARE = 0.001;
+
+  /** But they are for this long, by when the punctual ones have arrived, whatever their clocks. */
+  private static final long PUNCTUAL_MS = 50;
+
+  /** Or in proportion to their share, up to this long. Else busy groups would always use it up. */
+  private static final long NEGLIGIBLE_WAIT_MS = 200;
+
   /** Senders catch up within this multiple of an outage, if a quarter of the capacity is spare. */
   private static final long CATCH_UP_PER_OUTAGE = 4;
 
@@ -110,6 +119,10 @@ final class SealPolicy {
       if (!awaited.late()) {
         // Senders that began during an outage have not been heard yet.
         return awaited.established() ? endMs : Math.max(endMs, heldUntilMs);
+      }
+      if (awaited.owedShare() < NEGLIGIBLE_SHARE) {
+        long waitMs = (long) (NEGLIGIBLE_WAIT_MS * awaited.owedShare() / NEGLIGIBLE_SHARE);
+        return Math.max(endMs + Math.min(graceMs, Math.max(PUNCTUAL_MS, waitMs)), heldUntilMs);
       }
     }
     return Math.max(endMs + graceMs, heldUntilMs);

@@ -125,6 +125,23 @@ class WatermarkScenariosTest {
     assertSources(results, 12, 1);
   }
 
+  @RepeatedTest(SEEDS)
+  void aLateSenderThatOwesNextToNothingIsNotAwaited() {
+    fleet.add(500, true).stallMs = 300;
+    for (int i = 0; i < 24; i++) {
+      fleet.add(2, true);
+    }
+    world.scheduler.runFor(3 * WINDOW_MS);
+    assertThat(resultsWithin(world, 6000))
+        .isNotEmpty()
+        .allSatisfy(
+            published -> {
+              assertThat(published.lateMs()).isLessThan(EARLY_MS);
+              assertThat(published.result().redatedEvents())
+                  .isLessThan(published.result().events() / 1000);
+            });
+  }
+
   @RepeatedTest(3 * SEEDS)
   void throughOneFaultAtTheCloseNothingIsRedatedAndTheResultIsSoonOut() {
     addSenders(12);
