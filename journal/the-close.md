@@ -55,6 +55,9 @@ Side by side, with a seed that the work had not used:
 The widest count interval, `unlisted_upper` and the number of certain merchants were the same in every row. The early fold is not in these figures. Run once, on cold code, it took 112 to 182 ms for
 all groups, and 243 ms with 1,000 regions, so the sum is below 0.2.0's in every row. Another run of the flat million, not side by side, gave 167 against 397.
 
+On five 4-core VMs at the reference load, in one run of each version on the same machines, `scripts/close-cpu` gave 147 ms a window against 528, which is 0.28. That meets the goal and
+just misses the aim. Receipts took 65 ms at p99. With 1,000 regions the worst result came 0.55 s after its window, which also owes much to windows closing on watermarks.
+
 ## Wrong guesses, and what was left
 
 - We expected the first two steps to be enough. On the VMs the first gave 0.53 of 0.2.0's CPU, hardly better than the 0.45 of the quick measure and short of the goal. Code that runs once
