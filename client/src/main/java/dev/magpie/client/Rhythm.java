@@ -19,7 +19,6 @@ final class Rhythm {
   // For this long, events of the last window may still be recorded, and must not miss its seal.
   private static final long WINDOW_START_MS = Watermark.MAX_LAG_MS;
 
-  private static final long OFFSET = System.currentTimeMillis() - EventLoop.nowMs();
   private final long intervalMs;
   private final long phaseMs;
   private final long afterWindowMs;
@@ -28,7 +27,7 @@ final class Rhythm {
 
   Rhythm(long intervalMs, RandomGenerator random) {
     this.intervalMs = intervalMs;
-    phaseMs = Boolean.getBoolean("align") ? random.nextLong(intervalMs) / 50 * 50 + 25 + 5 * random.nextInt(3) - OFFSET : toStep(random.nextLong(intervalMs));
+    phaseMs = toStep(random.nextLong(intervalMs));
     afterWindowMs = toStep(random.nextLong(FIRST_AFTER_WINDOW_MS, LAST_AFTER_WINDOW_MS + STEP_MS));
   }
 
