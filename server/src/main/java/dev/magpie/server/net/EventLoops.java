@@ -56,7 +56,7 @@ public final class EventLoops implements AutoCloseable {
 
   /** For thousands of small batches, which are cheaper the more of them one wake-up finds. */
   public static EventLoops forClients() {
-    return new EventLoops((Runtime.getRuntime().availableProcessors() + 1) / 2, 4);
+    return new EventLoops((Runtime.getRuntime().availableProcessors() + 1) / 2, 8);
   }
 
   public EventLoopGroup group() {

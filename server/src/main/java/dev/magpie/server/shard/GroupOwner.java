@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -73,6 +74,7 @@ final class GroupOwner {
   private final CompletableFuture<Serving> serving = new CompletableFuture<>();
   // Some of the batches that backpressure has turned away since the last tick.
   private final Queue<BatchId> refusedSample = new ArrayBlockingQueue<>(16 * REFUSED_SOURCES);
+  private final AtomicBoolean saveScheduled = new AtomicBoolean();
   private volatile long lastAppendMs;
   // When all that it had appended was last durable, and what is then known to be sealed.
   private volatile long progressMs = Long.MIN_VALUE;
@@ -195,15 +197,24 @@ final class GroupOwner {
   }
 
   private void scheduleSave() {
+    if (!saveScheduled.compareAndSet(false, true)) {
+      return;
+    }
     long beatMs = Beat.PERIOD_MS;
     long sinceMs = loop.nowMs() - lastAppendMs - EARLY_MS;
     long waitMs = Math.max(0, beatMs - Math.floorMod(context.timeMs() - sinceMs, beatMs) - sinceMs);
     tenure.schedule(
         waitMs,
         () -> {
+          saveScheduled.set(false);
           if (serving.isDone()) {
+            boolean busy = inbox.waiting() > 1;
             serving.join().saveWaiting();
             serving.join().sealWhatIsDue();
+            if (busy) {
+              // Or the next batch would wake this thread only to have it set this timer.
+              scheduleSave();
+            }
           }
         });
   }

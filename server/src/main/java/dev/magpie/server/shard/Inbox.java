@@ -63,6 +63,10 @@ final class Inbox {
     return letter.answer();
   }
 
+  synchronized int waiting() {
+    return letters.size();
+  }
+
   /** The letters go on counting against the bound until they are {@link #answered}. */
   synchronized List<Letter> takeAll() {
     List<Letter> taken = letters;
