@@ -78,6 +78,8 @@ Read these first:
 | [one-pass](one-pass.md) | Can an event be checked, stored and counted in one pass? | Not quite. The owner decodes it once, into arrays that are both stored and summarised, for a third less CPU. |
 | [beat-and-warm-up](beat-and-warm-up.md) † | And the work for each entry, and of cold code? | One beat for the cluster, and a rehearsal at the start. † [Large clusters](wake-ups.md) beat more slowly, and [real events](overload.md) end the rehearsal. |
 | [batch-interval](batch-interval.md) | How often does a client send? | Every 500 ms, and at once for the last events of a window. |
+| [cost-of-a-batch](cost-of-a-batch.md) | What does a batch cost on both sides of the socket? | Mostly the kernel and TLS. The client uses the JDK's selector, and the node wakes less often. |
+| [reconnect-storm](reconnect-storm.md) | Why did a cluster with TLS stay saturated? | It shook hands with callers that had left. Now the newest goes first. |
 | [cost-results](cost-results.md) | What did those two give? | A third less server CPU, and a third fewer bytes. |
 | [the-close](the-close.md) | How is a window closed without a burst? | Pool what is exact, cut counters before copying them, and fold busy regions just before the end. |
 | [measured-again](measured-again.md) | Did the rules for overload cost anything? | No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy. |

@@ -896,3 +896,9 @@ My first fix left a 300 MB heap one replay, and `HostileCallersIT` failed: a rea
 **Fix.** A table is charged what it holds, and saves up for its next leap only shortly before it.
 **Tests.** `ReservedBytesTest` and `AdmissionTest.aSmallNodeHoldsThreeWindowsOfALightLoad`.
 **Why it was missed.** The tests of the charge demanded only that it is never too low, and those of the reference load had at most two windows.
+
+## A node shook hands with callers that had left
+
+Under overload, a node with TLS reached each caller only after it had given up, so clients reconnected for good. [The entry](reconnect-storm.md) has the cause and the figures.
+The checks missed it because the simulation has no handshakes, and the end-to-end tests have too few clients to fill a queue. `HandshakesTest` and
+`SecuredApiTest.aCallerThatGaveUpWhileTheNodeWasBusyCostsNoHandshake` now test the order and the skipping. No test runs the storm itself.
