@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,11 @@ record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters)
 
   /** Tries may differ, since compaction can remove records between them. */
   private record Body(
-      String source, String session, long sequence, boolean mayDiffer, List<Event> events) {}
+      String source, String session, long sequence, boolean mayDiffer, List<Event> events) {
+    Body slice(int from, int to) {
+      return new Body(source, session, sequence, mayDiffer, events.subList(from, to));
+    }
+  }
 
   /** Tries until there is an answer. */
   Outcome deliver(TopicPartition partition, Mark plan, List<ConsumerRecord<byte[], byte[]>> records)
@@ -68,18 +71,24 @@ record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters)
     } catch (Refusal refusal) {
       // A 409 may only mean that another bridge has withdrawn the batch.
       boolean conflict = refusal.status() == Refusal.TOO_OLD;
-      return withdraw(body, offsets, conflict ? null : regionBlamedBy(refusal, events));
+      boolean tooLarge = canHalve(refusal, body);
+      if (tooLarge) {
+        LOG.warn("{} sends {} events in halves: {}", body.source, events.size(), refusal.detail());
+      }
+      String region = conflict || tooLarge ? null : regionBlamedBy(refusal, events);
+      return withdraw(body, offsets, region, tooLarge);
     }
     deadLetters.setAside(bad);
     return new Outcome.Settled(new Counts(records.size() - bad.size(), bad.size(), 0));
   }
 
   /** A refusal speaks for one try. A paused bridge may still make another, which could succeed. */
-  private Outcome withdraw(Body body, List<Long> offsets, @Nullable String refusedRegion)
+  private Outcome withdraw(
+      Body body, List<Long> offsets, @Nullable String refusedRegion, boolean tooLarge)
       throws InterruptedException {
-    Set<Integer> saved;
+    BitSet saved = new BitSet();
     try {
-      saved = Set.copyOf(Json.read(post("/v1/withdrawals", body), Withdrawal.class).saved());
+      withdraw(body, 0, saved);
     } catch (Refusal refusal) {
       if (refusal.status() == Refusal.TOO_OLD) {
         return new Outcome.Doubt();
@@ -89,11 +98,33 @@ record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters)
     List<Long> refused = new ArrayList<>();
     List<Long> rest = new ArrayList<>();
     for (int i = 0; i < offsets.size(); i++) {
-      if (!saved.contains(i)) {
+      if (!saved.get(i)) {
         (body.events.get(i).region().equals(refusedRegion) ? refused : rest).add(offsets.get(i));
       }
     }
-    return new Outcome.Withdrawn(refused, rest);
+    return new Outcome.Withdrawn(refused, rest, tooLarge);
+  }
+
+  /**
+   * Notes which events are saved, counting them from {@code first}. A body that is too large for a
+   * node can be withdrawn in slices, because each group has saved all of its events or none.
+   */
+  private void withdraw(Body body, int first, BitSet saved) throws InterruptedException {
+    try {
+      Withdrawal answer = Json.read(post("/v1/withdrawals", body), Withdrawal.class);
+      answer.saved().forEach(index -> saved.set(first + index));
+    } catch (Refusal refusal) {
+      if (!canHalve(refusal, body)) {
+        throw refusal;
+      }
+      int half = body.events.size() / 2;
+      withdraw(body.slice(0, half), first, saved);
+      withdraw(body.slice(half, body.events.size()), first + half, saved);
+    }
+  }
+
+  private static boolean canHalve(Refusal refusal, Body body) {
+    return refusal.status() == Refusal.TOO_LARGE && body.events.size() > 1;
   }
 
   private byte[] post(String path, Body body) throws InterruptedException {

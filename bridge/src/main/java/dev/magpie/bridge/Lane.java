@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class Lane {
-  /** Fits a batch even if every name is as long as it may be. */
+  /** Fits a batch even if every name is as long as it may be. Small nodes may ask for halves. */
   static final int BATCH_RECORDS = 5_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
@@ -127,6 +127,10 @@ final class Lane {
       settle(settled.counts());
     } else if (outcome instanceof Outcome.Withdrawn withdrawn) {
       mark = mark.after(withdrawn, nowMs);
+      while (!batch.isEmpty() && batch.get(batch.size() - 1).offset() >= mark.end()) {
+        buffer.addFirst(batch.remove(batch.size() - 1));
+        bufferBytes += bytesOf(buffer.getFirst());
+      }
     } else if (inDoubt == InDoubt.STOP) {
       stuck = true;
     } else {

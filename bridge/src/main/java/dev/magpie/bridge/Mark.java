@@ -8,6 +8,7 @@ import dev.magpie.protocol.Json;
 import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.BitSet;
+import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
@@ -15,12 +16,13 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * How far one partition has come. It is all of the bridge's state, and lies in the metadata of the
  * group's committed offset.
  *
- * <p>Invariant: every record below {@code offset} is settled and counted, and none from {@code end}
- * on was ever sent. Those between are the plan. They may be saved, and only as this session's batch
- * of this sequence.
+ * <p>Invariant: every record below {@code offset} is settled and counted. Those from there to
+ * {@code end} are the plan. Unless they are spent, they may be saved, and only as this session's
+ * batch of this sequence. None from {@code end} on is saved unless it is spent, which can be so
+ * only after a plan was halved.
  *
  * @param sequence when the plan was made, so that the cluster knows a retry of any age
- * @param refused a bit for each offset of the plan that is set aside for its region, in Base64
+ * @param refused a bit for each offset that is set aside for its region, in Base64
  * @param spent likewise for each that an earlier, withdrawn sequence has settled, saved or refused
  */
 record Mark(
@@ -72,18 +74,20 @@ record Mark(
   }
 
   Mark planning(long newEnd, long nowMs) {
-    return new Mark(offset, newEnd, session, Math.max(sequence, nowMs), "", "", counts);
+    return new Mark(offset, newEnd, session, Math.max(sequence, nowMs), refused, spent, counts);
   }
 
-  /** The rest of the plan, under the next name. */
+  /** The rest of the plan under the next name, or its first half if it was too large. */
   Mark after(Outcome.Withdrawn withdrawn, long nowMs) {
     BitSet nowRefused = refusedBits();
     withdrawn.refused().forEach(each -> nowRefused.set((int) (each - offset)));
-    BitSet nowSpent = new BitSet();
+    BitSet nowSpent = spentBits();
     nowSpent.set(0, (int) (end - offset));
     withdrawn.rest().forEach(each -> nowSpent.clear((int) (each - offset)));
     long next = Math.max(sequence + 1, nowMs);
-    return new Mark(offset, end, session, next, encode(nowRefused), encode(nowSpent), counts);
+    List<Long> rest = withdrawn.rest();
+    long newEnd = withdrawn.tooLarge() && rest.size() > 1 ? rest.get(rest.size() / 2) : end;
+    return new Mark(offset, newEnd, session, next, encode(nowRefused), encode(nowSpent), counts);
   }
 
   /** Counted from {@code offset}. */
@@ -97,12 +101,25 @@ record Mark(
   }
 
   Mark settled(Counts outcome) {
-    return new Mark(end, end, session, sequence + 1, "", "", counts.plus(outcome));
+    return new Mark(
+        end,
+        end,
+        session,
+        sequence + 1,
+        from(end, refused),
+        from(end, spent),
+        counts.plus(outcome));
   }
 
   /** Passes over offsets that hold no record, such as those of aborted transactions. */
   Mark movedTo(long later) {
-    return new Mark(later, later, session, sequence, "", "", counts);
+    return new Mark(
+        later, later, session, sequence, from(later, refused), from(later, spent), counts);
+  }
+
+  /** The same bits, counted from a later offset. */
+  private String from(long later, String bits) {
+    return encode(decode(bits).get((int) Math.min(MAX_OFFSETS, later - offset), MAX_OFFSETS));
   }
 
   /** The same plan under a name that the cluster has never seen. */

@@ -11,9 +11,10 @@ sealed interface Outcome {
    * name can save them any more. Its other records are saved.
    *
    * @param refused those of a region that the cluster refuses
-   * @param rest those to send again
+   * @param rest those to send again, in order
+   * @param tooLarge whether the cluster wants fewer of them at once
    */
-  record Withdrawn(List<Long> refused, List<Long> rest) implements Outcome {}
+  record Withdrawn(List<Long> refused, List<Long> rest, boolean tooLarge) implements Outcome {}
 
   /** The cluster can no longer tell if it is saved. */
   record Doubt() implements Outcome {}

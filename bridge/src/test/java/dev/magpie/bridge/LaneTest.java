@@ -1,11 +1,13 @@
 package dev.magpie.bridge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.bridge.BridgeSettings.InDoubt;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -64,6 +66,48 @@ class LaneTest {
     assertThat(stored.counts().saved()).isEqualTo(all.size());
   }
 
+  /** Another try may have been saved in some groups, and the bridge dies between any two steps. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aPlanThatIsTooLargeIsHalvedAndEachRecordIsSavedOnce(long seed) {
+    Random random = new Random(seed);
+    List<ConsumerRecord<byte[], byte[]>> all = records(0, 40_000);
+    List<Long> saved = new ArrayList<>();
+    Map<Long, Outcome> answers = new HashMap<>();
+    Mark stored = Mark.startingAt(0);
+    while (stored.offset() < 40_000) {
+      Lane lane = new Lane(PARTITION, Mark.of(stored.toCommit()), InDoubt.STOP);
+      lane.read(records(stored.offset(), 40_000), 40_000);
+      for (Mark next; random.nextInt(6) > 0 && (next = lane.nextCommit(0, true)) != null; ) {
+        Mark mark = next;
+        stored = mark;
+        List<ConsumerRecord<byte[], byte[]>> batch = lane.committed();
+        if (batch == null) {
+          continue;
+        }
+        BitSet spent = mark.spentBits();
+        List<Long> sent =
+            offsetsOf(batch).stream().filter(at -> !spent.get((int) (at - mark.offset()))).toList();
+        if (!answers.containsKey(mark.sequence())) {
+          boolean fits = sent.size() <= 300;
+          int savedGroup = random.nextInt(8);
+          Map<Boolean, List<Long>> isSaved =
+              sent.stream().collect(partitioningBy(at -> fits || at % 4 == savedGroup));
+          saved.addAll(requireNonNull(isSaved.get(true)));
+          answers.put(
+              mark.sequence(),
+              fits
+                  ? new Outcome.Settled(new Counts(batch.size(), 0, 0))
+                  : new Outcome.Withdrawn(List.of(), requireNonNull(isSaved.get(false)), true));
+        }
+        lane.delivered(requireNonNull(answers.get(mark.sequence())), 0);
+      }
+    }
+    saved.sort(null);
+    assertThat(saved).isEqualTo(offsetsOf(all));
+    assertThat(stored.counts().saved()).isEqualTo(all.size());
+  }
+
   @Test
   void doubtStopsOnlyABridgeThatStillOwnsThePartition() {
     Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.STOP);
@@ -109,7 +153,7 @@ class LaneTest {
         assertThat(withdrawn.add(name)).isTrue();
         names.keySet().removeAll(offsets);
         List<Long> rest = offsets.subList(refused + 1, offsets.size());
-        lane.delivered(new Outcome.Withdrawn(List.of(offsets.get(refused)), rest), 0);
+        lane.delivered(new Outcome.Withdrawn(List.of(offsets.get(refused)), rest, false), 0);
       } else {
         settled.addAll(batch);
         lane.delivered(new Outcome.Settled(new Counts(0, batch.size(), 0)), 0);

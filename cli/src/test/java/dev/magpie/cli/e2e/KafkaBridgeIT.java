@@ -228,6 +228,39 @@ class KafkaBridgeIT {
   }
 
   @Test
+  void aBatchThatIsTooLargeForTheNodesIsSavedOnceInHalves() throws Exception {
+    rig.cluster.stop();
+    rig.cluster.setJavaOptions(List.of("-Xmx200m", "-XX:TieredStopAtLevel=1"));
+    rig.cluster.start();
+    broker.createTopic(TOPIC, 1, Map.of());
+    // JSON takes six bytes for each of these, so even the withdrawal is too large.
+    String padding = String.valueOf((char) 1).repeat(120);
+    try (Producer<String, String> producer = broker.producer(Map.of())) {
+      for (int i = 0; i < 5000; i++) {
+        expected.add(new Event(System.currentTimeMillis(), padding + i, "eu", i));
+        producer.send(new ProducerRecord<>(TOPIC, jsonOf(expected.get(i))));
+      }
+    }
+    // A plan spans them all, however the consumer happens to fetch them.
+    long now = System.currentTimeMillis();
+    ObjectNode plan = Json.MAPPER.createObjectNode().put("offset", 0).put("end", 5000);
+    plan.put("session", BatchId.TIMED + "large").put("sequence", now).put("refused", "");
+    plan.set("counts", Json.MAPPER.valueToTree(new Counts(0, 0, 0)));
+    broker
+        .admin
+        .alterConsumerGroupOffsets(
+            GROUP, Map.of(FIRST, new OffsetAndMetadata(0, MARK_PREFIX + plan)))
+        .all()
+        .get();
+    url = rig.node(1).url().toString();
+    bridge();
+
+    awaitCounts(new Counts(5000, 0, 0));
+    assertThat(logs.resolve("bridge-0.log")).content().contains("in halves");
+    assertSavedOnce();
+  }
+
+  @Test
   void aBatchInDoubtStopsTheBridgeUntilAnOperatorDecides() throws Exception {
     broker.createTopic(TOPIC, 1, Map.of());
     produce("before", 30);
