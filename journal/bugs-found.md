@@ -902,3 +902,16 @@ My first fix left a 300 MB heap one replay, and `HostileCallersIT` failed: a rea
 Under overload, a node with TLS reached each caller only after it had given up, so clients reconnected for good. [The entry](reconnect-storm.md) has the cause and the figures.
 The checks missed it because the simulation has no handshakes, and the end-to-end tests have too few clients to fill a queue. `HandshakesTest` and
 `SecuredApiTest.aCallerThatGaveUpWhileTheNodeWasBusyCostsNoHandshake` now test the order and the skipping. No test runs the storm itself.
+## The Kafka bridge stopped on a batch that was too large
+
+**Cause.** It knew only refusals of a region, and took any other for the end. After a restart it found the same plan, and stopped again. On a small node even its withdrawal was too large a body.
+**Fix.** It withdraws the batch, in slices if it must, and plans the first half of what is not saved. What another try had saved stays marked beyond that plan's end.
+**Tests.** `KafkaBridgeIT.aBatchThatIsTooLargeForTheNodesIsSavedOnceInHalves` and `LaneTest.aPlanThatIsTooLargeIsHalvedAndEachRecordIsSavedOnce`.
+**Why it was missed.** The bridge's batches fitted every node until the limits began to follow the heap, and its tests have short names.
+
+## The Java client gave up a large batch that had first been told to wait
+
+**Cause.** It halved a batch only if 413 answered its first try, and otherwise counted the events as unknown. But batches are largest under overload, when the first try often gets 429.
+**Fix.** It halves after any try. That is safe, because a node withdraws a batch before it answers 413.
+**Test.** `SenderTest.aBatchThatIsTooLargeIsHalvedEvenIfItWasFirstToldToWait`.
+**Why it was missed.** The test of halving had no other fault, and the random faults have no 413.

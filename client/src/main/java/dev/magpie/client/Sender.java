@@ -268,17 +268,18 @@ final class Sender implements Host.Guest {
   }
 
   private static Outcome outcomeOf(SentBatch batch, Refusal refusal) {
-    // A refusal speaks for one attempt. Another may have been saved, so to send those events under
-    // a new sequence could count them twice.
+    // A node withdraws a batch before it calls it too large, which settles every attempt.
+    if (refusal.status() == Refusal.TOO_LARGE && batch.size() > 1) {
+      return new Outcome.Split(refusal);
+    }
+    // Any other refusal speaks for one attempt. Another may have been saved, so to send those
+    // events under a new sequence could count them twice.
     if (refusal.status() == Refusal.TOO_OLD || batch.attempts > 1) {
       return new Outcome.Unknown(refusal.detail());
     }
     boolean oneRegionMayBeBad =
         refusal.status() == Refusal.INVALID && batch.decode().regions().size() > 1;
-    boolean halvesMayFit = refusal.status() == Refusal.TOO_LARGE && batch.size() > 1;
-    return oneRegionMayBeBad || halvesMayFit
-        ? new Outcome.Split(refusal)
-        : new Outcome.Refused(refusal);
+    return oneRegionMayBeBad ? new Outcome.Split(refusal) : new Outcome.Refused(refusal);
   }
 
   private void sendNew(long nowMs) {

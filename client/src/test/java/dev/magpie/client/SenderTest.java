@@ -8,7 +8,9 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Refusal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -462,6 +464,22 @@ class SenderTest {
 
     world.assertAllSavedOnce();
     assertThat(world.outcomes).hasAtLeastOneElementOfType(Outcome.Split.class);
+  }
+
+  @Test
+  void aBatchThatIsTooLargeIsHalvedEvenIfItWasFirstToldToWait() {
+    World world = new World();
+    Refusal tooLarge = new Refusal(Refusal.TOO_LARGE, "events", "too large");
+    Set<Long> waited = new HashSet<>();
+    world.a.refuse =
+        batch ->
+            batch.size() <= 2
+                ? null
+                : waited.add(batch.id().sequence()) ? Refusal.overloaded("busy") : tooLarge;
+
+    world.load(1000);
+
+    world.assertAllSavedOnce();
   }
 
   @Test
