@@ -915,3 +915,11 @@ The checks missed it because the simulation has no handshakes, and the end-to-en
 **Fix.** It halves after any try. That is safe, because a node withdraws a batch before it answers 413.
 **Test.** `SenderTest.aBatchThatIsTooLargeIsHalvedEvenIfItWasFirstToldToWait`.
 **Why it was missed.** The test of halving had no other fault, and the random faults have no 413.
+
+## One sender could stop all results for a minute
+
+**Cause.** A group took backpressure on four punctual sources for an outage of its own, and added such outages up. So a sender with five source names only had to fill its own share of a queue.
+On a local cluster no result came for 59 s, although no other sender was refused.
+**Fix.** Only a takeover or a single pause of over 750 ms lets a window wait for more than 3 s beyond its grace. The same attack still delays each result by that much, and on three saturated cores it delayed one by 6.4 s. The price is that a long overload redates events sooner.
+**Test.** `SealPolicyTest`.
+**Why it was missed.** The scenarios had senders that stretch a real outage, but none that makes one.

@@ -86,5 +86,5 @@ Each is one run, from before the proportional wait.
 
 - Senders that have no history get no late close. A cluster that is overloaded from its very first window therefore still redates: 1.4% of one window on five cold 2-core VMs, and 23% on three.
 - OpenTelemetry exports have no session. After an outage they get the pause for retries, but their arrivals do not extend it.
-- A sender that was punctual and then pretends to catch up can hold a window for four times a real outage. Four such sources can also cause backpressure on purpose, for up to `max_wait`.
+- A sender that was punctual and then pretends to catch up can hold a window for four times a real outage. Four such sources can also cause backpressure on purpose, and so delay each result by 3 s beyond the grace.
 - An outage between the senders and a healthy owner, such as a failed load balancer, is not seen, and extends nothing.

@@ -16,7 +16,8 @@ import java.util.TreeMap;
  *   <li><b>At the grace,</b> if some are late or send no watermarks.
  *   <li><b>Late,</b> after an outage in which the group could not take events. The grace is then
  *       suspended for as long as the events that were held up keep arriving. A sender can stretch
- *       that only to a multiple of the outage, and cannot begin it.
+ *       that only to a multiple of the outage. It can cause backpressure and short pauses itself,
+ *       so however many of those there are, a window waits only for the clients' next tries.
  * </ul>
  */
 final class SealPolicy {
@@ -49,6 +50,8 @@ final class SealPolicy {
   private long certainOutageMs;
   // Each outage adds to the time for catching up.
   private long catchUpEndMs;
+  // As much of that time as one long outage accounts for by itself.
+  private long longCatchUpEndMs;
   // For each open window, when events last came that the outage had held up.
   private final NavigableMap<Long, Long> lastArrivalMs = new TreeMap<>();
 
@@ -68,6 +71,7 @@ final class SealPolicy {
     firstResumedMs = nowMs;
     resumedMs = nowMs;
     catchUpEndMs = nowMs + Math.min(maxWaitMs, CATCH_UP_PER_OUTAGE * outageMs);
+    longCatchUpEndMs = catchUpEndMs;
   }
 
   /** The group has not taken all that it was offered since then: it stood still, or was full. */
@@ -86,6 +90,9 @@ final class SealPolicy {
         Math.min(
             Math.max(catchUpEndMs, nowMs) + CATCH_UP_PER_OUTAGE * lengthMs,
             firstResumedMs + maxWaitMs);
+    if (CATCH_UP_PER_OUTAGE * lengthMs > MAX_RETRY_MS) {
+      longCatchUpEndMs = Math.max(longCatchUpEndMs, nowMs + CATCH_UP_PER_OUTAGE * lengthMs);
+    }
   }
 
   /** Whether a new batch seems to have been held up by the last outage. */
@@ -138,6 +145,7 @@ final class SealPolicy {
     for (long arrivalMs : lastArrivalMs.headMap(window, true).values()) {
       heldMs = Math.max(heldMs, arrivalMs + BACKLOG_GAP_MS);
     }
-    return Math.min(heldMs, catchUpEndMs);
+    long latestMs = Math.max(layout.endOf(window) + graceMs + MAX_RETRY_MS, longCatchUpEndMs);
+    return Math.min(heldMs, Math.min(catchUpEndMs, latestMs));
   }
 }

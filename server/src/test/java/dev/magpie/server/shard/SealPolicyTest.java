@@ -1,0 +1,48 @@
+package dev.magpie.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.shard.session.Awaited;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SealPolicyTest {
+  private static final long WINDOW = 100;
+  private static final Layout LAYOUT = new Layout(10_000, 4, 4, 4);
+  private static final long END_MS = LAYOUT.endOf(WINDOW);
+  private static final Awaited LATE = new Awaited(true, false, true, 1);
+
+  private final SealPolicy policy =
+      new SealPolicy(
+          new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 60_000),
+          WINDOW,
+          END_MS - 9000,
+          END_MS - 9000);
+
+  /** A sender can cause these at will, by filling its own share or keeping the thread busy. */
+  @ParameterizedTest
+  @ValueSource(longs = {100, 300, 600})
+  void shortOutagesHoldAWindowOnlyForOneMoreTryHoweverManyThereAre(long lengthMs) {
+    assertThat(waitWithOutagesOf(lengthMs, END_MS - 2000)).isBetween(3000L, 3500 + lengthMs);
+  }
+
+  @Test
+  void shortOutagesDoNotEndTheTimeForCatchingUpWithALongOne() {
+    policy.noteOutage(END_MS - 1000, END_MS + 4000);
+    assertThat(waitWithOutagesOf(100, END_MS + 9000)).isEqualTo(4000 + 4 * 5000);
+  }
+
+  /** From the window's end to its seal, while a backlog keeps arriving. */
+  private long waitWithOutagesOf(long lengthMs, long fromMs) {
+    for (long nowMs = fromMs; ; nowMs += lengthMs) {
+      policy.noteOutage(nowMs - lengthMs, nowMs);
+      policy.noteCatchingUp(WINDOW, WINDOW, nowMs);
+      if (policy.sealAtMs(WINDOW, LATE, true) <= nowMs) {
+        return nowMs - END_MS;
+      }
+    }
+  }
+}
