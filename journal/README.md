@@ -8,7 +8,7 @@ Read these first:
 1. [key-and-groups](key-and-groups.md) and [late-events](late-events.md): which shard and window an event belongs to.
 2. [latency-summary](latency-summary.md) and [shape-policy](shape-policy.md): the bounds and the trees.
 3. [old-disk-storage](old-disk-storage.md): why the storage is not stock BookKeeper.
-4. [takeover](takeover.md), then [standbys](standbys.md): what happens when a machine dies.
+4. [one-detector](one-detector.md): what happens when a machine dies.
 
 † marks an entry that a later one has partly overturned.
 
@@ -56,13 +56,14 @@ Read these first:
 | Entry | Question | Decided |
 |---|---|---|
 | [takeover](takeover.md) † | Who takes a log over, and when? | A standby, after 0.6 s of silence that a witness confirms. † It now [replays before it claims](standbys.md), and the clock has [new rules](time.md). |
-| [standbys](standbys.md) | When does a standby replay? | At 0.3 s of silence, before it has the log. |
+| [one-detector](one-detector.md) | How did the rules of failover become few? | An owner is judged against its standby, and the voters' leader owns no logs. |
+| [standbys](standbys.md) † | When does a standby replay? | At 0.3 s of silence, before it has the log. † [One detector](one-detector.md) replaced the other rules. |
 | [late-parts](late-parts.md) † | What if an owner is slow but alive? | The publisher asks its standby for the part. † A slow node [no longer takes its logs back](overload.md). |
 | [client-failover](client-failover.md) † | When does the client leave a node? | After 600 ms without a receipt, and only once another has greeted. † It now also [sends less under overload](overload.md). |
 | [weighted-placement](weighted-placement.md) | How are uneven groups placed? | By weights that one node writes, seldom. |
 | [slow-disks](slow-disks.md) | What if two members of a segment are slow? | The writer compares each with the fastest, and rolls over to others. The log keeps its owner. |
 | [slow-machines](slow-machines.md) † | Why did 40 machines carry so little? | The slowest set the limit, so busy machines get a handicap. † Handicaps are now [planned all at once](overload.md). |
-| [overload](overload.md) | Why did overload spread? | Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. |
+| [overload](overload.md) † | Why did overload spread? | Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. † Overload [no longer moves logs](one-detector.md). |
 | [fair-shares](fair-shares.md) | Who is refused under overload? | Whoever holds the most, by dynamic thresholds for tokens and sources. A node works on only 6 MB a core. |
 | [draining](draining.md) | When may a node's disk be erased? | When no manifest lists it, and each heeds the numbered drain. |
 

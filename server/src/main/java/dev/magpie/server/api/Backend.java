@@ -58,6 +58,9 @@ public interface Backend {
   /** The URL of the node that owns all of this source's shards, if that is one other node. */
   @Nullable String betterNodeFor(String source);
 
+  /** Whether a member of the cluster has this URL, as far as this node knows. */
+  boolean isNodeUrl(String url);
+
   /** Never stale: it covers every result that any node showed before the call. */
   CompletableFuture<Published> published();
 

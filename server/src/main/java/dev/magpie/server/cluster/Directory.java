@@ -20,14 +20,11 @@ public interface Directory {
    */
   CompletableFuture<Boolean> claim(String log, long epoch);
 
-  /** Whether a claim would now be sent. */
-  boolean isInReach();
-
   /** Whether the log's epoch was this one at some instant during the call. Never a stale read. */
   CompletableFuture<Boolean> isCurrent(String log, long epoch);
 
-  /** Replaces what this node says of itself. */
-  CompletableFuture<Void> announce(Member self);
+  /** Tells all nodes. It does nothing if this one is already leaving, or is no member. */
+  CompletableFuture<Void> announce(Availability availability);
 
   /**
    * Changes the latest guidance by compare-and-set, and gives it as it then was. The change may be

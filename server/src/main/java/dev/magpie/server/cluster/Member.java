@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param url where clients reach it
  * @param peerAddress the {@code host:port} at which other nodes do
  * @param storageAddress the {@code host:port} of its storage; meaningless without that role
- * @param leaving it is shutting down, and wants its logs taken over
  */
 public record Member(
     String id,
@@ -21,7 +20,7 @@ public record Member(
     String url,
     String peerAddress,
     String storageAddress,
-    boolean leaving) {
+    Availability availability) {
   public Member {
     roles = Set.copyOf(roles);
   }
@@ -30,7 +29,11 @@ public record Member(
     return roles.contains(role);
   }
 
-  public Member asLeaving() {
-    return new Member(id, machine, zone, roles, url, peerAddress, storageAddress, true);
+  public boolean leaving() {
+    return availability == Availability.LEAVING;
+  }
+
+  public Member with(Availability news) {
+    return new Member(id, machine, zone, roles, url, peerAddress, storageAddress, news);
   }
 }

@@ -3,6 +3,7 @@ package dev.magpie.server.config;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
+import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.Readiness;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.otlp.SpanAttributes;
@@ -28,7 +29,7 @@ final class ConfigReader {
     file.only(
         ENDPOINT_KEYS
             + " machine zone roles data_dir listen insecure voters zookeeper security storage cluster"
-            + " otlp standby small");
+            + " otlp standby failure_timeout small");
     TomlTable storage = file.table("storage").only("copies max_bytes replace_after bookkeeper");
     TomlTable cluster =
         file.table("cluster")
@@ -49,7 +50,10 @@ final class ConfigReader {
             ? Set.copyOf(file.list("roles", ConfigReader::role))
             : NodeConfig.possibleRoles(self, voters, bookkeeper),
         file.flag("small"),
-        file.parsed("standby", ConfigReader::readiness, Readiness.EARLY),
+        new FailoverSettings(
+            file.parsed(
+                "failure_timeout", Durations::parseMs, FailoverSettings.DEFAULT.timeoutMs()),
+            file.parsed("standby", ConfigReader::readiness, FailoverSettings.DEFAULT.readiness())),
         folder.resolve(file.text("data_dir")),
         file.text("listen", self.host()),
         file.flag("insecure"),

@@ -19,7 +19,8 @@ final class ConfigWriter {
     out.endpoint(config.self());
     out.text("machine", config.machine());
     out.text("zone", config.zone());
-    out.text("standby", config.standby().name().toLowerCase(Locale.ROOT));
+    out.text("failure_timeout", Durations.format(config.failover().timeoutMs()));
+    out.text("standby", config.failover().readiness().name().toLowerCase(Locale.ROOT));
     out.bare("roles", config.roles().stream().sorted().map(role -> quote(role.label())).toList());
     out.bare("small", config.small());
     out.text("data_dir", config.dataDir().toString());

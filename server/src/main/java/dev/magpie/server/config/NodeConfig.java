@@ -1,8 +1,9 @@
 package dev.magpie.server.config;
 
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.server.cluster.Availability;
+import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.Member;
-import dev.magpie.server.cluster.Readiness;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.otlp.SpanAttributes;
 import java.io.IOException;
@@ -32,7 +33,7 @@ public record NodeConfig(
     @Nullable String zone,
     Set<Role> roles,
     boolean small,
-    Readiness standby,
+    FailoverSettings failover,
     Path dataDir,
     String listen,
     boolean insecure,
@@ -102,7 +103,7 @@ public record NodeConfig(
         null,
         possibleRoles(self, voters, null),
         false,
-        Readiness.EARLY,
+        FailoverSettings.DEFAULT,
         dataDir,
         self.host(),
         false,
@@ -127,7 +128,7 @@ public record NodeConfig(
         zone,
         roles,
         small,
-        standby,
+        failover,
         dataDir,
         listen,
         zookeeper != null || bookkeeper != null,
@@ -182,7 +183,14 @@ public record NodeConfig(
 
   public Member member() {
     return new Member(
-        id(), machine, zone, roles, url(), self.peerAddress(), self.storageAddress(), false);
+        id(),
+        machine,
+        zone,
+        roles,
+        url(),
+        self.peerAddress(),
+        self.storageAddress(),
+        Availability.READY);
   }
 
   static Set<Role> possibleRoles(

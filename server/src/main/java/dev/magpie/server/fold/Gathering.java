@@ -254,9 +254,7 @@ public final class Gathering {
     long heldMs = waitNowMs();
     Fetch request = new Fetch(window, errand.groups(), heldMs, limits.replyBytes(next), false);
     loop.after(
-        NodeFold.fetch(context, errand.node(), request, TIMEOUT_MS)
-            .thenApplyAsync(
-                reply -> new Reply(reply.with(null), reply.decode()), context.compute()),
+        NodeFold.fetch(context, errand.node(), request, TIMEOUT_MS).thenCompose(this::decode),
         reply -> {
           askAgainSoon(errand, sentMs, heldMs, true);
           noteAdvancing(reply.head().advancing());
@@ -285,6 +283,13 @@ public final class Gathering {
       hedge.postpone(groups, waitNowMs() + RETRY_PAUSE_MS * 2);
       onArrival.accept(groups);
     }
+  }
+
+  /** An empty reply that waited behind folds would seem late, and be asked for again. */
+  private CompletableFuture<Reply> decode(NodeFold.Fetched reply) {
+    return CompletableFuture.supplyAsync(
+        () -> new Reply(reply.with(null), reply.decode()),
+        reply.summaries() == null ? Runnable::run : context.compute());
   }
 
   private void noteLarge(Errand errand) {

@@ -254,7 +254,15 @@ public final class NodeFold {
           Fetched whole = foldReady(own, relayed, large ? maxBytes : Long.MAX_VALUE);
           return large || whole.bytes() <= maxBytes ? firstSlice(whole) : whole.with(null);
         },
-        context.compute());
+        // Saying that nothing is ready must not wait behind folds, or the root would ask again.
+        task -> {
+          if (ready(own.values()).findAny().isPresent()
+              || ready(relayed).anyMatch(reply -> reply.summaries() != null)) {
+            context.compute().execute(task);
+          } else {
+            task.run();
+          }
+        });
   }
 
   private Fetched firstSlice(Fetched whole) {

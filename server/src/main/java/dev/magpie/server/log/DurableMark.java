@@ -7,8 +7,4 @@ package dev.magpie.server.log;
  * @param end the entries below this index are
  * @param segment names where the writer was putting entries
  */
-public record DurableMark(long writer, long end, long segment) {
-  public boolean isBehind(DurableMark other) {
-    return writer == other.writer && end < other.end;
-  }
-}
+public record DurableMark(long writer, long end, long segment) {}

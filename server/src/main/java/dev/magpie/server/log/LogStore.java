@@ -31,6 +31,12 @@ public interface LogStore {
   /** Prepares for reads below a mark, so that they need not wait for the metadata store. */
   void expectReads(String log, DurableMark mark);
 
+  /**
+   * How long this node's own way to storage is holding its calls up. A slow or dead storage node
+   * does not count while others answer, since no other node would reach it any better.
+   */
+  long delayMs();
+
   /** The index of the oldest entry that is not trimmed. It may lag behind a recent trim. */
   CompletableFuture<Long> firstIndex(String log);
 

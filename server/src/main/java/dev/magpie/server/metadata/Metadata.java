@@ -183,7 +183,7 @@ public final class Metadata implements AutoCloseable {
       persist(this::ownEntry);
     }
     persist(presence::hold);
-    persist(() -> directory.announce(config.member()).get());
+    persist(() -> directory.register(config.member()).get());
     stamp();
     tender.start();
     CompletableFuture<Void> loaded = watcher.start();
@@ -231,7 +231,7 @@ public final class Metadata implements AutoCloseable {
   /** A twin that has come and gone has left its own address under our id. */
   private boolean correctAddress() throws JoinRefused, ExecutionException, InterruptedException {
     if (!ownEntry().url().equals(config.url())) {
-      directory.announce(config.member()).get();
+      directory.register(config.member()).get();
     }
     return true;
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Documents;
@@ -63,17 +64,27 @@ final class StoredDirectory implements Directory {
   }
 
   @Override
-  public boolean isInReach() {
-    return store.session().connected();
-  }
-
-  @Override
   public CompletableFuture<Boolean> isCurrent(String log, long epoch) {
     return store.readLatest(OWNERS + "/" + log).thenApply(entry -> entry.version() + 1L == epoch);
   }
 
   @Override
-  public CompletableFuture<Void> announce(Member self) {
+  public CompletableFuture<Void> announce(Availability availability) {
+    String path = MEMBERS + "/" + id;
+    return store
+        .readLatest(path)
+        .thenCompose(
+            stored -> {
+              Member self = stored.exists() ? Json.read(stored.bytes(), Member.class) : null;
+              return self == null || self.leaving() || self.availability() == availability
+                  ? completedFuture(true)
+                  : store.write(path, Json.toBytes(self.with(availability)), stored.version());
+            })
+        .thenCompose(done -> done ? completedFuture(null) : announce(availability));
+  }
+
+  /** Replaces all that this node says of itself. */
+  CompletableFuture<Void> register(Member self) {
     String path = MEMBERS + "/" + id;
     // Every node hears of a write, and most restarts change nothing.
     return store

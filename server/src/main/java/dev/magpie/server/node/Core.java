@@ -1,14 +1,13 @@
 package dev.magpie.server.node;
 
 import dev.magpie.server.Context;
-import dev.magpie.server.cluster.Readiness;
+import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.fold.NodeFold;
 import dev.magpie.server.fold.SecondRound;
 import dev.magpie.server.ingest.Ingest;
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.placement.Processors;
-import dev.magpie.server.placement.Room;
 import dev.magpie.server.placement.Weigher;
 import dev.magpie.server.publish.Publisher;
 import dev.magpie.server.publish.ResultFeed;
@@ -16,14 +15,15 @@ import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.Groups;
 import dev.magpie.server.shard.Replays;
-import dev.magpie.server.takeover.Demand;
-import dev.magpie.server.takeover.LogKeeper;
-import dev.magpie.server.takeover.Pings;
+import dev.magpie.server.takeover.FailoverController;
+import dev.magpie.server.takeover.Heartbeats;
+import dev.magpie.server.takeover.LogState;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +37,13 @@ public final class Core {
   private final List<Loop> groupLoops;
   private final List<String> logs;
   private final List<Tenure> groupTenures = new ArrayList<>();
+  private final BooleanSupplier leadsVoters;
   private final ResultFeed feed;
   private final Groups groups;
   private final Ingest ingest;
   private final Replays replays;
   private final Rollups rollups;
-  private final @Nullable LogKeeper keeper;
+  private final @Nullable FailoverController failover;
 
   /**
    * Starts at once.
@@ -58,11 +59,13 @@ public final class Core {
       Loop rollupLoop,
       RegionRegistry regions,
       boolean ownsShards,
-      Readiness readiness,
+      FailoverSettings failoverSettings,
       long resultsRetentionMs,
-      Processors processors) {
+      Processors processors,
+      BooleanSupplier leadsVoters) {
     this.context = context;
     this.control = control;
+    this.leadsVoters = leadsVoters;
     this.groupLoops = groupLoops;
     logs = Context.logsOf(context.layout());
     feed = new ResultFeed(context, control, resultsRetentionMs);
@@ -74,14 +77,14 @@ public final class Core {
     rollups = new Rollups(context, rollupLoop, feed);
     NodeFold.serve(context, control, groups);
     SecondRound.serve(context, groups);
-    Pings.serveAsWitness(context);
     if (ownsShards) {
-      Room room = new Room(processors, control);
-      Weigher.start(context, control, groups::eventsOf, room);
-      keeper = new LogKeeper(context, control, logs, readiness, room, new Duties());
+      Weigher.start(context, control, groups::eventsOf, processors);
+      failover =
+          new FailoverController(context, control, failoverSettings, processors, new Duties());
     } else {
-      keeper = null;
+      failover = null;
     }
+    Heartbeats.serve(context.peers(), control, this::ownedLogs);
   }
 
   public Context context() {
@@ -114,11 +117,15 @@ public final class Core {
   }
 
   /** Absent on a node that owns no shards. */
-  public @Nullable LogKeeper keeper() {
-    return keeper;
+  public @Nullable FailoverController failover() {
+    return failover;
   }
 
-  private final class Duties implements LogKeeper.Duties {
+  public List<LogState> ownedLogs() {
+    return failover == null ? List.of() : failover.states();
+  }
+
+  private final class Duties implements FailoverController.Duties {
     @Override
     public Tenure beginTenure(String log, long epoch) {
       if (log.equals(Context.RESULTS_LOG)) {
@@ -149,13 +156,8 @@ public final class Core {
     }
 
     @Override
-    public Demand demandOn(String log) {
-      return groups.demandOn(logs.indexOf(log));
-    }
-
-    @Override
-    public boolean isWarm() {
-      return !WarmUp.isUnderWay();
+    public boolean isPartWanted(String log) {
+      return groups.isPartWanted(logs.indexOf(log));
     }
 
     @Override
@@ -164,8 +166,8 @@ public final class Core {
     }
 
     @Override
-    public CompletableFuture<?> probeStorage() {
-      return feed.probeStorage();
+    public boolean leadsVoters() {
+      return leadsVoters.getAsBoolean();
     }
   }
 

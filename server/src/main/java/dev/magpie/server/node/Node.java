@@ -2,6 +2,7 @@ package dev.magpie.server.node;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.api.port.ApiServer;
+import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
@@ -21,7 +22,7 @@ import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.InnerPorts;
 import dev.magpie.server.shard.entry.Packing;
-import dev.magpie.server.takeover.LogKeeper;
+import dev.magpie.server.takeover.FailoverController;
 import dev.magpie.server.time.ClusterClock;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -161,9 +162,10 @@ public final class Node implements AutoCloseable {
             loop("rollup"),
             member.regions(),
             config.has(Role.SHARD),
-            config.standby(),
+            config.failover(),
             config.resultsRetentionMs(),
-            new OwnProcessors(compute));
+            new OwnProcessors(compute),
+            seatKeeper::leads);
     WarmUp.giveWayTo(api::connections, core::events);
     backend.begin(new NodeBackend.Joined(member, storage, clock, core));
     LOG.info("{} has joined, and listens at {}", config.id(), config.url());
@@ -174,15 +176,15 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() {
     NodeBackend.Joined parts = backend.partsIfJoined();
-    LogKeeper keeper = parts == null ? null : parts.core().keeper();
+    FailoverController failover = parts == null ? null : parts.core().failover();
     if (parts != null && !parts.metadata().evicted().isDone()) {
       parts
           .metadata()
           .directory()
-          .announce(config.member().asLeaving())
+          .announce(Availability.LEAVING)
           .thenCompose(
               announced ->
-                  keeper == null ? CompletableFuture.completedFuture(null) : keeper.handOver())
+                  failover == null ? CompletableFuture.completedFuture(null) : failover.handOver())
           .orTimeout(HAND_OVER_MS, TimeUnit.MILLISECONDS)
           .exceptionally(
               failure -> {
@@ -192,8 +194,8 @@ public final class Node implements AutoCloseable {
           .join();
     }
     api.close();
-    if (keeper != null) {
-      keeper.stop();
+    if (failover != null) {
+      failover.stop();
     }
     closeResources();
   }

@@ -20,7 +20,6 @@ import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Retry;
-import dev.magpie.server.takeover.LogKeeper;
 import dev.magpie.server.time.ClusterClock;
 import java.io.IOException;
 import java.time.Duration;
@@ -121,6 +120,13 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public boolean isNodeUrl(String url) {
+    return joined.isDone()
+        && parts().core().context().directory().view().members().values().stream()
+            .anyMatch(node -> node.url().equals(url));
+  }
+
+  @Override
   public List<String> ingestUrls() {
     return parts().core().ingest().ingestNodes().someUrls(ThreadLocalRandom.current().nextInt());
   }
@@ -211,7 +217,6 @@ final class NodeBackend implements Backend {
       waitingFor.add("cannot reach the metadata store");
     }
     waitingFor.addAll(parts.storage().waitingFor());
-    LogKeeper keeper = parts.core().keeper();
     return new StatusSurvey.Report(
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
         parts.storage().storedBytes(),
@@ -219,7 +224,7 @@ final class NodeBackend implements Backend {
             peers.connections(), peers.requests(), parts.metadata().requests()),
         parts.storage().shortSegments(),
         waitingFor,
-        keeper == null ? List.of() : keeper.states());
+        parts.core().ownedLogs());
   }
 
   private List<String> voterWaitsFor() {

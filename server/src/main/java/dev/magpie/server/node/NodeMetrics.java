@@ -13,7 +13,7 @@ import dev.magpie.server.metrics.Page;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.shard.session.SessionUsage;
 import dev.magpie.server.storage.bookie.StorageNode;
-import dev.magpie.server.takeover.LogKeeper;
+import dev.magpie.server.takeover.FailoverController;
 import dev.magpie.server.takeover.LogState;
 import dev.magpie.server.time.ClusterClock;
 import java.io.IOException;
@@ -92,9 +92,9 @@ final class NodeMetrics {
           "The most that one group may take here. At that it answers 429.",
           parts.core().groups().allowanceBytes());
       parts.core().groups().sessionUsage().forEach((log, usage) -> writeSessions(page, log, usage));
-      LogKeeper keeper = parts.core().keeper();
-      if (keeper != null) {
-        writeLogs(page, keeper);
+      FailoverController failover = parts.core().failover();
+      if (failover != null) {
+        writeLogs(page, failover);
       }
     }
   }
@@ -191,19 +191,19 @@ final class NodeMetrics {
         usage.ofLargestSource() < NOTABLE_SESSIONS ? "" : usage.largestSource());
   }
 
-  private void writeLogs(Page page, LogKeeper keeper) {
+  private void writeLogs(Page page, FailoverController failover) {
     page.gauge("copies_wanted", "The copies that an entry should have.", config.copies());
-    for (LogState state : keeper.states()) {
+    for (LogState state : failover.states()) {
       String[] log = {"log", state.log()};
       page.flag(
           "log_serving", "Whether a log that it owns works well.", state.trouble() == null, log);
       page.gauge("log_copies", "The nodes that the log's new entries reach.", state.copies(), log);
     }
-    for (LogKeeper.Cause cause : LogKeeper.Cause.values()) {
+    for (FailoverController.Cause cause : FailoverController.Cause.values()) {
       page.counter(
           "takeovers",
           "Logs that it has taken over.",
-          keeper.takeovers(cause),
+          failover.takeovers(cause),
           "cause",
           cause.name().toLowerCase(Locale.ROOT));
     }

@@ -71,12 +71,17 @@ final class OwnProcessors implements Processors {
 
   /** The JVM's figure knows a container's quota, but not to which processors it is pinned. */
   @Override
-  public double busy() {
+  public synchronized double busy() {
     Ticks earlier = last;
     last = readTicks();
     double counted = last.busySince(earlier);
     double reported = last.pinned() ? 0 : system.getCpuLoad();
     return Math.min(1, reported > counted ? reported : counted);
+  }
+
+  @Override
+  public boolean isWarm() {
+    return !WarmUp.isUnderWay();
   }
 
   @Override

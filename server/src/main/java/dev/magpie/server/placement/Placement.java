@@ -1,6 +1,7 @@
 package dev.magpie.server.placement;
 
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
@@ -28,6 +29,9 @@ public final class Placement {
    */
   private static final int NEIGHBOURS = 16;
 
+  /** The voters' leader is kept free of logs if that idles at most one machine in this many. */
+  private static final int MACHINES_TO_SPARE_ONE = 5;
+
   /** Mixes the machines, whose nodes often have consecutive ids. */
   private static final Comparator<Member> RING_ORDER =
       Comparator.comparingLong(
@@ -43,7 +47,7 @@ public final class Placement {
     this.view = view;
     this.candidates = candidates(view);
     if (!candidates.isEmpty()) {
-      targets.putAll(Balance.targets(view, candidates, logs));
+      targets.putAll(Balance.targets(view, awayFromLeader(candidates), logs));
       Map<Member, List<String>> held = new HashMap<>();
       for (String log : logs) {
         Member owner = view.ownerOf(log);
@@ -68,6 +72,21 @@ public final class Placement {
             .toList();
     List<Member> staying = up.stream().filter(view::stays).toList();
     return staying.isEmpty() ? up : staying;
+  }
+
+  /**
+   * A takeover needs the voters, so one that had to wait for their election would take twice as
+   * long. The leader's machine still stands by, and gets logs while another machine is down.
+   */
+  private static List<Member> awayFromLeader(List<Member> nodes) {
+    List<String> leading =
+        nodes.stream()
+            .filter(node -> node.availability() == Availability.LEADING)
+            .map(Member::machine)
+            .toList();
+    List<Member> others = nodes.stream().filter(node -> !leading.contains(node.machine())).toList();
+    long machines = others.stream().map(Member::machine).distinct().count();
+    return machines + 1 >= MACHINES_TO_SPARE_ONE ? others : nodes;
   }
 
   /** The id of the node that is first in line for the log. */
@@ -117,7 +136,8 @@ public final class Placement {
       List<Member> chosen = new ArrayList<>();
       while (chosen.size() < STANDBYS && !left.isEmpty()) {
         Member next =
-            Collections.min(left, Comparator.comparingInt(node -> nearness(node, owner, chosen)));
+            Collections.min(
+                left, Comparator.comparingInt(node -> unsuitability(node, owner, chosen)));
         left.remove(next);
         chosen.add(next);
       }
@@ -147,9 +167,12 @@ public final class Placement {
     return logs.stream().mapToInt(view.guidance()::weightOf).sum();
   }
 
-  /** The higher, the likelier that the node fails together with the owner or an earlier standby. */
-  private static int nearness(Member node, Member owner, List<Member> earlier) {
+  /** Higher if the node would fail together with the owner or an earlier standby, or is unready. */
+  private static int unsuitability(Member node, Member owner, List<Member> earlier) {
     if (node.machine().equals(owner.machine())) {
+      return 4;
+    }
+    if (node.availability() == Availability.UNREADY) {
       return 3;
     }
     if (earlier.stream().anyMatch(other -> other.machine().equals(node.machine()))) {

@@ -79,7 +79,8 @@ public final class Weigher {
    *
    * @param events counts what has come to this node for a group
    */
-  public static void start(Context context, Loop loop, IntToLongFunction events, Room room) {
+  public static void start(
+      Context context, Loop loop, IntToLongFunction events, Processors processors) {
     Weigher weigher = new Weigher(context, loop);
     context
         .peers()
@@ -90,7 +91,7 @@ public final class Weigher {
                   new Counts(
                       loop.nowMs(),
                       IntStream.range(0, weigher.groups).mapToLong(events).boxed().toList(),
-                      room.busy());
+                      processors.busy());
               return weigher
                   .canvass
                   .answer(context.self(), own, count.others())

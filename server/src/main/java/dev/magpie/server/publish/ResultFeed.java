@@ -191,14 +191,6 @@ public final class ResultFeed {
                         .thenCompose(entries -> resultsOf(entries, from))));
   }
 
-  /** Reads the latest result from the log although it is at hand, to try the way to storage. */
-  public CompletableFuture<?> probeStorage() {
-    long index = latest() - context.firstWindow();
-    return index < 0
-        ? CompletableFuture.failedFuture(Refusal.unavailable("no window is published yet"))
-        : context.logs().read(Context.RESULTS_LOG, index, index + 1);
-  }
-
   /** Where the summary of a published window is. One attempt, straight from the log. */
   public CompletableFuture<SummaryRef> summaryOf(long window) {
     return entryOf(window).thenApply(entry -> ResultEntry.summaryIn(entry, window));

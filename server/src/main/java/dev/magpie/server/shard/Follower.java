@@ -4,11 +4,9 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.shard.entry.GroupEntry;
-import dev.magpie.server.takeover.Demand;
 import dev.magpie.server.takeover.Tenure;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * same under every owner. Thread-safe.
  */
 final class Follower {
-  private record Wish(long window, CompletableFuture<WindowPart> part, AtomicBoolean unsealed) {}
+  private record Wish(long window, CompletableFuture<WindowPart> part) {}
 
   private final Context context;
   private final int group;
@@ -80,7 +78,7 @@ final class Follower {
   synchronized CompletableFuture<WindowPart> partOf(long window) {
     Wish current = wish;
     if (current == null || current.window() > window || current.window() <= published.getAsLong()) {
-      current = new Wish(window, new CompletableFuture<>(), new AtomicBoolean());
+      current = new Wish(window, new CompletableFuture<>());
       wish = current;
       partBytes = 0;
     }
@@ -89,12 +87,9 @@ final class Follower {
         : CompletableFuture.failedFuture(Refusal.unavailable("an older window comes first"));
   }
 
-  synchronized Demand demand() {
+  synchronized boolean isPartWanted() {
     Wish current = wish;
-    if (current == null || current.part().isDone() || current.window() <= published.getAsLong()) {
-      return Demand.NONE;
-    }
-    return last.isDone() && current.unsealed().get() ? Demand.SEAL : Demand.CATCH_UP;
+    return current != null && !current.part().isDone() && current.window() > published.getAsLong();
   }
 
   /** The state at the end of a log that has just been taken over. Must be the last call. */
@@ -121,7 +116,6 @@ final class Follower {
     if (current == null || tenure != null) {
       return replayer;
     }
-    current.unsealed().set(state.oldestOpen() <= current.window());
     if (state.oldestOpen() > current.window() && state.recordedFrom() == current.window()) {
       WindowRecorder recorder = state.release(current.window());
       state.dropRecordersBelow(current.window() + 1);
@@ -194,7 +188,6 @@ final class Follower {
       if (taken.hasEnded()) {
         throw new CancellationException();
       }
-      taken.noteProgress();
       replayedMs = taken.loop().nowMs();
     }
     replayer.apply(entry, published.getAsLong());

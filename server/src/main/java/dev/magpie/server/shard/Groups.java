@@ -12,7 +12,6 @@ import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.shard.session.SessionUsage;
-import dev.magpie.server.takeover.Demand;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;
 import java.util.HashMap;
@@ -70,7 +69,6 @@ public final class Groups {
   private final AtomicReferenceArray<GroupOwner> owners;
   private final AtomicLongArray events;
   private final AtomicLongArray toldOfBackpressureMs;
-  private final AtomicLongArray standInMs;
   private final GroupMemory memory;
   // What the batches take that wait for an answer: by group, and of all together.
   private final AtomicLongArray unansweredBytes;
@@ -86,7 +84,6 @@ public final class Groups {
     this.loop = loop;
     this.published = published;
     this.owners = new AtomicReferenceArray<>(context.layout().groups());
-    this.standInMs = new AtomicLongArray(context.layout().groups());
     this.toldOfBackpressureMs = new AtomicLongArray(context.layout().groups());
     this.events = new AtomicLongArray(context.layout().groups());
     this.unansweredBytes = new AtomicLongArray(context.layout().groups());
@@ -154,7 +151,6 @@ public final class Groups {
 
   /** Like {@link #partOf}, for a group that this node only stands by for. */
   public CompletableFuture<WindowPart> standIn(int group, long window) {
-    standInMs.set(group, loop.nowMs());
     return CompletableFuture.supplyAsync(
             () ->
                 runs(group) || window <= published.getAsLong()
@@ -164,12 +160,10 @@ public final class Groups {
         .thenCompose(part -> part);
   }
 
-  /** What those need who wait for {@link #standIn}. Call on the loop. */
-  public Demand demandOn(int group) {
+  /** Whether somebody waits for {@link #standIn}. Call on the loop. */
+  public boolean isPartWanted(int group) {
     Following following = followers.get(group);
-    // The publisher stops asking once it hears that a new owner waits for its senders.
-    boolean asked = following != null && loop.nowMs() - standInMs.get(group) < FOLLOWER_IDLE_MS / 3;
-    return following == null || !asked ? Demand.NONE : following.follower().demand();
+    return following != null && following.follower().isPartWanted();
   }
 
   /** Replays a group that this node may soon run, as far as the mark. Call on the loop. */

@@ -52,7 +52,6 @@ final class Inbox {
         unanswered.tryAdd(
             batch, batch.bytes().length + OVERHEAD_BYTES, Math.min(limitBytes, roomBytes));
     if (place == null) {
-      tenure.noteOverload();
       return CompletableFuture.failedFuture(Refusal.overloaded("a shard has too much to save"));
     }
     Letter letter = new Letter(batch, new CompletableFuture<>(), tenure.loop().nowMs(), place);

@@ -174,6 +174,11 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public long delayMs() {
+    return Math.max(health.delayMs(), shared.writers().unansweredMs());
+  }
+
+  @Override
   public CompletableFuture<Long> firstIndex(String log) {
     Manifest known = manifests.known(log);
     CompletableFuture<Long> read =

@@ -64,6 +64,8 @@ final class LedgerWriter {
   private final int quorum;
   private final long createdMs;
   private final TreeMap<Long, LedgerEntry> kept = new TreeMap<>();
+  // When each entry was added that no member has answered for yet.
+  private final TreeMap<Long, Long> unansweredSinceMs = new TreeMap<>();
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
   private Runnable onChange = () -> {};
   private long added;
@@ -120,6 +122,13 @@ final class LedgerWriter {
     return copies.stream().anyMatch(copy -> copy.health.refuses(ledger));
   }
 
+  /** How long even the quickest member has taken so far over the oldest entry. */
+  long unansweredMs() {
+    return unansweredSinceMs.isEmpty()
+        ? 0
+        : loop.nowMs() - unansweredSinceMs.firstEntry().getValue();
+  }
+
   int liveMembers() {
     return count(Copy::isLive);
   }
@@ -156,7 +165,7 @@ final class LedgerWriter {
   void add(byte[] payload) {
     bytes += payload.length;
     kept.put(added, LedgerEntry.of(ledger, added, durable - 1, bytes, payload));
-    added++;
+    unansweredSinceMs.put(added++, loop.nowMs());
     copies.forEach(this::feed);
   }
 
@@ -219,6 +228,9 @@ final class LedgerWriter {
   }
 
   private void answered(Copy copy, long id, int size, Added answer) {
+    if (answer != Added.FAILED) {
+      unansweredSinceMs.headMap(id, true).clear();
+    }
     copy.entriesInFlight--;
     copy.bytesInFlight -= size;
     switch (answer) {

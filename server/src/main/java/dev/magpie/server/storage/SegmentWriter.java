@@ -66,6 +66,7 @@ final class SegmentWriter implements LogWriter {
   // Its successor, while the manifest may or may not list that.
   private @Nullable Open next;
   private boolean rolling;
+  private volatile long unansweredMs;
   private int ticksSinceRoll;
   private int ticksWithoutProgress;
   private volatile @Nullable LogException failure;
@@ -141,6 +142,11 @@ final class SegmentWriter implements LogWriter {
     shared.loop().execute(() -> fail("was closed"));
   }
 
+  /** Thread-safe. */
+  long unansweredMs() {
+    return unansweredMs;
+  }
+
   private void add(Append append) {
     if (append.entry().length > LogStore.MAX_ENTRY_BYTES) {
       fail("cannot take an entry of " + append.entry().length + " bytes");
@@ -179,6 +185,7 @@ final class SegmentWriter implements LogWriter {
   void tick() {
     LedgerWriter ledger = current.ledger();
     ledger.tick();
+    unansweredMs = ledger.unansweredMs();
     if (next != null) {
       next.ledger().tick();
     }

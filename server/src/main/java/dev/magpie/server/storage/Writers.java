@@ -29,6 +29,11 @@ final class Writers {
     live.remove(writer);
   }
 
+  /** The longest of any writer. Thread-safe. */
+  long unansweredMs() {
+    return live.stream().mapToLong(SegmentWriter::unansweredMs).max().orElse(0);
+  }
+
   void closeAll() {
     live.forEach(SegmentWriter::close);
   }

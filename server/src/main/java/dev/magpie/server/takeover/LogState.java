@@ -6,16 +6,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a log fares with its owner, by the owner's own account.
  *
- * @param stuck whether a standby should try its luck
- * @param surplus whether a standby should take it, if its machine has room
+ * @param serving false while the owner fences and replays the log
+ * @param stalledMs for how long the owner's own machine has held the log up. Time spent waiting for
+ *     disks or for the voters does not count, since any owner would wait as long
  * @param trouble why it is not being served well, if it is not
  * @param mark absent until the log is taken over
  */
 public record LogState(
     String log,
     long epoch,
-    boolean stuck,
-    boolean surplus,
+    boolean serving,
+    long stalledMs,
     int copies,
     @Nullable String trouble,
     @Nullable DurableMark mark) {}

@@ -1,17 +1,15 @@
 package dev.magpie.server.takeover;
 
+import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.placement.Processors;
 import dev.magpie.server.runtime.Loop;
-import java.util.function.BooleanSupplier;
 
 /**
  * Keeps logs from a node that has lost one against its will. Without logs any node looks well, so
- * it must sit out a penalty and also show that it is fast. Belongs to the keeper's loop.
+ * it must sit out a penalty and also show that it is fast. Belongs to the controller's loop.
  */
 final class Probation {
-  private static final long FIRST_PENALTY_MS = 10_000;
-  private static final long MAX_PENALTY_MS = 160_000;
-  private static final long TRIAL_PAUSE_MS = 3000;
+  private static final int MAX_DOUBLINGS = 3;
 
   /** In a row, since a throttled process has its lucky moments. */
   private static final int TRIALS = 3;
@@ -19,65 +17,57 @@ final class Probation {
   /** Of one processor. */
   private static final double FAST_ENOUGH = 0.3;
 
-  /** A drain may be waiting for this node, so even a slow one has another try in the end. */
-  private static final long MAX_TRIALS_MS = 600_000;
-
   private final Loop loop;
   private final Processors processors;
-  private final BooleanSupplier allAreFull;
-  private long penaltyMs;
-  private long penaltyEndMs;
-  private boolean trying;
-  // Each counts the latest trials in a row.
-  private int failedTrials;
-  private int passedTrials = TRIALS;
+  private final long firstPenaltyMs;
+  private int doublings;
+  private long endedMs = Long.MIN_VALUE / 2;
+  private boolean over = true;
 
-  /** Where all machines are full, none is fast, and none need be. */
-  Probation(Loop loop, Processors processors, BooleanSupplier allAreFull) {
+  Probation(Loop loop, Processors processors, FailoverSettings settings) {
     this.loop = loop;
     this.processors = processors;
-    this.allAreFull = allAreFull;
-    this.penaltyEndMs = loop.nowMs();
+    this.firstPenaltyMs = settings.memoryMs();
   }
 
-  /** A node that keeps losing its logs waits longer each time. */
+  /** A node that soon loses its logs again waits longer each time. */
   void begin() {
-    long sinceEndMs = loop.nowMs() - penaltyEndMs;
-    if (sinceEndMs >= 0) {
-      boolean relapse = sinceEndMs < 2 * penaltyMs;
-      penaltyMs = relapse ? Math.min(2 * penaltyMs, MAX_PENALTY_MS) : FIRST_PENALTY_MS;
-      penaltyEndMs = loop.nowMs() + penaltyMs;
-    }
-    passedTrials = 0;
-    if (!trying) {
-      trying = true;
-      trySpeed();
+    if (over) {
+      boolean relapse = loop.nowMs() - endedMs < 2 * penaltyMs();
+      doublings = relapse ? Math.min(doublings + 1, MAX_DOUBLINGS) : 0;
+      over = false;
+      scheduleTrial(penaltyMs() - (TRIALS - 1) * trialPauseMs(), 0);
     }
   }
 
   boolean isOver() {
-    return loop.nowMs() >= penaltyEndMs && passedTrials >= TRIALS;
+    return over;
   }
 
-  /** One trial may have met a pause. */
-  boolean isSlow() {
-    return failedTrials > 1;
+  private void scheduleTrial(long delayMs, int passed) {
+    loop.schedule(
+        delayMs,
+        () ->
+            loop.after(
+                processors.trySpeed(),
+                speed -> judge(speed >= FAST_ENOUGH ? passed + 1 : 0),
+                unknown -> judge(passed + 1)));
   }
 
-  private void trySpeed() {
-    loop.after(processors.trySpeed(), this::judge, unknown -> judge(1));
-  }
-
-  private void judge(double speed) {
-    boolean passed =
-        speed >= FAST_ENOUGH
-            || allAreFull.getAsBoolean()
-            || loop.nowMs() - penaltyEndMs > MAX_TRIALS_MS;
-    failedTrials = passed ? 0 : failedTrials + 1;
-    passedTrials = passed ? passedTrials + 1 : 0;
-    trying = !isOver();
-    if (trying) {
-      loop.schedule(failedTrials == 1 ? 0 : TRIAL_PAUSE_MS, this::trySpeed);
+  private void judge(int passed) {
+    if (passed < TRIALS) {
+      scheduleTrial(trialPauseMs(), passed);
+    } else {
+      over = true;
+      endedMs = loop.nowMs();
     }
+  }
+
+  private long penaltyMs() {
+    return firstPenaltyMs << doublings;
+  }
+
+  private long trialPauseMs() {
+    return firstPenaltyMs / (TRIALS + 1);
   }
 }

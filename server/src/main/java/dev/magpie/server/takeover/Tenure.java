@@ -24,13 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class Tenure {
   private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
 
-  /** An append that takes longer than this is a sign of trouble. */
-  private static final long PROMPT_MS = 500;
-
   private static final long CHECK_MS = 100;
-
-  /** Refusals that are no further apart than this belong to one overload. */
-  private static final long OVERLOAD_GAP_MS = 1500;
 
   private record Append(long index, long sentMs, Runnable whenDurable) {}
 
@@ -42,12 +36,11 @@ public final class Tenure {
   private final List<Runnable> endActions = new ArrayList<>();
   private volatile @Nullable LogWriter writer;
   private long nextIndex;
-  private long checkedMs;
-  private long longestGapMs;
   private volatile boolean serving;
-  private volatile long progressMs;
-  private volatile long firstRefusalMs;
-  private volatile long lastRefusalMs = Long.MIN_VALUE / 2;
+  private volatile long checkedMs;
+  private volatile long appendDelayMs;
+  private volatile long hinderedSinceMs;
+  private volatile long endedMs;
   private volatile int copies;
   private volatile @Nullable String hindrance;
   private volatile @Nullable String endReason;
@@ -57,7 +50,6 @@ public final class Tenure {
     this.epoch = epoch;
     this.loop = loop;
     this.beganMs = loop.nowMs();
-    this.progressMs = beganMs;
   }
 
   /** Fences earlier writers, then runs the task with {@link #nextIndex} at the log's end. */
@@ -72,48 +64,30 @@ public final class Tenure {
           writer = taken;
           nextIndex = taken.start();
           copies = taken.copies();
-          noteProgress();
           then.run();
         },
         this::fail);
   }
 
-  /** Says that recovery is over. From now on, progress means that appends are prompt. */
+  /** Says that recovery is over. From now on, a loop that is late counts against this node. */
   public void beginServing() {
-    serving = true;
-    checkedMs = loop.nowMs();
-    if (loop.nowMs() - beganMs > PROMPT_MS) {
-      LOG.info("Recovering {} took {} ms", log, loop.nowMs() - beganMs);
-    }
+    LOG.info("Serving {} after {} ms of recovery", log, loop.nowMs() - beganMs);
     repeat(
         CHECK_MS,
         () -> {
           copies = writer().copies();
-          longestGapMs = Math.max(longestGapMs, loop.nowMs() - checkedMs);
           checkedMs = loop.nowMs();
-          boolean prompt =
-              appends.isEmpty() || loop.nowMs() - appends.getFirst().sentMs() <= PROMPT_MS;
-          if (prompt && hindrance == null) {
-            if (stalledMs() > 2 * PROMPT_MS) {
-              LOG.info(
-                  "Writing {} was slow for {} ms; at most {} ms of that was this node's own delay",
-                  log,
-                  stalledMs(),
-                  longestGapMs);
-            }
-            longestGapMs = 0;
-            noteProgress();
-          }
+          appendDelayMs = appends.isEmpty() ? 0 : checkedMs - appends.getFirst().sentMs();
         });
+    serving = true;
   }
 
-  /** While there is one, prompt appends are no progress, so that a standby may try its luck. */
+  /** Says what keeps this node from doing the log's work, which another node might do. */
   public void setHindrance(@Nullable String what) {
+    if (hindrance == null) {
+      hinderedSinceMs = loop.nowMs();
+    }
     hindrance = what;
-  }
-
-  public void noteProgress() {
-    progressMs = loop.nowMs();
   }
 
   public long nextIndex() {
@@ -202,6 +176,7 @@ public final class Tenure {
 
   private void endNow(String reason) {
     if (!hasEnded()) {
+      endedMs = loop.nowMs();
       endReason = reason;
       if (writer != null) {
         writer.close();
@@ -241,31 +216,25 @@ public final class Tenure {
     return endReason;
   }
 
-  /** How long ago this tenure was last seen to get on with its work. */
-  long stalledMs() {
-    return loop.nowMs() - progressMs;
+  boolean hasBeenOverFor(long ms) {
+    return hasEnded() && loop.nowMs() - endedMs >= ms;
   }
 
-  /** Says that work was turned away, because there is too much of it. */
-  public void noteOverload() {
-    long nowMs = loop.nowMs();
-    if (nowMs - lastRefusalMs > OVERLOAD_GAP_MS) {
-      firstRefusalMs = nowMs;
-    }
-    lastRefusalMs = nowMs;
+  /** How late the loop is. A recovery may keep it as busy as it likes. */
+  long loopDelayMs() {
+    return isServing() ? Math.max(0, loop.nowMs() - checkedMs - CHECK_MS) : 0;
   }
 
-  /** For how long work has been turned away; 0 if that has ended. */
-  long overloadedMs() {
-    return loop.nowMs() - lastRefusalMs > OVERLOAD_GAP_MS ? 0 : lastRefusalMs - firstRefusalMs;
+  long appendDelayMs() {
+    return appendDelayMs;
+  }
+
+  long hinderedMs() {
+    return hindrance == null || hasEnded() ? 0 : loop.nowMs() - hinderedSinceMs;
   }
 
   @Nullable String hindrance() {
     return hindrance;
-  }
-
-  String whyStalled() {
-    return Objects.requireNonNullElse(hindrance, "its entries are slow to become durable");
   }
 
   @Nullable DurableMark mark() {

@@ -1,8 +1,10 @@
 /**
- * Keeps a working owner for every log: through failures, overload, rebalancing and shutdown.
+ * Keeps a working owner for every log: through failures, rebalancing and shutdown. docs/failover.md
+ * tells the whole story.
  *
- * <p>Begin with {@link LogKeeper}. Its {@link Standby} gives an owner up, it claims the log, and
- * {@link Holdings} begins a {@link Tenure}, which fences the old writer. {@code shard} or {@code
+ * <p>Begin with {@link FailoverController}. The {@link FailureDetector} finds that an owner lags,
+ * the log's {@link Standby} prepares and gives the owner up, the controller claims the log, and
+ * {@link OwnedLogs} begins a {@link Tenure}, which fences the old writer. {@code shard} or {@code
  * publish} then reads on from there.
  */
 package dev.magpie.server.takeover;

@@ -108,6 +108,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
+  public boolean isNodeUrl(String url) {
+    return url.equals("http://other-node:7401");
+  }
+
+  @Override
   public List<String> ingestUrls() {
     return List.of(OTHER_NODE);
   }

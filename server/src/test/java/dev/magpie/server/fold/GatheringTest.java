@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Guidance;
@@ -122,7 +123,7 @@ class GatheringTest {
     SortedMap<String, Ownership> owners = new TreeMap<>();
     for (int group = 0; group < GROUPS; group++) {
       String id = "n" + group;
-      members.put(id, new Member(id, id, null, Set.of(), id, id, id, false));
+      members.put(id, new Member(id, id, null, Set.of(), id, id, id, Availability.READY));
       owners.put(Context.groupLog(group), new Ownership(id, 1));
     }
     ClusterView view = new ClusterView(members, members.keySet(), owners, Guidance.NONE);

@@ -4,6 +4,7 @@ import static dev.magpie.server.metadata.Rig.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import java.nio.file.Path;
@@ -49,13 +50,16 @@ class HerdTest {
       rig.startVoter(0);
       try (ZooKeeper again = connect(rig)) {
         again.delete("/magpie/view/members/other-7", -1);
-        again.setData("/magpie/view/members/other-8", Json.toBytes(other(8).asLeaving()), -1);
+        again.setData(
+            "/magpie/view/members/other-8", Json.toBytes(other(8).with(Availability.LEAVING)), -1);
       }
       await(
           "it has caught up",
           () ->
               !node.directory().view().members().containsKey("other-7")
-                  && other(8).asLeaving().equals(node.directory().view().members().get("other-8")));
+                  && other(8)
+                      .with(Availability.LEAVING)
+                      .equals(node.directory().view().members().get("other-8")));
     }
   }
 
@@ -76,6 +80,7 @@ class HerdTest {
   }
 
   private static Member other(int number) {
-    return new Member("other-" + number, "big", null, Set.of(Role.API), "", "", "", false);
+    return new Member(
+        "other-" + number, "big", null, Set.of(Role.API), "", "", "", Availability.READY);
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Documents;
@@ -60,8 +61,8 @@ class MetadataTest {
     assertThat(second.firstWindow()).isEqualTo(TestNode.FIRST_WINDOW);
     assertThat(second.directory().view().present()).containsExactlyInAnyOrder("v0", "n");
 
-    Member leaving = node.config.member().asLeaving();
-    second.directory().announce(leaving).get();
+    Member leaving = node.config.member().with(Availability.LEAVING);
+    second.directory().announce(Availability.LEAVING).get();
     await("it leaves", () -> leaving.equals(first.directory().view().members().get("n")));
     second.close();
     await("it is gone", () -> !first.directory().view().present().contains("n"));

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
@@ -43,7 +44,7 @@ class PlacementTest {
   void aLeavingNodeGivesUpExactlyItsOwn() {
     join("a", "b", "c", "d", "e");
     settle();
-    members.computeIfPresent("a", (id, node) -> node.asLeaving());
+    members.computeIfPresent("a", (id, node) -> node.with(Availability.LEAVING));
 
     assertThat(settle()).isEqualTo(4);
     assertThat(loads()).doesNotContainKey("a");
@@ -185,7 +186,9 @@ class PlacementTest {
   private void join(String... ids) {
     for (String id : ids) {
       members.put(
-          id, new Member(id, id.substring(0, 1), null, Set.of(Role.SHARD), "", "", "", false));
+          id,
+          new Member(
+              id, id.substring(0, 1), null, Set.of(Role.SHARD), "", "", "", Availability.READY));
     }
   }
 

@@ -13,6 +13,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Guidance;
@@ -257,7 +258,7 @@ class AdmissionTest {
     TreeMap<String, Member> members = new TreeMap<>();
     for (int i = 0; i < nodes; i++) {
       String id = "n" + i;
-      members.put(id, new Member(id, id, null, Set.of(Role.SHARD), id, id, id, false));
+      members.put(id, new Member(id, id, null, Set.of(Role.SHARD), id, id, id, Availability.READY));
     }
     ClusterView view = new ClusterView(members, members.keySet(), new TreeMap<>(), Guidance.NONE);
     return Reflection.newProxy(Directory.class, (proxy, method, arguments) -> view);

@@ -106,6 +106,11 @@ class FollowerTest {
     public void expectReads(String log, DurableMark mark) {}
 
     @Override
+    public long delayMs() {
+      return 0;
+    }
+
+    @Override
     public CompletableFuture<Long> firstIndex(String log) {
       return completedFuture(0L);
     }

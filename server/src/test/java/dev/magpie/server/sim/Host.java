@@ -1,10 +1,12 @@
 package dev.magpie.server.sim;
 
+import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.runtime.HeapShares;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A machine, and what is wrong with it. Its id is also its address. */
@@ -14,6 +16,11 @@ final class Host {
   final Member member;
   final Spell paused;
   final Spell slowCpu;
+  final Spell cold;
+
+  /** The threads that run its groups stand still, while it goes on answering. */
+  final Spell groupsHang;
+
   final Spell slowLogs;
   final Spell noLogs;
   final Spell noDirectory;
@@ -21,6 +28,9 @@ final class Host {
 
   /** Of its next life. */
   HeapShares heap = new HeapShares(2L << 30);
+
+  /** Which of its requests to other nodes are lost. */
+  Predicate<Object> dropsRequests = request -> false;
 
   /** Its folds never end, while all else works. */
   boolean computeHangs;
@@ -37,19 +47,26 @@ final class Host {
   @Nullable Long rememberedMs;
   @Nullable Life life;
 
+  long entriesRead;
+
+  private long msPerEntryRead;
+  private long msPerFold;
+  private long busyUntilMs;
   private final Scheduler scheduler;
   private final long skewMs;
 
-  Host(Scheduler scheduler, int index, Set<Role> roles) {
+  Host(Scheduler scheduler, int index, int machine, Set<Role> roles) {
     this.scheduler = scheduler;
     this.index = index;
     this.id = "n" + index;
 
-    this.member = new Member(id, "machine-" + index % 4, null, roles, id, id, id, false);
+    this.member = new Member(id, "machine-" + machine, null, roles, id, id, id, Availability.READY);
     // One that only stores never looks at its clock.
     this.skewMs = roles.contains(Role.INGEST) ? scheduler.between(-50, 50) : 0;
     paused = new Spell(scheduler);
     slowCpu = new Spell(scheduler);
+    cold = new Spell(scheduler);
+    groupsHang = new Spell(scheduler);
     slowLogs = new Spell(scheduler);
     noLogs = new Spell(scheduler);
     noDirectory = new Spell(scheduler);
@@ -63,10 +80,37 @@ final class Host {
         + (wrongClock.isOn() ? clockErrorMs : 0);
   }
 
+  /** From now on replays and folds queue for one processor, and hold other tasks up a little. */
+  void workTakes(long msPerEntryRead, long msPerFold) {
+    this.msPerEntryRead = msPerEntryRead;
+    this.msPerFold = msPerFold;
+  }
+
+  /** How long until these entries are worked off. */
+  long replay(int entries) {
+    entriesRead += entries;
+    return work(entries * msPerEntryRead);
+  }
+
+  long fold() {
+    return work(msPerFold);
+  }
+
+  private long work(long ms) {
+    if (ms == 0) {
+      return 0;
+    }
+    busyUntilMs = Math.max(busyUntilMs, scheduler.nowMs()) + ms;
+    return busyUntilMs - scheduler.nowMs();
+  }
+
   /** How long a task waits for a processor. */
   long taskDelayMs() {
     if (slowCpu.isOn()) {
       return scheduler.between(0, cpuDelayMs);
+    }
+    if (busyUntilMs > scheduler.nowMs()) {
+      return scheduler.between(0, 2);
     }
     return scheduler.chance(0.02) ? scheduler.between(1, 10) : 0;
   }
@@ -77,6 +121,7 @@ final class Host {
 
   void crash() {
     life = null;
+    busyUntilMs = 0;
   }
 
   @Override

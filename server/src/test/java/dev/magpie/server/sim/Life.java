@@ -45,7 +45,7 @@ final class Life {
 
   void compute(Runnable task) {
     if (!host.computeHangs) {
-      later(host.taskDelayMs() + scheduler.between(0, 2), task);
+      later(host.taskDelayMs() + scheduler.between(0, 2) + host.fold(), task);
     }
   }
 
@@ -61,7 +61,11 @@ final class Life {
   }
 
   Loop newLoop() {
-    return new SimulatedLoop();
+    return new SimulatedLoop(new Spell(scheduler));
+  }
+
+  Loop newGroupLoop() {
+    return new SimulatedLoop(host.groupsHang);
   }
 
   StorageLoop newStorageLoop() {
@@ -135,6 +139,11 @@ final class Life {
   private final class SimulatedLoop implements Loop {
     // The task that is running stays at the head.
     private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final Spell hangs;
+
+    SimulatedLoop(Spell hangs) {
+      this.hangs = hangs;
+    }
 
     @Override
     public long nowMs() {
@@ -159,6 +168,10 @@ final class Life {
     }
 
     private void runNext() {
+      if (hangs.isOn()) {
+        later(hangs.leftMs(), this::runNext);
+        return;
+      }
       tasks.element().run();
       tasks.remove();
       if (!tasks.isEmpty()) {

@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +87,17 @@ class MemoryScenariosTest {
 
     assertThat(troubles).anyMatch(trouble -> trouble.startsWith("waiting for memory"));
     Scenario.assertCompleteFor(world, 20_000, Scenario.FRESH_MS);
+  }
+
+  @RepeatedTest(3)
+  void aStandbyThatCannotHoldALogLeavesItToOneThatCan(RepetitionInfo repetition) {
+    int seed = repetition.getCurrentRepetition();
+    Simulation world =
+        cluster(seed, Plan.of(3, 10_000, 8000), node -> node == seed % 2 ? 8 * MB : 400 * MB);
+    fillAndCrash(world, world.hosts.get(2));
+
+    Scenario.assertCompleteFor(world, 15_000, Scenario.FRESH_MS);
+    assertThat(troubles).noneMatch(trouble -> trouble.contains("memory"));
   }
 
   private void fillAndCrash(Simulation world, Host large) {
@@ -292,7 +305,7 @@ class MemoryScenariosTest {
     Core core = host.core();
     if (core != null) {
       assertThat(core.groups().reservedBytes()).isLessThanOrEqualTo(host.heap.groups());
-      requireNonNull(core.keeper()).states().stream()
+      core.ownedLogs().stream()
           .map(LogState::trouble)
           .filter(Objects::nonNull)
           .forEach(troubles::add);

@@ -2,6 +2,7 @@ package dev.magpie.server.sim;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Guidance;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The metadata store: one truth, of which each node has a view that lags. */
 final class Metadata {
@@ -24,6 +26,9 @@ final class Metadata {
 
   /** Views lag by seconds, and calls take effect late, or without saying so. */
   final Spell flaky;
+
+  /** The node that leads the voters, if it is one of the simulated. */
+  @Nullable Host leader;
 
   private final Scheduler scheduler;
   private final SortedMap<String, Member> members = new TreeMap<>();
@@ -173,7 +178,7 @@ final class Metadata {
     @Override
     public CompletableFuture<Boolean> claim(String log, long epoch) {
       boolean replyLost = losesReply();
-      claimsOnTheirWay += isInReach() ? 1 : 0;
+      claimsOnTheirWay += isReachableFrom(life.host) ? 1 : 0;
       return call(
               life,
               replyLost,
@@ -201,22 +206,18 @@ final class Metadata {
     }
 
     @Override
-    public boolean isInReach() {
-      return isReachableFrom(life.host);
-    }
-
-    @Override
     public CompletableFuture<Boolean> isCurrent(String log, long epoch) {
       return call(life, losesReply(), () -> truth.epochOf(log) == epoch);
     }
 
     @Override
-    public CompletableFuture<Void> announce(Member self) {
+    public CompletableFuture<Void> announce(Availability availability) {
       Supplier<Boolean> write =
           () -> {
             // A session's writes never land after those of the node's next session.
-            if (equals(clients.get(self.id()))) {
-              members.put(self.id(), self);
+            Member self = members.get(life.host.id);
+            if (equals(clients.get(life.host.id)) && self != null && !self.leaving()) {
+              members.put(self.id(), self.with(availability));
               changed();
             }
             return true;

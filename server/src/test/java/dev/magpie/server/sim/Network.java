@@ -83,7 +83,7 @@ final class Network {
       asker.later(timeoutMs, () -> fail("timed out"));
       if (to.equals(asker.host)) {
         handle(asker);
-      } else {
+      } else if (!asker.host.dropsRequests.test(request)) {
         link(asker.host, to).requests++;
         send(asker.host, to, this::arrive);
       }

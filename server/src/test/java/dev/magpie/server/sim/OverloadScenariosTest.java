@@ -15,6 +15,8 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -27,18 +29,24 @@ class OverloadScenariosTest {
   private static final String SHOP = "s".repeat(128);
 
   @RepeatedTest(SEEDS)
-  void aFullMachineBearsWithAGeneralStruggleButNotForEver(RepetitionInfo repetition) {
+  void aStruggleThatAllShareMovesNoLog(RepetitionInfo repetition) {
+    Simulation world = fullCluster(repetition);
+    world.hosts.forEach(host -> host.logDelayMs = 1500);
+    long claims = world.metadata.claims();
+    world.hosts.forEach(host -> host.slowLogs.lastFor(3500));
+    assertCompleteFor(world, 15_000, 6000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aStruggleOfMostMachinesMovesEachOfTheirLogsOnce(RepetitionInfo repetition) {
     Simulation world = fullCluster(repetition);
     List<Host> struggling = world.hosts.subList(0, 2);
     struggling.forEach(host -> host.logDelayMs = 1500);
-    long claims = world.metadata.claims();
-    struggling.forEach(host -> host.slowLogs.lastFor(3500));
-    assertCompleteFor(world, 15_000, 6000);
-    assertThat(world.metadata.claims()).isEqualTo(claims);
-
+    long claims = world.metadata.claims() + struggling.stream().mapToInt(world::logsServedBy).sum();
     struggling.forEach(host -> host.slowLogs.lastFor(20_000));
-    assertCompleteFor(world, 10_000, 8000);
-    assertThat(world.metadata.claims()).isGreaterThan(claims);
+    assertCompleteFor(world, 19_000, 6000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
   }
 
   @RepeatedTest(SEEDS)
@@ -69,8 +77,8 @@ class OverloadScenariosTest {
     host.cpuDelayMs = 5;
     host.slowCpu.lastFor(60_000);
     host.paused.lastFor(3000);
+    long claims = world.metadata.claims() + world.logsServedBy(host);
     world.scheduler.runFor(4000);
-    long claims = world.metadata.claims();
     assertCompleteFor(world, 55_000, FRESH_MS);
     assertThat(world.metadata.claims()).isEqualTo(claims);
     world.await("it has its share again", 15_000, world::isBalanced);
@@ -78,8 +86,7 @@ class OverloadScenariosTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aGroupThatCannotKeepUpMovesOnlyToAMachineWithRoom(boolean full) {
-    // No window closes, so nothing but the group's own refusals can tell of its trouble.
+  void aGroupThatCannotKeepUpRefusesAndDoesNotGoRound(boolean full) {
     Simulation world = new Simulation(new Scheduler(1, line -> {}), Plan.of(3, 3_600_000, 8000));
     world.hosts.forEach(host -> host.busyPerLog = full ? 0.5 : 0.1);
     world.hosts.forEach(world::start);
@@ -89,14 +96,13 @@ class OverloadScenariosTest {
     Host owner = world.ownerOf(log);
     owner.entryMs = 160;
     long claims = world.metadata.claims();
-    for (int sequence = 0; sequence < 100 && world.ownerOf(log).equals(owner); sequence++) {
-      flood(world, owner, sequence);
-    }
-    assertThat(world.metadata.claims() - claims).isEqualTo(full ? 0 : 1);
+    assertThat(IntStream.range(0, 100).mapToObj(sequence -> flood(world, owner, sequence)).toList())
+        .anyMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
   }
 
   @Test
-  void nodesThatOneGroupWasTooMuchForStillRelieveAStuckOwner() {
+  void nodesThatAreAllUnreadyStillRelieveAStuckOwner() {
     // Each row is one group, so that a source's batches give no other group any work.
     Layout layout = new Layout(3_600_000, 16, 8, 8);
     ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 60_000);
@@ -105,13 +111,13 @@ class OverloadScenariosTest {
     world.hosts.forEach(world::start);
     world.scheduler.runFor(20_000);
     String log = Context.groupLog(layout.groupOf(layout.shardOf("api", SHOP)));
-    world.hosts.forEach(host -> host.entryMs = 160);
-    long claims = world.metadata.claims();
-    for (int sequence = 0; world.metadata.claims() < claims + 8; sequence++) {
-      assertThat(sequence).as("it goes round").isLessThan(900);
-      flood(world, world.ownerOf(log), sequence);
+    for (int turn = 0; turn < 8; turn++) {
+      Host owner = world.ownerOf(log);
+      owner.paused.lastFor(8000);
+      world.scheduler.runFor(9000);
+      assertThat(world.ownerOf(log)).as("it goes round").isNotEqualTo(owner);
     }
-    world.hosts.forEach(host -> host.entryMs = 0);
+    world.hosts.forEach(host -> host.cold.lastFor(60_000));
 
     Host stuck = world.ownerOf(log);
     stuck.logDelayMs = 60_000;
@@ -134,12 +140,13 @@ class OverloadScenariosTest {
   }
 
   /** Sends one large batch, and runs on for a tenth of a second. */
-  private static void flood(Simulation world, Host host, int sequence) {
+  private static CompletableFuture<?> flood(Simulation world, Host host, int sequence) {
     BatchId id = new BatchId("api", "flood", sequence);
     Event event = new Event(world.scheduler.timeOfDayMs(), SHOP, "eu", 1);
     Batch batch = Batch.of(id, world.model.send(id, Collections.nCopies(1500, event)).events());
-    requireNonNull(host.core()).ingest().save(batch);
+    CompletableFuture<?> receipt = requireNonNull(host.core()).ingest().save(batch);
     world.scheduler.runFor(100);
+    return receipt;
   }
 
   private static Simulation fullCluster(RepetitionInfo repetition) {

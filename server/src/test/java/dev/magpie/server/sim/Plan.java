@@ -13,9 +13,13 @@ record Plan(
     int shardNodes,
     ClusterSettings settings,
     long resultsRetentionMs,
-    Readiness readiness) {
+    Readiness readiness,
+    int machines) {
+  /** Unless a plan says otherwise, further nodes share them. */
+  private static final int MACHINES = 4;
+
   Plan(int nodes, int shardNodes, ClusterSettings settings, long resultsRetentionMs) {
-    this(nodes, shardNodes, settings, resultsRetentionMs, Readiness.EARLY);
+    this(nodes, shardNodes, settings, resultsRetentionMs, Readiness.EARLY, MACHINES);
   }
 
   static Plan random(Scheduler dice) {
@@ -41,7 +45,8 @@ record Plan(
             nodes * shards % 3 == 1 ? 3000 : ClusterSettings.DEFAULT_MAX_WAIT_MS,
             dice.pick(List.of(1L, 2000L, 8000L, FOREVER_MS))),
         dice.pick(List.of(5000L, FOREVER_MS)),
-        dice.pick(List.of(Readiness.values())));
+        dice.pick(List.of(Readiness.values())),
+        MACHINES);
   }
 
   /** The default grace, and eight groups. */
@@ -52,6 +57,13 @@ record Plan(
         nodes,
         new ClusterSettings(layout, "auto", "auto", 500, partialAfterMs, 60_000),
         600_000);
+  }
+
+  /** The default grace and number of groups, with a machine for each node. */
+  static Plan onOwnMachines(int nodes, long windowMs) {
+    Layout layout = new Layout(windowMs, 32, 2, 16);
+    ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 60_000);
+    return new Plan(nodes, nodes, settings, 600_000, Readiness.EARLY, Math.max(nodes, MACHINES));
   }
 
   int voters() {

@@ -1,16 +1,18 @@
 package dev.magpie.server.sim;
 
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.placement.Processors;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
-import dev.magpie.server.takeover.LogKeeper;
+import dev.magpie.server.takeover.FailoverController;
 import dev.magpie.server.takeover.LogState;
 import dev.magpie.server.time.ClusterClock;
 import java.time.Instant;
@@ -65,7 +67,10 @@ final class Simulation {
     scheduler.note(plan + " " + storage);
     List<Host> all =
         IntStream.range(0, plan.nodes() + storage.dedicatedNodes())
-            .mapToObj(index -> new Host(scheduler, index, rolesOf(index, plan, storage)))
+            .mapToObj(
+                index ->
+                    new Host(
+                        scheduler, index, index % plan.machines(), rolesOf(index, plan, storage)))
             .toList();
     hosts = all.subList(0, plan.nodes());
     model = new Model(scheduler, plan);
@@ -109,6 +114,9 @@ final class Simulation {
     // fifth.
     int unmarked = List.of(0, 0, 0, 1, world.sources.size()).get((int) (seed / 2 % 5));
     world.sources.stream().skip(unmarked).forEach(Source::endEachWindow);
+    if (seed % 3 == 1) {
+      world.hosts.forEach(host -> host.workTakes(seed % 4, seed % 5));
+    }
     // It takes flat traffic to leave the top merchants in doubt, and that is costly to run.
     if (seed % 20 == 3) {
       for (int i = 0; i < 3; i++) {
@@ -195,13 +203,14 @@ final class Simulation {
         new Core(
             context,
             control,
-            List.of(life.newLoop(), life.newLoop()),
+            List.of(life.newGroupLoop(), life.newGroupLoop()),
             life.newLoop(),
             regions,
             life.host.member.has(Role.SHARD),
-            plan.readiness(),
+            new FailoverSettings(FailoverSettings.DEFAULT.timeoutMs(), plan.readiness()),
             plan.resultsRetentionMs(),
-            processorsOf(life));
+            processorsOf(life),
+            () -> life.host.equals(metadata.leader));
   }
 
   private Processors processorsOf(Life life) {
@@ -210,6 +219,11 @@ final class Simulation {
       @Override
       public double busy() {
         return Math.min(1, host.busyPerLog * logsServedBy(host));
+      }
+
+      @Override
+      public boolean isWarm() {
+        return !host.cold.isOn();
       }
 
       @Override
@@ -223,8 +237,8 @@ final class Simulation {
   void stop(Host host, Runnable then) {
     Life life = host.life;
     Core core = host.core();
-    LogKeeper keeper = core == null ? null : core.keeper();
-    if (life == null || core == null || keeper == null) {
+    FailoverController failover = core == null ? null : core.failover();
+    if (life == null || core == null || failover == null) {
       return;
     }
     life.stopping = true;
@@ -236,12 +250,12 @@ final class Simulation {
     life.later(HAND_OVER_MS, exit);
     core.context()
         .directory()
-        .announce(host.member.asLeaving())
-        .thenCompose(announced -> keeper.handOver())
+        .announce(Availability.LEAVING)
+        .thenCompose(announced -> failover.handOver())
         .thenRun(
             () -> {
               scheduler.reach(Rare.HAND_OVER);
-              keeper.stop();
+              failover.stop();
               life.later(5, exit);
             });
   }
@@ -295,10 +309,11 @@ final class Simulation {
         .allMatch(core -> core != null && core.feed().latest() >= window);
   }
 
-  /** A node that was slow asks to be relieved until its next trial of speed, up to 3 s later. */
   private boolean isAtRest() {
     return isBalanced()
-        && hosts.stream().flatMap(host -> statesOf(host).stream()).noneMatch(LogState::stuck);
+        && hosts.stream()
+            .flatMap(host -> statesOf(host).stream())
+            .allMatch(state -> state.stalledMs() < FailoverSettings.DEFAULT.longestStepMs());
   }
 
   /** Whether every log is served, and no node has two more than another. */
@@ -310,8 +325,7 @@ final class Simulation {
 
   private static List<LogState> statesOf(Host host) {
     Core core = host.core();
-    LogKeeper keeper = core == null ? null : core.keeper();
-    return keeper == null ? List.of() : keeper.states();
+    return core == null ? List.of() : core.ownedLogs();
   }
 
   int logsServedBy(Host host) {

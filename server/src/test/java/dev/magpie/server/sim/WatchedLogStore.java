@@ -80,6 +80,7 @@ final class WatchedLogStore implements LogStore {
                 from < logs.trimOf(log).below
                     ? LogException.<List<byte[]>>failed("trimmed")
                     : CompletableFuture.completedFuture(entries))
+        .thenCompose(this::workOff)
         .whenComplete(
             (entries, failure) -> {
               if (failure == null) {
@@ -97,9 +98,24 @@ final class WatchedLogStore implements LogStore {
             });
   }
 
+  private CompletableFuture<List<byte[]>> workOff(List<byte[]> entries) {
+    long ms = life.host.replay(entries.size());
+    if (ms == 0) {
+      return CompletableFuture.completedFuture(entries);
+    }
+    CompletableFuture<List<byte[]>> done = new CompletableFuture<>();
+    life.later(ms, () -> done.complete(entries));
+    return done;
+  }
+
   @Override
   public void expectReads(String log, DurableMark mark) {
     store.expectReads(log, mark);
+  }
+
+  @Override
+  public long delayMs() {
+    return store.delayMs();
   }
 
   @Override

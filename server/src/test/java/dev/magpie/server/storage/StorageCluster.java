@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.server.Folders;
+import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Guidance;
@@ -66,12 +67,13 @@ public final class StorageCluster implements AutoCloseable {
                 "",
                 "",
                 link.address(),
-                false));
+                Availability.READY));
       }
 
       for (int i = 0; i < bystanders; i++) {
         members.put(
-            "api-" + i, new Member("api-" + i, "z", null, Set.of(Role.API), "", "", "", false));
+            "api-" + i,
+            new Member("api-" + i, "z", null, Set.of(Role.API), "", "", "", Availability.READY));
       }
       store = LedgerLogStore.embedded(id, ID, this, documents, settings);
     }
@@ -103,17 +105,12 @@ public final class StorageCluster implements AutoCloseable {
     }
 
     @Override
-    public boolean isInReach() {
-      return true;
-    }
-
-    @Override
     public CompletableFuture<Boolean> isCurrent(String log, long epoch) {
       throw new UnsupportedOperationException();
     }
 
     @Override
-    public CompletableFuture<Void> announce(Member self) {
+    public CompletableFuture<Void> announce(Availability availability) {
       throw new UnsupportedOperationException();
     }
 

@@ -13,7 +13,7 @@ import dev.magpie.lab.torture.record.Duties;
 import dev.magpie.lab.torture.record.Notebook;
 import dev.magpie.lab.torture.record.Recorder;
 import dev.magpie.protocol.ClusterSettings;
-import dev.magpie.server.cluster.Readiness;
+import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
@@ -184,7 +184,7 @@ public record Torture(
               null,
               roles,
               false,
-              Readiness.EARLY,
+              FailoverSettings.DEFAULT,
               dataDir,
               self.host(),
               sandboxed,

@@ -76,6 +76,11 @@ public final class SeatKeeper implements AutoCloseable {
     return seating.isVoter(node);
   }
 
+  public boolean leads() {
+    Voter now = voter;
+    return now != null && now.leads();
+  }
+
   /** Why this node's voter does not serve. Empty when it does, or there is none. */
   public List<String> waitingFor() {
     Voter now = voter;

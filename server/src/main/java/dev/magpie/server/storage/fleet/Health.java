@@ -56,7 +56,7 @@ public final class Health {
 
     private volatile long heardAt = loop.nowMs();
     private volatile boolean doubted;
-    private boolean connected;
+    private volatile boolean connected;
     private final long metAt = loop.nowMs();
     private volatile long usedAt = metAt - IN_USE_MS;
     private volatile long probedAt = metAt;
@@ -106,6 +106,10 @@ public final class Health {
       slowUntil = loop.nowMs() + SLOW_FOR_MS;
     }
 
+    private long delayMs() {
+      return report == null ? millisSince(heardAt) : probing ? millisSince(probedAt) : 0;
+    }
+
     private boolean isSilentFor(long millis) {
       return probing && millisSince(probedAt) > millis;
     }
@@ -143,6 +147,18 @@ public final class Health {
 
   public State of(String node) {
     return nodes.computeIfAbsent(node, unused -> new State());
+  }
+
+  /** For how long fewer than two bookies have answered probes, which need no disk. */
+  public long delayMs() {
+    return sites.stream()
+        .map(site -> of(site.node()))
+        .filter(node -> node.connected)
+        .mapToLong(State::delayMs)
+        .sorted()
+        .skip(1)
+        .findFirst()
+        .orElse(0);
   }
 
   /** Has the bookie probed at the full rate for the next few seconds. */

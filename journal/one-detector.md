@@ -1,0 +1,59 @@
+# One failure detector
+
+## The problem
+
+By version 0.2, each run that went wrong had added a rule to failover. An outside count found 37 mechanisms and 11 failure detectors, and nine of
+the mechanisms could be switched off together without any simulated scenario failing. The rules also did harm. With two slow disks, owners called
+themselves stuck, standbys took their logs, and then needed the same disks to fence them: one group changed owner five times in 22 s.
+
+The rules had one thing in common. Each compared something with a fixed number, and the next rule said when that number should not apply: when the
+machine is full, when several owners struggle, when the standby's own link is poor, when the standby's own ticks are late.
+
+## The options
+
+- **Tune the existing rules to a shorter timeout.** A prototype did so, with a standby that followed the log and a fixed 200 ms. On 8-core VMs it gave 0.44 s
+  through a fault. On 4-core VMs its worst case was 4.6 s against 3.3, and it took ten logs from healthy nodes in twelve faults.
+- **An accrual detector**, which learns each owner's delays. Version 0.2's `Patience` was one. It grew more patient with an owner behind a failing link, which
+  needed a further detector (`OwnLink`) to correct it. Not built again.
+- **Two live owners for each group.** It needs no detector, but is about 3,000 lines of our own protocol. Not built.
+- **Judge the owner against the standby.** Chosen. A takeover helps only if the taker would do better, so that is the one question to ask.
+
+The detector compares two pairs of like things: the owner's silence with the delay after which the standby hears from anybody, and the owner's stall
+with the standby's own. [The page on failover](../docs/failover.md) describes it. A paused standby, a cut-off one, an overloaded cluster and
+storage that is down for all are then one case, in which the standby is no better off.
+
+## What went, and what became of the failure that had led to it
+
+| Rule of 0.2 | Why it was there | Now |
+|---|---|---|
+| Silence counted in ticks; patience from the standby's late ticks | A node woke from a pause and blamed everyone. | Its own delay covers that. `aPauseOfAllMachinesMovesNoLog` |
+| A witness must confirm the silence | A cut-off node seized logs. | The same. `aNodeThatReachesOnlyTheStoresDoesNotFightForLogs` |
+| Patience from the owner's delays, and `OwnLink` | The second undid the first. | A slow reply counts as lag. `TortureIT`, with slow and lossy links |
+| "It does not seal" | An owner answered, but its group stood still. | A late loop is a stall. `anOwnerWhoseGroupsHang...` |
+| "It is stuck", for slow appends and slow recoveries | An owner's way to storage was slow. | Only a delay that all members of a segment show is a stall. `twoSlowDisksMoveNoLog` |
+| "It cannot keep up", surplus logs, `Room`, reluctance, "alone", `canRescue` | The first spread overload, and the others held it back. | Overload moves no log. `OverloadScenariosTest` |
+| Standbys tell the owner that they are unfit | An unfit first standby cost 0.6 s. | The node announces it, and is planned last. `aColdNodeGetsNoLog...` |
+| Turns begin again after an election | The wrong standby won. | The voters' leader owns no logs. `theFailureOfTheVotersLeader...` |
+| A deposed owner's marks are ignored | They replaced its successor's. | Replies are kept for each node, so that cannot happen. |
+
+One thing is worse. A group that is too much for its machine used to move after 3 s of refusals. It now waits for the `Weigher`, which takes 10 to 20 s.
+
+## ZooKeeper off the path
+
+A failure of the voters' leader needed an election of about a second, and only then a takeover. There are two ways to part them.
+
+- **The leader's machine owns no logs.** Built, in about 30 lines. It idles a fifth of a cluster of five, though that machine still stores, stands by, and gets logs while another is down.
+- **Record the succession beforehand,** so that a takeover needs no ZooKeeper. Not built here. An earlier trial took 11 to 17 ms on real bookies, but it changes the
+  recovery protocol, which is what keeps data safe.
+
+So this trade-off was decided on paper, and clusters of three or four machines still pay for both steps.
+
+## What went wrong
+
+- **A new owner lost its log 21 ms after claiming it.** Its standby had last heard that node before it restarted, and held the silence against the new epoch. A
+  claim now counts as a sign of life.
+- **I first let probes alone judge the way to storage.** That misses a path which carries small packets and no large ones, as the simulation's slow logs do. An entry
+  that not even the quickest member answers now counts too.
+- **"Never take a log from an owner that is recovering" is too strong.** On such a path a recovery fails for ever. After 12 s of failures the log now moves, even
+  though the cause may be one that the taker shares.
+- **A receipt ended the client's search for another node, even when one old batch was stuck.** The client then dialled 426 times in a minute.

@@ -1,0 +1,326 @@
+package dev.magpie.server.takeover;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Availability;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Crowd;
+import dev.magpie.server.cluster.FailoverSettings;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.log.DurableMark;
+import dev.magpie.server.placement.Placement;
+import dev.magpie.server.placement.Processors;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sees to it that every log has a working owner, as far as this node can help. A log only ever
+ * moves one way: the new owner claims it and fences the old. It does so when the log has no owner,
+ * when its {@link Standby} gives the owner up, or when the owner offers it.
+ */
+public final class FailoverController {
+  /** An owner asks another node to take a log. It is urgent if the owner is going away. */
+  public record Offer(String log, long epoch, boolean urgent, @Nullable DurableMark mark)
+      implements Peers.Request<Considered> {}
+
+  /** The owner learns the outcome from its view. */
+  public record Considered() {}
+
+  /** Why a log is taken over. */
+  public enum Cause {
+    NEW("it is new"),
+    OFFER("its owner offers it"),
+    REMOVAL("its owner was removed"),
+    FAILURE("its owner fails");
+
+    private final String words;
+
+    Cause(String words) {
+      this.words = words;
+    }
+  }
+
+  /** What the node does with logs. Called on the controller's loop. */
+  public interface Duties {
+    Tenure beginTenure(String log, long epoch);
+
+    /** Does, up to the mark, the replay that a tenure would begin with. May be called often. */
+    CompletableFuture<?> catchUp(String log, DurableMark mark);
+
+    /** Whether {@link #catchUp} failed because this node cannot hold the log. */
+    boolean lacksMemory(Throwable failure);
+
+    /** Whether the publisher has asked this node for a part that the log's owner is late with. */
+    boolean isPartWanted(String log);
+
+    /** True just after a result, when a new owner has the least to replay. */
+    boolean isCheapToMove();
+
+    boolean leadsVoters();
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(FailoverController.class);
+
+  /** Nodes that start together should see each other before they share out new logs. */
+  private static final long SETTLE_MS = 1000;
+
+  private final Context context;
+  private final Loop loop;
+  private final List<String> logs;
+  private final FailoverSettings settings;
+  private final Processors processors;
+  private final Duties duties;
+  private final FailureDetector detector;
+  private final Probation probation;
+  private final OwnedLogs owned;
+  private final Map<String, Standby> standbys = new TreeMap<>();
+  // For a log without an owner: since when, or since the cluster last grew.
+  private final Map<String, Long> unownedSinceMs = new HashMap<>();
+  private final Set<String> claiming = new HashSet<>();
+  private final CompletableFuture<Void> emptied = new CompletableFuture<>();
+  private final Map<Cause, Long> takeovers = new ConcurrentHashMap<>();
+  private CompletableFuture<?> announcement = CompletableFuture.completedFuture(null);
+  private Placement placement;
+  private boolean leaving;
+  private boolean stopped;
+  private volatile List<LogState> states = List.of();
+
+  /** Starts at once. */
+  public FailoverController(
+      Context context, Loop loop, FailoverSettings settings, Processors processors, Duties duties) {
+    this.context = context;
+    this.loop = loop;
+    this.logs = Context.logsOf(context.layout());
+    this.settings = settings;
+    this.processors = processors;
+    this.duties = duties;
+    this.detector = new FailureDetector(context, loop, settings);
+    this.probation = new Probation(loop, processors, settings);
+    this.owned = new OwnedLogs(context, loop, settings, duties::beginTenure, probation::begin);
+    this.placement = Placement.of(context);
+    context
+        .peers()
+        .serve(
+            Offer.class,
+            offer -> {
+              loop.execute(() -> consider(offer));
+              return CompletableFuture.completedFuture(new Considered());
+            });
+    loop.repeat(settings.heartbeatMs(), this::tick);
+  }
+
+  /** The logs that this node owns. Thread-safe. */
+  public List<LogState> states() {
+    return states;
+  }
+
+  /** Since the node started. Thread-safe. */
+  public long takeovers(Cause cause) {
+    return takeovers.getOrDefault(cause, 0L);
+  }
+
+  /**
+   * Hands all logs to other nodes, once this one has announced that it is leaving. Completes when
+   * none is left, or there is no one to take them. Thread-safe.
+   */
+  public CompletableFuture<Void> handOver() {
+    loop.execute(() -> leaving = true);
+    return emptied;
+  }
+
+  /** Thread-safe. */
+  public void stop() {
+    loop.execute(
+        () -> {
+          stopped = true;
+          owned.endAll();
+          states = List.of();
+        });
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    }
+    followView();
+    if (!leaving) {
+      announceAvailability();
+      standBy();
+      claimUnowned();
+    }
+    if (leaving || duties.isCheapToMove()) {
+      states.forEach(this::offerIfMisplaced);
+    }
+    if (leaving && (states.isEmpty() || Placement.candidates(placement.view()).isEmpty())) {
+      emptied.complete(null);
+    }
+  }
+
+  private void followView() {
+    ClusterView view = context.directory().view();
+    if (!view.equals(placement.view())) {
+      if (view.members().size() > placement.view().members().size()) {
+        unownedSinceMs.clear();
+      }
+      placement = new Placement(view, logs);
+    }
+    view.owners().forEach(owned::follow);
+    states = owned.states();
+  }
+
+  private boolean isReady() {
+    return processors.isWarm() && probation.isOver();
+  }
+
+  private void announceAvailability() {
+    Availability now = isReady() ? Availability.READY : Availability.UNREADY;
+    if (duties.leadsVoters()) {
+      now = Availability.LEADING;
+    }
+    Member self = placement.view().members().get(context.self());
+    if (self != null && !self.leaving() && self.availability() != now && announcement.isDone()) {
+      announcement = context.directory().announce(now);
+    }
+  }
+
+  private void standBy() {
+    logs.forEach(log -> standbys.compute(log, this::standbyOf));
+    detector.tick(
+        standbys.values().stream().map(standby -> standby.owner).toList(), owned.stalledMs());
+    standbys.forEach(
+        (log, standby) -> {
+          if (standby.tick() == Standby.State.CLAIMING) {
+            claim(log, Cause.FAILURE, ": " + detector.explain(standby.owner, log, standby.epoch));
+          }
+        });
+  }
+
+  /** Null unless this node is in line for the log. */
+  private @Nullable Standby standbyOf(String log, @Nullable Standby known) {
+    Member owner = placement.view().ownerOf(log);
+    long epoch = placement.view().epochOf(log);
+    int place = placement.standbysOf(log).stream().map(Member::id).toList().indexOf(context.self());
+    if (owner != null && known != null && known.epoch == epoch) {
+      known.owner = owner;
+      return known.moveTo(place) ? known : null;
+    }
+    return owner == null || place < 0
+        ? null
+        : new Standby(context, loop, settings, detector, duties, log, epoch, owner, place);
+  }
+
+  /** The log's target goes first. In a crowd news is slower, and not all may step in at once. */
+  private void claimUnowned() {
+    ClusterView view = placement.view();
+    int more = Crowd.stretch(view) - 1;
+    long targetsTurnMs = SETTLE_MS + more * SETTLE_MS / 5;
+    long othersTurnMs =
+        5 * SETTLE_MS + more * (SETTLE_MS + Crowd.scatter(context.self()) % (5 * SETTLE_MS));
+    for (String log : logs) {
+      if (view.ownerOf(log) != null) {
+        unownedSinceMs.remove(log);
+      } else if (loop.nowMs() - unownedSinceMs.computeIfAbsent(log, unused -> loop.nowMs())
+          >= (isTargetOf(log) ? targetsTurnMs : othersTurnMs)) {
+        claim(log, view.epochOf(log) == 0 ? Cause.NEW : Cause.REMOVAL, "");
+      }
+    }
+  }
+
+  private void offerIfMisplaced(LogState state) {
+    boolean urgent = leaving || placement.view().guidance().isDraining(context.self());
+    placement
+        .targetOf(state.log())
+        .filter(target -> !target.id().equals(context.self()))
+        // An owner that is going away cannot wait until its target is ready.
+        .flatMap(
+            target ->
+                urgent && target.availability() == Availability.UNREADY
+                    ? placement.heirOf(state.log())
+                    : Optional.of(target))
+        .ifPresent(
+            taker -> {
+              owned.noteOffer(state.log(), taker.id());
+              Offer offer = new Offer(state.log(), state.epoch(), urgent, state.mark());
+              context.peers().ask(taker.peerAddress(), offer, settings.replyTimeoutMs());
+            });
+  }
+
+  /** A node without logs cannot know that its way to storage is slow, so it tries a read first. */
+  private void consider(Offer offer) {
+    DurableMark mark = offer.mark();
+    if (!stands(offer)) {
+      return;
+    }
+    if (mark == null || mark.end() == 0) {
+      claim(offer.log(), Cause.OFFER, "");
+      return;
+    }
+    context.logs().expectReads(offer.log(), mark);
+    if (offer.urgent()) {
+      replayAndClaim(offer, mark);
+      return;
+    }
+    long beganMs = loop.nowMs();
+    loop.after(
+        context.logs().read(offer.log(), mark.end() - 1, mark.end()),
+        read -> {
+          if (loop.nowMs() - beganMs <= settings.timeoutMs() && stands(offer)) {
+            replayAndClaim(offer, mark);
+          }
+        },
+        failure -> {});
+  }
+
+  /** The owner serves until the replay is done. */
+  private void replayAndClaim(Offer offer, DurableMark mark) {
+    loop.after(
+        duties.catchUp(offer.log(), mark).handle((done, failure) -> failure != null),
+        failed -> {
+          if ((offer.urgent() || !failed) && stands(offer)) {
+            claim(offer.log(), Cause.OFFER, "");
+          }
+        },
+        impossible -> {});
+  }
+
+  private boolean stands(Offer offer) {
+    if (stopped || leaving) {
+      return false;
+    }
+    followView();
+    // Two owners that planned at different moments may both have chosen this node.
+    return placement.view().epochOf(offer.log()) == offer.epoch()
+        && (offer.urgent() || (isReady() && isTargetOf(offer.log())));
+  }
+
+  private boolean isTargetOf(String log) {
+    return placement.targetOf(log).filter(node -> node.id().equals(context.self())).isPresent();
+  }
+
+  private void claim(String log, Cause cause, String detail) {
+    if (claiming.add(log)) {
+      loop.after(
+          context.directory().claim(log, placement.view().epochOf(log)),
+          won -> {
+            claiming.remove(log);
+            if (won && !stopped) {
+              LOG.info("Taking over {}, because {}{}", log, cause.words, detail);
+              takeovers.merge(cause, 1L, Long::sum);
+              followView();
+            }
+          },
+          unreachable -> claiming.remove(log));
+    }
+  }
+}

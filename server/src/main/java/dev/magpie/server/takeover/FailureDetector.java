@@ -1,0 +1,190 @@
+package dev.magpie.server.takeover;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.FailoverSettings;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.takeover.Heartbeats.Heartbeat;
+import dev.magpie.server.takeover.Heartbeats.Relay;
+import dev.magpie.server.takeover.Heartbeats.Reply;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells how far an owner lags, and how much lag this node should bear. Fencing makes a wrong
+ * verdict harmless, so this is quick rather than sure. Belongs to the controller's loop.
+ *
+ * <p>An owner is judged against this node, because a takeover helps only if this node would do
+ * better. Its silence is set against the delays with which this node hears from anybody at all, and
+ * its stalls against this node's own. So a node that is paused, cut off or as overloaded as the
+ * owner takes nothing, and a failure on a calm cluster is found after one timeout.
+ */
+final class FailureDetector {
+  /** An owner has failed only if it is this many times worse off than this node has lately been. */
+  private static final int MARGIN = 4;
+
+  private static final int WITNESSES = 3;
+
+  /** Each time is that at which an answered heartbeat was sent, so slow replies count as lag. */
+  private static final class Peer {
+    long heardMs;
+    long heardDirectlyMs;
+    @Nullable Reply reply;
+
+    Peer(long sinceMs) {
+      heardMs = sinceMs;
+      heardDirectlyMs = sinceMs;
+    }
+  }
+
+  /** The largest of the latest samples. */
+  private static final class RecentMax {
+    private final long[] samples;
+    private int next;
+    long value;
+
+    RecentMax(FailoverSettings settings) {
+      samples = new long[(int) (settings.memoryMs() / settings.heartbeatMs())];
+    }
+
+    void add(long sample) {
+      samples[next] = sample;
+      next = (next + 1) % samples.length;
+      value = Arrays.stream(samples).max().orElseThrow();
+    }
+  }
+
+  private final Context context;
+  private final Loop loop;
+  private final FailoverSettings settings;
+  private final Map<String, Peer> peers = new HashMap<>();
+  private final RecentMax ownDelay;
+  private final RecentMax ownStall;
+  private long heardAnyMs;
+
+  FailureDetector(Context context, Loop loop, FailoverSettings settings) {
+    this.context = context;
+    this.loop = loop;
+    this.settings = settings;
+    this.ownDelay = new RecentMax(settings);
+    this.ownStall = new RecentMax(settings);
+  }
+
+  /** Sends a round of heartbeats. {@code stalledMs} is this node's own, as in {@link LogState}. */
+  void tick(Collection<Member> owners, long stalledMs) {
+    if (peers.isEmpty()) {
+      heardAnyMs = loop.nowMs();
+    }
+    ownDelay.add(loop.nowMs() - heardAnyMs - settings.heartbeatMs());
+    ownStall.add(stalledMs);
+    List<Member> witnesses = owners.isEmpty() ? List.of() : witnesses();
+    Set<Member> watched = new LinkedHashSet<>(owners);
+    watched.addAll(witnesses);
+    peers.keySet().retainAll(watched.stream().map(Member::id).toList());
+    for (Member node : watched) {
+      Peer peer = peers.computeIfAbsent(node.id(), id -> new Peer(loop.nowMs()));
+      send(node, new Heartbeat(), peer);
+      // One bad link must not look like a failure.
+      if (owners.contains(node)
+          && loop.nowMs() - peer.heardDirectlyMs >= settings.timeoutMs() / 2) {
+        Relay relay = new Relay(node.peerAddress(), settings.replyTimeoutMs());
+        witnesses.stream().filter(other -> !other.equals(node)).forEach(w -> send(w, relay, peer));
+      }
+    }
+  }
+
+  /** How long ago the owner was last known to get on with the log. It must be watched. */
+  long lagMs(Member owner, String log, long epoch) {
+    Peer peer = peerOf(owner);
+    long silenceMs = loop.nowMs() - peer.heardMs;
+    LogState state = stateOf(owner, log, epoch);
+    // A recovery takes as long as it must, since another node would only begin it again. But it
+    // cannot end without the metadata store.
+    if (peer.reply != null && (state == null || !state.serving()) && !canRecover(owner)) {
+      return Long.MAX_VALUE;
+    }
+    long excusedMs = Math.max(settings.longestStepMs(), MARGIN * ownStall.value);
+    return silenceMs + (state == null ? 0 : Math.max(0, state.stalledMs() - excusedMs));
+  }
+
+  /** The lag at which the first standby should take over. */
+  long patienceMs(Member owner) {
+    if (!hasSession(owner)) {
+      // The voters have not heard from it either, so the fault is not ours.
+      return settings.timeoutMs();
+    }
+    // After a crash of all nodes, an owner that has joined may still be opening its storage.
+    long leastMs = peerOf(owner).reply == null ? settings.memoryMs() : settings.timeoutMs();
+    return Math.max(leastMs, MARGIN * ownDelay.value);
+  }
+
+  /** What the owner last said of the log. A deposed owner may not know it yet, and is ignored. */
+  @Nullable LogState stateOf(Member owner, String log, long epoch) {
+    Reply reply = peerOf(owner).reply;
+    return reply == null
+        ? null
+        : reply.logs().stream()
+            .filter(state -> state.log().equals(log) && state.epoch() >= epoch)
+            .findAny()
+            .orElse(null);
+  }
+
+  /** For the log. */
+  String explain(Member owner, String log, long epoch) {
+    LogState state = stateOf(owner, log, epoch);
+    return "%s was last heard %d ms ago, and %s"
+        .formatted(
+            owner.id(),
+            loop.nowMs() - peerOf(owner).heardMs,
+            state == null ? "did not run it" : "had stalled for " + state.stalledMs() + " ms");
+  }
+
+  boolean hasSession(Member node) {
+    return context.directory().view().present().contains(node.id());
+  }
+
+  private boolean canRecover(Member owner) {
+    return hasSession(owner) && owner.has(Role.SHARD);
+  }
+
+  private Peer peerOf(Member owner) {
+    return peers.getOrDefault(owner.id(), new Peer(loop.nowMs()));
+  }
+
+  private void send(Member to, Peers.Request<Reply> request, Peer about) {
+    long sentMs = loop.nowMs();
+    loop.after(
+        context.peers().ask(to.peerAddress(), request, settings.replyTimeoutMs()),
+        reply -> {
+          heardAnyMs = Math.max(heardAnyMs, sentMs);
+          if (request instanceof Heartbeat) {
+            about.heardDirectlyMs = Math.max(about.heardDirectlyMs, sentMs);
+          }
+          if (sentMs >= about.heardMs) {
+            about.heardMs = sentMs;
+            about.reply = reply;
+          }
+        },
+        silence -> {});
+  }
+
+  /** Each node has a few of its own, so that in a large cluster they do not flock. */
+  private List<Member> witnesses() {
+    ClusterView view = context.directory().view();
+    List<Member> others = new ArrayList<>(view.members().values());
+    others.removeIf(node -> node.id().equals(context.self()) || !hasSession(node));
+    Collections.rotate(others, context.self().hashCode());
+    return others.subList(0, Math.min(WITNESSES, others.size()));
+  }
+}

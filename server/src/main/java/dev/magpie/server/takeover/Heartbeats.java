@@ -1,0 +1,34 @@
+package dev.magpie.server.takeover;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** How a standby hears an owner: directly, or through a witness, which any node may be. */
+public final class Heartbeats {
+  record Heartbeat() implements Peers.Request<Reply> {}
+
+  /** Asks a witness to pass a heartbeat on. */
+  record Relay(String address, long timeoutMs) implements Peers.Request<Reply> {}
+
+  record Reply(List<LogState> logs) {}
+
+  private Heartbeats() {}
+
+  /** For every node. Replies come from the loop, so that a node whose loop hangs is silent. */
+  public static void serve(Peers peers, Loop loop, Supplier<List<LogState>> logs) {
+    peers.serve(
+        Heartbeat.class,
+        heartbeat -> CompletableFuture.supplyAsync(() -> new Reply(logs.get()), loop));
+    peers.serve(
+        Relay.class,
+        relay ->
+            peers
+                .ask(relay.address(), new Heartbeat(), relay.timeoutMs())
+                .exceptionallyCompose(
+                    silence -> CompletableFuture.failedFuture(Refusal.unavailable("no reply"))));
+  }
+}

@@ -1,0 +1,253 @@
+package dev.magpie.server.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.server.sim.PatchedClasses.Edit;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Lists every rule of failover, with a scenario that fails when the rule is taken out. A rule for
+ * which no such scenario can be written does not belong in the code.
+ */
+@Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
+class FailoverRulesTest {
+  private static final String SERVER = "src/main/java/dev/magpie/server/";
+  private static final String DETECTOR = "takeover/FailureDetector";
+  private static final String STANDBY = "takeover/Standby";
+  private static final String CONTROLLER = "takeover/FailoverController";
+  private static final String OWNED = "takeover/OwnedLogs";
+
+  /** The scenario is named by the start of its class's name and of its own. */
+  record Rule(String name, String scenario, String file, String text, String without) {
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  static Stream<Rule> rules() {
+    return Stream.of(
+        new Rule(
+            "a silent owner is also asked through witnesses",
+            "Failure.oneBadLink",
+            DETECTOR,
+            "owners.contains(node) &&",
+            "false &&"),
+        new Rule(
+            "silence is set against the standby's own delays",
+            "Failover.aPauseOfAllMachines",
+            DETECTOR,
+            "MARGIN * ownDelay.value",
+            "0"),
+        new Rule(
+            "an owner without a session gets no more than the timeout",
+            "Failover.withNobodyElseToHear",
+            DETECTOR,
+            "if (!hasSession(owner)) {",
+            "if (false) {"),
+        new Rule(
+            "an owner that has joined gets time to start",
+            "Failover.afterACrashOfAll",
+            DETECTOR,
+            "peerOf(owner).reply == null ?",
+            "false ?"),
+        new Rule(
+            "a stall is set against the standby's own",
+            "Overload.aStruggleThatAllShare",
+            DETECTOR,
+            "MARGIN * ownStall.value",
+            "0"),
+        new Rule(
+            "one long step is no stall",
+            "Failover.anOwnerWhoseGroupsHang",
+            DETECTOR,
+            "settings.longestStepMs()",
+            "0"),
+        new Rule(
+            "a recovery is no stall",
+            "Failover.anOwnerThatIsRecovering",
+            DETECTOR,
+            "&& !canRecover(owner)",
+            ""),
+        new Rule(
+            "a recovery without a session is given up",
+            "Failover.anOwnerThatCannotRecover",
+            DETECTOR,
+            "!canRecover(owner)",
+            "false"),
+        new Rule(
+            "a recovery that keeps failing is a stall",
+            "Failover.anOwnerWhoseRecoveryKeepsFailing",
+            OWNED,
+            "failingMs(owned) - settings.memoryMs()",
+            "0"),
+        new Rule(
+            "a late loop is a stall",
+            "Failover.anOwnerWhoseGroupsHang",
+            OWNED,
+            "Math.max(tenure.loopDelayMs(),",
+            "Math.max(0,"),
+        new Rule(
+            "a hindrance is a stall",
+            "Failover.aPublisherToWhichNoParts",
+            OWNED,
+            "tenure.hinderedMs()",
+            "0"),
+        new Rule(
+            "an entry that no member answers is a stall",
+            "Overload.fullMachinesRelieveALoneStruggler",
+            "storage/LedgerLogStore",
+            "shared.writers().unansweredMs()",
+            "0"),
+        new Rule(
+            "bookies that are out of reach are a stall",
+            "Failover.anOwnerThatReachesNoOtherBookie",
+            "storage/LedgerLogStore",
+            "health.delayMs()",
+            "0"),
+        new Rule(
+            "a wait for slow disks is no stall",
+            "Failover.twoSlowDisks",
+            OWNED,
+            "tenure.hinderedMs()",
+            "tenure.appendDelayMs()"),
+        new Rule(
+            "standbys take turns",
+            "Failover.eachLogOfADeadOwner",
+            STANDBY,
+            "+ rank * settings.timeoutMs()",
+            ""),
+        new Rule(
+            "the line stands still while the owner lags",
+            "Failover.eachLogOfADeadOwner",
+            STANDBY,
+            "if (lagMs() < settings.timeoutMs() / 2)",
+            "if (true)"),
+        new Rule(
+            "a claim is a sign of life",
+            "Failure.aCleanRestartOfEveryNode",
+            STANDBY,
+            "loop.nowMs() - sinceMs",
+            "Long.MAX_VALUE"),
+        new Rule(
+            "a standby replays while it suspects",
+            "Failover.aStandbyReplays",
+            STANDBY,
+            "? State.PREPARING",
+            "? State.WATCHING"),
+        new Rule(
+            "a standby makes a late part",
+            "Failure.standbysMakeTheParts",
+            STANDBY,
+            "|| duties.isPartWanted(log)",
+            ""),
+        new Rule(
+            "a standby leaves a log that does not fit",
+            "Memory.aStandbyThatCannotHoldALog",
+            STANDBY,
+            "lacksMemory &&",
+            "false &&"),
+        new Rule(
+            "an unready node stands by last",
+            "Failover.aColdNode",
+            "placement/Placement",
+            "node.availability() == Availability.UNREADY",
+            "false"),
+        new Rule(
+            "an unready node declines offers",
+            "Failover.aColdNode",
+            CONTROLLER,
+            "isReady() && isTargetOf",
+            "isTargetOf"),
+        new Rule(
+            "an owner that goes away passes an unready target over",
+            "Failover.aColdNode",
+            CONTROLLER,
+            "urgent && target.availability()",
+            "false && target.availability()"),
+        new Rule(
+            "an offer is tried with a read",
+            "Failure.aSlowNodeGivesUpItsLogs",
+            CONTROLLER,
+            "loop.nowMs() - beganMs <= settings.timeoutMs()",
+            "true"),
+        new Rule(
+            "the penalty for losing a log doubles",
+            "Failover.aNodeThatKeepsFailing",
+            "takeover/Probation",
+            "relapse ?",
+            "false ?"),
+        new Rule(
+            "probation ends with trials of speed",
+            "Overload.aSlowNodeGetsNoLogBack",
+            "takeover/Probation",
+            "speed >= FAST_ENOUGH",
+            "true"),
+        new Rule(
+            "the voters' leader owns no logs",
+            "Failover.theFailureOfTheVotersLeader",
+            "placement/Placement",
+            "awayFromLeader(candidates)",
+            "candidates"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("rules")
+  void isNeeded(Rule rule, @TempDir Path folder) throws Exception {
+    Edit edit = new Edit(SERVER + rule.file() + ".java", rule.text(), rule.without());
+    String[] name = rule.scenario().split("\\.", -1);
+    Class<?> scenarios =
+        new PatchedClasses(List.of(edit), folder)
+            .loadClass(getClass().getPackageName() + "." + name[0] + "ScenariosTest");
+    Method scenario =
+        Arrays.stream(scenarios.getDeclaredMethods())
+            .filter(method -> method.getName().startsWith(name[1]))
+            .findAny()
+            .orElseThrow();
+    // These are the very seeds with which the scenario passes when the rule is there.
+    int seeds = scenario.getAnnotation(RepeatedTest.class).value();
+    assertThat(IntStream.rangeClosed(1, seeds).anyMatch(seed -> fails(scenario, seed)))
+        .as("%s fails without the rule", scenario.getName())
+        .isTrue();
+  }
+
+  private static boolean fails(Method scenario, int seed) {
+    Object repetition =
+        Proxy.newProxyInstance(
+            RepetitionInfo.class.getClassLoader(),
+            new Class<?>[] {RepetitionInfo.class},
+            (self, method, arguments) -> seed);
+    Object[] offered = {repetition};
+    Constructor<?> constructor = scenario.getDeclaringClass().getDeclaredConstructors()[0];
+    constructor.setAccessible(true);
+    scenario.setAccessible(true);
+    try {
+      Object test =
+          constructor.newInstance(Arrays.copyOf(offered, constructor.getParameterCount()));
+      scenario.invoke(test, Arrays.copyOf(offered, scenario.getParameterCount()));
+      return false;
+    } catch (ReflectiveOperationException e) {
+      if (e instanceof InvocationTargetException && e.getCause() instanceof AssertionError) {
+        return true;
+      }
+      throw new IllegalStateException(e);
+    }
+  }
+}

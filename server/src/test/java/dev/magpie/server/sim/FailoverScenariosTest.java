@@ -1,0 +1,262 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.Scenario.FRESH_MS;
+import static dev.magpie.server.sim.Scenario.PROMPT_MS;
+import static dev.magpie.server.sim.Scenario.assertCompleteFor;
+import static dev.magpie.server.sim.Scenario.settled;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.placement.Placement;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+
+/**
+ * Who takes a log over, when, and when nobody does, on machines where replays and folds take time.
+ * {@link FailoverRulesTest} shows that these fail without the rules that they are about.
+ */
+class FailoverScenariosTest {
+  private static final int SEEDS = 4;
+  private static final String GROUP = Context.groupLog(0);
+
+  private final int seed;
+
+  FailoverScenariosTest(RepetitionInfo repetition) {
+    seed = repetition.getCurrentRepetition();
+  }
+
+  @RepeatedTest(SEEDS)
+  void eachLogOfADeadOwnerGoesToItsFirstStandbyWithinTheTimeout() {
+    Simulation world = cluster(5, 1000);
+    Host dead = world.hosts.get(seed % 5);
+    Map<String, Host> heirs =
+        logsOf(world, dead).stream()
+            .collect(Collectors.toMap(log -> log, log -> standby(world, log, 0)));
+    dead.crash();
+    world.scheduler.runFor(600);
+    heirs.forEach((log, heir) -> assertThat(world.ownerOf(log)).isEqualTo(heir));
+  }
+
+  @RepeatedTest(SEEDS)
+  void theSecondStandbyStepsInOneTimeoutLater() {
+    Simulation world = cluster(5, 1000);
+    Host second = standby(world, GROUP, 1);
+    standby(world, GROUP, 0).noDirectory.lastFor(3000);
+    world.ownerOf(GROUP).crash();
+    world.scheduler.runFor(1000);
+    assertThat(world.ownerOf(GROUP)).isEqualTo(second);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aStandbyReplaysWhileItWaitsToBeSure() {
+    Simulation world = cluster(5, 10_000);
+    runUntilIntoWindow(world, 7000);
+    Host heir = standby(world, GROUP, 0);
+    long read = heir.entriesRead;
+    Host dead = world.ownerOf(GROUP);
+    dead.crash();
+    while (heir.entriesRead == read) {
+      world.scheduler.runFor(1);
+    }
+    world.scheduler.runFor(100);
+    assertThat(world.ownerOf(GROUP)).isEqualTo(dead);
+  }
+
+  @RepeatedTest(SEEDS)
+  void withNobodyElseToHearTheEndOfTheOwnersSessionDecides() {
+    Simulation world = cluster(2, 1000);
+    world.hosts.get(1).crash();
+    world.await("it has all logs", 6500, () -> world.logsServedBy(world.hosts.get(0)) == 17);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aPauseOfAllMachinesMovesNoLog() {
+    Simulation world = cluster(5, 1000);
+    long claims = world.metadata.claims();
+    world.hosts.forEach(host -> host.paused.lastFor(1000 + 400L * host.index));
+    assertCompleteFor(world, 10_000, 4000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(SEEDS)
+  void afterACrashOfAllAnOwnerThatIsSlowToAnswerKeepsItsLogs() {
+    Simulation world = cluster(5, 1000);
+    long claims = world.metadata.claims();
+    world.hosts.forEach(Host::crash);
+    world.scheduler.runFor(3000);
+    // Neither a voter nor the publisher, which others could not do without.
+    Host slow = world.hosts.get(world.ownerOf(Context.RESULTS_LOG).index == 4 ? 3 : 4);
+    slow.noDirectory.lastFor(1000);
+    world.hosts.forEach(world::start);
+    world.scheduler.runFor(900);
+    world.cutFromPeers(slow, 4000);
+    world.scheduler.runFor(10_000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(SEEDS)
+  void anOwnerThatIsRecoveringKeepsItsLogHoweverLongThatTakes() {
+    Simulation world = cluster(5, 10_000);
+    runUntilIntoWindow(world, 4000);
+    Host heir = standby(world, GROUP, 0);
+    heir.workTakes(4000, 1);
+    long claims = world.metadata.claims() + logsOf(world, world.ownerOf(GROUP)).size();
+    int served = world.logsServedBy(heir);
+    world.ownerOf(GROUP).crash();
+    world.scheduler.runFor(4000);
+    assertThat(world.logsServedBy(heir)).as("it still replays").isEqualTo(served);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(SEEDS)
+  void anOwnerThatCannotRecoverWithoutTheVotersLosesItsLog() {
+    Simulation world = cluster(5, 1000);
+    Host heir = standby(world, GROUP, 0);
+    world.ownerOf(GROUP).crash();
+    while (!world.ownerOf(GROUP).equals(heir)) {
+      world.scheduler.runFor(1);
+    }
+    heir.noDirectory.lastFor(60_000);
+    world.await("it is relieved", 7000, () -> !world.ownerOf(GROUP).equals(heir));
+  }
+
+  /** As on a link that loses large packets, its probes get through and nothing else does. */
+  @RepeatedTest(SEEDS)
+  void anOwnerWhoseRecoveryKeepsFailingLosesItsLogInTheEnd() {
+    Simulation world = cluster(5, 1000);
+    Host owner = world.ownerOf(GROUP);
+    owner.crash();
+    owner.logDelayMs = 120_000;
+    owner.slowLogs.lastFor(120_000);
+    world.start(owner);
+    world.scheduler.runFor(3000);
+    assertThat(world.ownerOf(GROUP)).isEqualTo(owner);
+    world.await("it is relieved", 25_000, () -> !world.ownerOf(GROUP).equals(owner));
+  }
+
+  @RepeatedTest(SEEDS)
+  void anOwnerWhoseGroupsHangBrieflyKeepsThemButNotIfThatLasts() {
+    Simulation world = cluster(5, 1000);
+    Host owner = world.ownerOf(GROUP);
+    long claims = world.metadata.claims();
+    owner.groupsHang.lastFor(900);
+    assertCompleteFor(world, 3000, FRESH_MS);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+
+    owner.groupsHang.lastFor(60_000);
+    assertCompleteFor(world, 10_000, FRESH_MS);
+  }
+
+  /** Its own bookie still answers its appends. */
+  @RepeatedTest(SEEDS)
+  void anOwnerThatReachesNoOtherBookieLosesItsLogs() {
+    Simulation world = settled(seed, Plan.onOwnMachines(5, 1000), StoragePlan.ON_EVERY_NODE);
+    world.ownerOf(GROUP).noLogs.lastFor(60_000);
+    assertCompleteFor(world, 10_000, FRESH_MS);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aPublisherToWhichNoPartsGetThroughLosesItsLog() {
+    Simulation world = cluster(5, 1000);
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+    publisher.dropsRequests = request -> request.getClass().getName().contains("NodeFold");
+    assertCompleteFor(world, 15_000, 6000);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aPublisherThatIsBusyWithABacklogKeepsItsLog() {
+    Simulation world = cluster(4, 10_000);
+    world.hosts.forEach(host -> host.workTakes(0, 30));
+    long claims = world.metadata.claims();
+    world.clocks.leapAll(300_000);
+    world.scheduler.runFor(30_000);
+    assertCompleteFor(world, 10_000, FRESH_MS);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(SEEDS)
+  void twoSlowDisksMoveNoLog() {
+    Simulation world = settled(seed, Plan.onOwnMachines(5, 1000), StoragePlan.ON_EVERY_NODE);
+    long claims = world.metadata.claims();
+    for (int i = 0; i < 2; i++) {
+      SimulatedDisk disk = world.logs.machines.get((seed + i) % 5).disk;
+      disk.syncMs = 2000;
+      disk.slow.lastFor(30_000);
+    }
+    assertCompleteFor(world, 30_000, 8000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aColdNodeGetsNoLogByBalancingFailureOrARestartOfAnother() {
+    Simulation world = cluster(5, 1000);
+    Host cold = world.hosts.get(seed % 5);
+    cold.crash();
+    world.scheduler.runFor(2000);
+    cold.cold.lastFor(12_000);
+    world.start(cold);
+    world.scheduler.runFor(3000);
+    Host dead = world.hosts.get((seed + 1) % 5);
+    dead.crash();
+    assertCompleteFor(world, 3000, 1500);
+    world.stop(world.hosts.get((seed + 2) % 5), () -> {});
+    assertCompleteFor(world, 3000, 1500);
+    assertThat(logsOf(world, cold)).isEmpty();
+    world.await("it gets logs once it is warm", 6000, () -> world.logsServedBy(cold) > 0);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aNodeThatKeepsFailingIsGivenLogsEverMoreSeldom() {
+    Simulation world = cluster(3, 1000);
+    Host flaky = world.hosts.get(seed % 3);
+    int failures = 0;
+    for (int second = 0; second < 80; second++) {
+      if (world.logsServedBy(flaky) >= 5) {
+        flaky.paused.lastFor(1500);
+        failures++;
+        world.scheduler.runFor(1000);
+      }
+      world.scheduler.runFor(1000);
+    }
+    assertThat(failures).isBetween(2, 4);
+  }
+
+  @RepeatedTest(SEEDS)
+  void theFailureOfTheVotersLeaderNeedsNoTakeover() {
+    Simulation world = cluster(5, 1000);
+    Host leader = world.hosts.get(seed % 3);
+    world.metadata.leader = leader;
+    assertCompleteFor(world, 5000, 1500);
+    leader.crash();
+    world.metadata.down.lastFor(3000);
+    assertCompleteFor(world, 5000, PROMPT_MS);
+  }
+
+  private Simulation cluster(int nodes, long windowMs) {
+    Simulation world = settled(seed, Plan.onOwnMachines(nodes, windowMs));
+    world.hosts.forEach(host -> host.workTakes(3, 5));
+    return world;
+  }
+
+  private static void runUntilIntoWindow(Simulation world, long ms) {
+    long windowMs = world.plan.layout().windowMs();
+    world.scheduler.runFor(Math.floorMod(ms - world.scheduler.timeOfDayMs(), windowMs));
+  }
+
+  private static List<String> logsOf(Simulation world, Host host) {
+    return Context.logsOf(world.plan.layout()).stream()
+        .filter(log -> world.ownerOf(log).equals(host))
+        .toList();
+  }
+
+  static Host standby(Simulation world, String log, int rank) {
+    Placement placement =
+        new Placement(world.metadata.truth(), Context.logsOf(world.plan.layout()));
+    Member node = placement.standbysOf(log).get(rank);
+    return world.hosts.stream().filter(host -> host.id.equals(node.id())).findAny().orElseThrow();
+  }
+}
