@@ -160,7 +160,7 @@ public final class MagpieClient implements AutoCloseable {
     private final List<String> urls;
     private long bufferBytes = 32 << 20;
     private long batchIntervalMs = DEFAULT_BATCH_INTERVAL.toMillis();
-    private long minTimeoutMs = 600;
+    private long minTimeoutMs = 400;
     private boolean discover = true;
     private BatchListener listener = (batch, outcome) -> {};
     private Credentials credentials = Credentials.fromEnvironment();
@@ -196,7 +196,7 @@ public final class MagpieClient implements AutoCloseable {
       return this;
     }
 
-    /** The shortest silence after which a node is left: 600 ms. It grows if receipts are slow. */
+    /** The shortest silence after which a node is left: 400 ms. It grows if receipts are slow. */
     public Builder minTimeout(Duration timeout) {
       minTimeoutMs = positive("the timeout", timeout.toMillis());
       return this;

@@ -2,35 +2,50 @@ package dev.magpie.client;
 
 import dev.magpie.client.Host.Link;
 import dev.magpie.protocol.Reply;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which node gets the batches. A link starts as the candidate, becomes current once its
- * node has greeted, and then lingers as the previous one until its successor gives a receipt. So
- * trying a dead node costs nothing, and leaving one that was merely slow wastes none of its work.
+ * Decides which node gets the batches. A link starts as a candidate, becomes current once its node
+ * has greeted, and then lingers as the previous one until its successor gives a receipt. So trying
+ * a dead node costs nothing, and leaving one that was merely slow wastes none of its work.
+ *
+ * <p>Any node will do after a failure, since it holds the batches until their group has a new owner
+ * and then passes them on.
  */
 final class Route {
   private static final Logger LOG = LoggerFactory.getLogger(Route.class);
   private static final long HINT_GAP_MS = 2_000;
+  private static final int MAX_CANDIDATES = 3;
 
   private final Function<String, Link> connect;
   private final NodeBook nodes;
   private final Patience patience;
+  private final RandomGenerator random;
   private final boolean discover;
 
-  private @Nullable Link candidate;
+  // Oldest first. One that is slow to greet gets a rival, and stays: a busy node that was always
+  // hung up on would spend all its time on handshakes.
+  private final Deque<Link> candidates = new ArrayDeque<>();
   private volatile @Nullable Link current;
   private @Nullable Link previous;
-  private long candidateDeadlineMs;
   private long connectAtMs;
   private long hintsFromMs;
-  // True from the start, and from the current link's failure, until a candidate greets.
+  // True from the start, and from the current link's failure, until some node answers.
   private boolean searching = true;
 
-  Route(Function<String, Link> connect, NodeBook nodes, Patience patience, boolean discover) {
+  Route(
+      Function<String, Link> connect,
+      NodeBook nodes,
+      Patience patience,
+      RandomGenerator random,
+      boolean discover) {
+    this.random = random;
     this.connect = connect;
     this.nodes = nodes;
     this.patience = patience;
@@ -47,26 +62,31 @@ final class Route {
 
   /** Does what is due, and returns when more will be. */
   long advance(long nowMs) {
-    if (candidate != null && nowMs >= candidateDeadlineMs) {
-      if (searching) {
-        patience.timedOut();
+    if (nowMs >= connectAtMs) {
+      if (!candidates.isEmpty()) {
+        LOG.debug("{}: no greeting", candidates.getLast().url());
+        nodes.failed(candidates.getLast().url(), nowMs);
+        if (searching) {
+          patience.timedOut();
+        }
       }
-      broke(candidate, "no greeting", nowMs);
+      if (searching) {
+        approach(nodes.pick(nowMs), nowMs);
+      } else {
+        closeCandidates();
+      }
     }
-    if (candidate == null && searching && nowMs >= connectAtMs) {
-      approach(nodes.pick(nowMs), nowMs);
-    }
-    return candidate != null ? candidateDeadlineMs : searching ? connectAtMs : Long.MAX_VALUE;
+    return searching || !candidates.isEmpty() ? connectAtMs : Long.MAX_VALUE;
   }
 
   /** Time in which this process stood still is not held against a node. */
   void excuse(long stalledMs) {
-    candidateDeadlineMs += stalledMs;
+    connectAtMs += candidates.isEmpty() ? 0 : stalledMs;
   }
 
   /** Returns whether the link has become the current one. */
-  boolean greeted(Link link, Reply.Greeting greeting) {
-    if (!link.equals(candidate)) {
+  boolean greeted(Link link, Reply.Greeting greeting, long nowMs) {
+    if (!candidates.remove(link)) {
       return false;
     }
     if (discover) {
@@ -76,17 +96,28 @@ final class Route {
       closePrevious();
       previous = current;
     }
+    if (searching) {
+      // A failed node's clients all come at once. Their next handshakes can wait, and spread out.
+      hintsFromMs = nowMs + random.nextLong(HINT_GAP_MS);
+    }
     current = link;
-    candidate = null;
-    searching = false;
+    endSearch();
     return true;
+  }
+
+  /** The current node has given a receipt, so it works, even if it had stalled. */
+  void confirmed() {
+    closePrevious();
+    if (searching) {
+      endSearch();
+    }
   }
 
   /** The current node names a better one. */
   void hinted(@Nullable String url, long nowMs) {
     if (url != null
         && discover
-        && candidate == null
+        && candidates.isEmpty()
         && nowMs >= hintsFromMs
         && !(current != null && current.url().equals(url))
         && !nodes.shuns(url, nowMs)) {
@@ -102,6 +133,7 @@ final class Route {
       nodes.failed(current.url(), nowMs);
       patience.timedOut();
       searching = true;
+      connectAtMs = candidates.isEmpty() ? nowMs : connectAtMs;
     }
   }
 
@@ -110,19 +142,17 @@ final class Route {
     if (link.equals(current)) {
       current = null;
       searching = true;
-    } else if (link.equals(candidate)) {
-      candidate = null;
-    } else {
+    } else if (!candidates.remove(link)) {
       return;
     }
     LOG.debug("{}: {}", link.url(), reason);
     nodes.failed(link.url(), nowMs);
-    if (searching) {
+    if (searching && candidates.isEmpty()) {
       connectAtMs = nowMs + patience.pauseMs(nowMs);
     }
   }
 
-  void closePrevious() {
+  private void closePrevious() {
     if (previous != null) {
       previous.close();
       previous = null;
@@ -135,13 +165,25 @@ final class Route {
       current.close();
       current = null;
     }
-    if (candidate != null) {
-      candidate.close();
-    }
+    closeCandidates();
+  }
+
+  private void endSearch() {
+    searching = false;
+    closeCandidates();
+  }
+
+  private void closeCandidates() {
+    candidates.forEach(Link::close);
+    candidates.clear();
   }
 
   private void approach(String url, long nowMs) {
-    candidate = connect.apply(url);
-    candidateDeadlineMs = nowMs + patience.timeoutMs();
+    if (candidates.size() == MAX_CANDIDATES) {
+      candidates.removeFirst().close();
+    }
+    candidates.addLast(connect.apply(url));
+    // The move that a hint suggests is in no hurry.
+    connectAtMs = nowMs + (searching ? patience.timeoutMs() : HINT_GAP_MS);
   }
 }

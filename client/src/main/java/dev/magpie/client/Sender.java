@@ -80,7 +80,7 @@ final class Sender implements Host.Guest {
     rhythm = new Rhythm(settings.batchIntervalMs(), random);
     sentMarkMs = host.wallClockMs();
     NodeBook nodes = new NodeBook(settings.urls(), random);
-    route = new Route(url -> host.connect(url, this), nodes, patience, settings.discover());
+    route = new Route(url -> host.connect(url, this), nodes, patience, random, settings.discover());
   }
 
   /** Safe from any thread. */
@@ -144,7 +144,7 @@ final class Sender implements Host.Guest {
       saved(link, saved, nowMs);
     } else if (reply instanceof Reply.Refused refused) {
       refused(link, refused, nowMs);
-    } else if (reply instanceof Reply.Greeting greeting && route.greeted(link, greeting)) {
+    } else if (reply instanceof Reply.Greeting greeting && route.greeted(link, greeting, nowMs)) {
       moved(greeting, nowMs);
     }
     advance();
@@ -195,8 +195,13 @@ final class Sender implements Host.Guest {
     if (unsettled.isEmpty() || route.searching()) {
       return NEVER;
     }
-    long oldestMs = Math.max(linkedAtMs, unsettled.firstEntry().getValue().firstSentMs);
-    return Math.min(progressAtMs + patience.timeoutMs(), oldestMs + STUCK_MS);
+    return Math.min(progressAtMs + patience.timeoutMs(), stuckAtMs());
+  }
+
+  private long stuckAtMs() {
+    return unsettled.isEmpty()
+        ? NEVER
+        : Math.max(linkedAtMs, unsettled.firstEntry().getValue().firstSentMs) + STUCK_MS;
   }
 
   private void moved(Reply.Greeting greeting, long nowMs) {
@@ -230,7 +235,9 @@ final class Sender implements Host.Guest {
     }
     progressAtMs = nowMs;
     if (current) {
-      route.closePrevious();
+      if (nowMs < stuckAtMs()) {
+        route.confirmed();
+      }
       route.hinted(reply.betterNode(), nowMs);
       retry(overloaded ? RETRIES_PER_RECEIPT / 2 : RETRIES_PER_RECEIPT, nowMs);
     }

@@ -274,6 +274,33 @@ class SenderTest {
   }
 
   @Test
+  void aNodeThatAnswersAgainEndsTheSearchForAnother() {
+    World world = new World();
+    world.load(1_000);
+    world.b.state = State.PAUSED;
+    world.c.state = State.PAUSED;
+    world.a.saveMs = 1_000;
+    world.load(3_000);
+    int connections = world.b.connections + world.c.connections;
+    assertThat(connections).isPositive();
+    world.load(60_000);
+    assertThat(world.b.connections + world.c.connections).isEqualTo(connections);
+    assertThat(world.sender.stats().moves()).isZero();
+    world.assertAllSavedOnce();
+  }
+
+  @Test
+  void aNodeThatIsSlowToGreetIsNotHungUpOn() {
+    World world = new World();
+    world.load(1_000);
+    world.b.roundTripMs = 1_500;
+    world.c.roundTripMs = 1_500;
+    world.host.kill("a");
+    world.load(3_500);
+    assertThat(world.sender.stats().moves()).isOne();
+  }
+
+  @Test
   void aKilledNodeIsLeftAtOnce() {
     World world = new World();
     world.load(1_000);
