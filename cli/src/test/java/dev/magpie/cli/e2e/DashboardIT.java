@@ -314,12 +314,19 @@ class DashboardIT {
     page.follow("");
     page.await("#connection", "Live");
     rig.node(1).pause();
+    page.awaitWindowAfter(rig.now() + 1);
+    page.await("#connection", "Live");
+
+    rig.node(2).pause();
+    rig.node(3).pause();
     long missed = rig.now() + 2;
     page.await("#outage", "Connection lost");
     page.await("#connection", "Disconnected");
     page.photograph("lost");
     rig.node(1).kill();
     rig.node(1).start();
+    rig.node(2).resume();
+    rig.node(3).resume();
     page.awaitWindowAfter(missed);
     page.await("#connection", "Live");
     assertThat(page.text("#outage")).isEmpty();

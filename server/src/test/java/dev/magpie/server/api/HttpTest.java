@@ -187,6 +187,22 @@ class HttpTest extends ServedApi {
   }
 
   @Test
+  void onlyAPageOfAnotherNodeMayReadAnswers() throws Exception {
+    String allow = "Access-Control-Allow-Origin";
+    String node = "http://other-node:7401";
+    HttpRequest.Builder read = at("/v1/regions");
+    assertThat(send(read.copy().header("Origin", node)).headers().firstValue(allow)).hasValue(node);
+    assertThat(send(read.copy().header("Origin", node + "0")).headers().firstValue(allow))
+        .isEmpty();
+
+    HttpRequest.Builder ask = read.method("OPTIONS", BodyPublishers.noBody());
+    String method = "Access-Control-Request-Method";
+    assertThat(send(ask.copy().headers("Origin", node, method, "GET")).statusCode()).isEqualTo(200);
+    problem(403, send(ask.copy().headers("Origin", node, method, "PUT")));
+    problem(403, send(ask.copy().headers("Origin", node + "0", method, "GET")));
+  }
+
+  @Test
   void aShutdownAnswersWhatIsInFlight() throws Exception {
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
     backend.saver = batch -> slow;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,11 @@ public final class Router {
 
   private final List<Route> routes = new ArrayList<>();
   private final AuditLog audit;
+  private final Predicate<String> isNode;
 
-  public Router(AuditLog audit) {
+  /** {@code isNode} tells whether a URL is that of one of the cluster's nodes. */
+  public Router(AuditLog audit, Predicate<String> isNode) {
+    this.isNode = isNode;
     this.audit = audit;
   }
 
@@ -60,6 +64,9 @@ public final class Router {
 
   /** Null for what anyone may ask. Strangers are not even told that a path leads nowhere. */
   public @Nullable Scope scopeFor(Request request) {
+    if (isPreflight(request)) {
+      return null;
+    }
     String method = methodOf(request);
     for (Route route : routes) {
       if (route.method.equals(method) && route.path.matcher(request.path()).matches()) {
@@ -71,6 +78,12 @@ public final class Router {
 
   /** Throws, or fails its future with, whatever should become a problem document. */
   public CompletableFuture<Response> answer(Request request) {
+    if (isPreflight(request)) {
+      return completedFuture(
+          Response.of(200, "text/plain", new byte[0])
+              .with("Access-Control-Allow-Headers", "Authorization")
+              .with("Access-Control-Max-Age", "600"));
+    }
     String method = methodOf(request);
     if (!method.equals("GET") && isFromAnotherSite(request)) {
       // Any page that an operator visits can make the browser post to a node.
@@ -93,6 +106,17 @@ public final class Router {
     String allow = String.join(", ", allowed);
     Refusal wrongMethod = new Refusal(405, null, request.path() + " takes " + allow);
     return completedFuture(Problems.responseTo(wrongMethod).with("Allow", allow));
+  }
+
+  /** A dashboard whose own node has failed reads from another. No other page may read answers. */
+  public boolean mayRead(@Nullable String origin) {
+    return origin != null && isNode.test(origin);
+  }
+
+  private boolean isPreflight(Request request) {
+    return request.method().equals("OPTIONS")
+        && "GET".equals(request.headers().get("Access-Control-Request-Method"))
+        && mayRead(request.headers().get("Origin"));
   }
 
   /** Each route as its method, path and scope. */

@@ -258,6 +258,14 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
   private HttpResponse withHeaders(HttpResponse start, Response response) {
     start.headers().set("Cache-Control", "no-store").set("X-Content-Type-Options", "nosniff");
     response.headers().forEach(start.headers()::set);
+    String origin = head.headers().get("Origin");
+    if (router.mayRead(origin)) {
+      start
+          .headers()
+          .set("Access-Control-Allow-Origin", origin)
+          .set("Access-Control-Expose-Headers", "Date")
+          .add("Vary", "Origin");
+    }
     if (response.status() == Refusal.UNAUTHORIZED) {
       start.headers().set("WWW-Authenticate", "Bearer realm=\"Magpie\"");
     }

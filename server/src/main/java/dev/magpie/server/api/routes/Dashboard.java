@@ -22,8 +22,9 @@ import java.util.zip.GZIPOutputStream;
  * them for good and still sees an upgrade at once. They hold no data.
  */
 final class Dashboard {
+  // The page may read from any node, and cannot name them here since anyone may fetch it.
   private static final String POLICY =
-      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src *;"
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'; trusted-types 'none'";
   private static final String PAGE = "index.html";

@@ -165,7 +165,7 @@ export function drawAlerts(scene) {
         "span",
         { "aria-live": "off" },
         live.heardMs && `Last heard ${duration(nowMs() - live.heardMs)} ago. `,
-        `Trying again, but ${live.lost}. Any other node serves this page too.`,
+        `Trying again, but ${live.lost}, and this browser can read from no other node.`,
       ),
     ],
   );

@@ -12,6 +12,10 @@ export const announce = () => news.dispatchEvent(new Event("change"));
 export const jittered = (ms) => ms * (0.75 + Math.random() / 2);
 
 let asking = null;
+/** The URL of the node that is read. Empty for the one that served the page. */
+let base = "";
+
+export const readFrom = (url) => (base = url);
 
 function askForToken(refusedOne) {
   byId("token-reason").textContent = refusedOne
@@ -35,6 +39,19 @@ function askForToken(refusedOne) {
 
 const storedToken = () => sessionStorage.getItem(TOKEN) ?? localStorage.getItem(TOKEN);
 
+const headers = () => (storedToken() ? { Authorization: `Bearer ${storedToken()}` } : {});
+
+/** Whether the node at this URL gives that window's result in time. */
+export const hasResult = (url, window, timeoutMs) =>
+  fetch(`${url}v1/windows/${window}`, {
+    headers: headers(),
+    cache: "no-store",
+    signal: AbortSignal.timeout(timeoutMs),
+  }).then(
+    (response) => response.ok,
+    () => false,
+  );
+
 /** A node's answer that is not the one asked for. */
 class Refusal extends Error {
   constructor(status, detail = `the answer had status ${status}`) {
@@ -46,8 +63,7 @@ class Refusal extends Error {
 /** Each try takes a fresh signal, because a person may take long to find a token. */
 export async function request(path, newSignal = () => AbortSignal.timeout(TIMEOUT_MS)) {
   const token = storedToken();
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
-  const response = await fetch(path, { headers, signal: newSignal() });
+  const response = await fetch(base + path, { headers: headers(), signal: newSignal() });
   if (response.ok) return response;
   if (response.status === 401 || response.status === 403) {
     if (token === storedToken()) await askForToken(token !== null);

@@ -1,6 +1,6 @@
 // The event stream, read with fetch because an EventSource can carry no token.
 
-import { announce, jittered, reasonOf, request } from "./api.js";
+import { announce, hasResult, jittered, readFrom, reasonOf, request } from "./api.js";
 import { remember } from "./history.js";
 
 /** A node says something every five seconds. A paused or cut-off one closes no connection. */
@@ -8,6 +8,8 @@ const SILENCE_MS = 12_000;
 const LONGEST_RETRY_MS = 8_000;
 /** Beyond the grace. A takeover usually costs less. */
 const DELAYED_AFTER_MS = 3_000;
+/** Once a result is this much later than the grace, other nodes are asked, one in each such time. */
+const ELSEWHERE_MS = 1_000;
 /** What a new stream is given to bring the page up to date, before that counts as a delay. */
 const CATCH_UP_MS = 1_500;
 /** After a longer absence the stream starts afresh, and only what is in view is fetched. */
@@ -15,9 +17,11 @@ const MOST_WINDOWS_RESUMED = 30;
 /** Browsers allow six connections to a host, which forgotten tabs should not use up. */
 const HIDDEN_FOR_MS = 60_000;
 
+const MOVED = new Error("moved to another node");
+
 export const live = {
   settings: null,
-  /** The node that serves this page. */
+  /** The node that is read. */
   node: null,
   latest: null,
   /** Null unless the stream is open. */
@@ -31,6 +35,10 @@ export const live = {
   delaysMs: new Map(),
 };
 
+/** Where the page can read, beginning with its own address. */
+let nodes = [{ id: null, url: "" }];
+/** Ends the stream, or the pause before the next try. */
+let reconnect = () => {};
 let skewMs = 0;
 let latestIsPartial = false;
 let hiddenSince = Date.now();
@@ -74,6 +82,11 @@ async function streamPath(newSignal) {
   const status = await (await request("v1/status", newSignal)).json();
   live.settings = status.settings ?? live.settings;
   live.node = status.node;
+  const readable = (status.nodes ?? []).filter((node) => node.roles.includes("api"));
+  nodes = [
+    { id: nodes[0].id ?? status.node, url: "" },
+    ...readable.map(({ id, url }) => ({ id, url: `${url}/` })),
+  ];
   return status.latest_window == null || !live.settings
     ? "v1/stream"
     : `v1/stream?from=${status.latest_window}`;
@@ -93,6 +106,7 @@ async function listen() {
   };
   const newSignal = () => {
     connection = new AbortController();
+    reconnect = () => connection.abort(MOVED);
     heard();
     return connection.signal;
   };
@@ -128,22 +142,45 @@ async function listen() {
   }
 }
 
+/**
+ * Moves to a node that has the result which this page is waiting for. So it leaves a node that is
+ * dead, paused or cut off, and stays where it is when the whole cluster is late.
+ */
+async function keepLookingElsewhere() {
+  for (let turn = Math.floor(Math.random() * 1000); ; turn++) {
+    await new Promise((wake) => setTimeout(wake, jittered(ELSEWHERE_MS)));
+    if (live.latest === null || isForgotten()) continue;
+    const isLate = waitedMs() > live.settings.grace_ms + ELSEWHERE_MS;
+    const others = nodes.filter(({ id, url }) => id !== live.node || (live.lost && !url));
+    if (others.length === 0 || !(isLate || live.lost)) continue;
+    const { id, url } = others[turn % others.length];
+    const wanted = live.lost ? live.latest : live.latest + 1;
+    if ((await hasResult(url, wanted, 2 * ELSEWHERE_MS)) && (live.lost || live.latest < wanted)) {
+      readFrom(url);
+      live.node = id;
+      reconnect();
+    }
+  }
+}
+
 export async function stayConnected() {
   document.addEventListener("visibilitychange", () => (hiddenSince = Date.now()));
+  keepLookingElsewhere();
   for (let retryMs = 0; ;) {
     try {
       await listen();
     } catch (error) {
+      if (error === MOVED) continue;
       live.lost = reasonOf(error);
     }
     const lasted = live.openedMs !== null && nowMs() - live.openedMs > LONGEST_RETRY_MS;
     retryMs = Math.min(2 * (lasted ? 0 : retryMs) + 500, LONGEST_RETRY_MS);
     live.openedMs = null;
     announce();
-    await new Promise((wake) =>
-      isForgotten()
-        ? document.addEventListener("visibilitychange", wake, { once: true })
-        : setTimeout(wake, jittered(retryMs)),
-    );
+    await new Promise((wake) => {
+      reconnect = wake;
+      if (isForgotten()) document.addEventListener("visibilitychange", wake, { once: true });
+      else setTimeout(wake, jittered(retryMs));
+    });
   }
 }
