@@ -56,4 +56,6 @@ So this trade-off was decided on paper, and clusters of three or four machines s
   that not even the quickest member answers now counts too.
 - **"Never take a log from an owner that is recovering" is too strong.** On such a path a recovery fails for ever. After 12 s of failures the log now moves, even
   though the cause may be one that the taker shares.
+- **Once folds took time in the simulation, the results log went round for good.** A publisher with a backlog took a second to decode replies, asked again for
+  what was still in its queue, and so called itself hindered; the next publisher began from nothing. A reply now counts when it arrives, and empty ones need no thread.
 - **A receipt ended the client's search for another node, even when one old batch was stuck.** The client then dialled 426 times in a minute.

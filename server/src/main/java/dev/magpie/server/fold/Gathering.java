@@ -53,13 +53,13 @@ public final class Gathering {
   private static final long RETRY_PAUSE_MS = 30;
   private static final int OWN_ASKS_PER_DETOUR = 4;
 
-  private record Reply(NodeFold.Fetched head, Optional<WindowPart> part) {}
-
   /** The search for one missing group. */
   private static final class Search {
     long epoch = -1;
     long nextAskMs;
     int asks;
+    // Replies that may hold its part, and wait for a thread. To ask again would add to that wait.
+    int decoding;
     // Requests in a row that got no reply in time.
     int unanswered;
     // Its owner is there, but the part has to wait until this window is the next.
@@ -164,7 +164,8 @@ public final class Gathering {
     List<Integer> roundabout = new ArrayList<>();
     missing.forEach(
         (group, search) -> {
-          if (large.stream().anyMatch(errand -> errand.groups().contains(group))) {
+          if (search.decoding > 0
+              || large.stream().anyMatch(errand -> errand.groups().contains(group))) {
             return;
           }
           long epoch = view.epochOf(Context.groupLog(group));
@@ -254,13 +255,14 @@ public final class Gathering {
     long heldMs = waitNowMs();
     Fetch request = new Fetch(window, errand.groups(), heldMs, limits.replyBytes(next), false);
     loop.after(
-        NodeFold.fetch(context, errand.node(), request, TIMEOUT_MS).thenCompose(this::decode),
+        NodeFold.fetch(context, errand.node(), request, TIMEOUT_MS),
         reply -> {
           askAgainSoon(errand, sentMs, heldMs, true);
-          noteAdvancing(reply.head().advancing());
-          reply.head().deferred().forEach(group -> searchOf(group).deferred = true);
-          boolean taken = reply.part().isPresent() && acceptIfItFits(reply.part().get());
-          if (!taken && reply.head().bytes() > 0) {
+          noteAdvancing(reply.advancing());
+          reply.deferred().forEach(group -> searchOf(group).deferred = true);
+          if (reply.summaries() != null) {
+            decode(errand, reply);
+          } else if (reply.bytes() > 0) {
             noteLarge(errand);
           }
         },
@@ -285,11 +287,18 @@ public final class Gathering {
     }
   }
 
-  /** An empty reply that waited behind folds would seem late, and be asked for again. */
-  private CompletableFuture<Reply> decode(NodeFold.Fetched reply) {
-    return CompletableFuture.supplyAsync(
-        () -> new Reply(reply.with(null), reply.decode()),
-        reply.summaries() == null ? Runnable::run : context.compute());
+  private void decode(Errand errand, NodeFold.Fetched reply) {
+    List<Search> searches = errand.groups().stream().map(this::searchOf).toList();
+    searches.forEach(search -> search.decoding++);
+    loop.after(
+        CompletableFuture.supplyAsync(reply::decode, context.compute()),
+        part -> {
+          searches.forEach(search -> search.decoding--);
+          if (!acceptIfItFits(part.orElseThrow())) {
+            noteLarge(errand);
+          }
+        },
+        damaged -> searches.forEach(search -> search.decoding--));
   }
 
   private void noteLarge(Errand errand) {

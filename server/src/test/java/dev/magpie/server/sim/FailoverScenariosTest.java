@@ -1,7 +1,6 @@
 package dev.magpie.server.sim;
 
 import static dev.magpie.server.sim.Scenario.FRESH_MS;
-import static dev.magpie.server.sim.Scenario.PROMPT_MS;
 import static dev.magpie.server.sim.Scenario.assertCompleteFor;
 import static dev.magpie.server.sim.Scenario.settled;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -172,7 +171,9 @@ class FailoverScenariosTest {
     Simulation world = cluster(4, 10_000);
     world.hosts.forEach(host -> host.workTakes(0, 30));
     long claims = world.metadata.claims();
-    world.clocks.leapAll(300_000);
+    world.hosts.forEach(Host::crash);
+    world.scheduler.leap(300_000);
+    world.hosts.forEach(world::start);
     world.scheduler.runFor(30_000);
     assertCompleteFor(world, 10_000, FRESH_MS);
     assertThat(world.metadata.claims()).isEqualTo(claims);
@@ -233,12 +234,14 @@ class FailoverScenariosTest {
     assertCompleteFor(world, 5000, 1500);
     leader.crash();
     world.metadata.down.lastFor(3000);
-    assertCompleteFor(world, 5000, PROMPT_MS);
+    assertCompleteFor(world, 5000, 1500);
   }
 
   private Simulation cluster(int nodes, long windowMs) {
     Simulation world = settled(seed, Plan.onOwnMachines(nodes, windowMs));
     world.hosts.forEach(host -> host.workTakes(3, 5));
+    world.sources.forEach(Source::endEachWindow);
+    world.scheduler.runFor(2 * windowMs);
     return world;
   }
 
