@@ -27,6 +27,7 @@ class ClassArchiveIT {
       eventually(() -> assertThat(archivesIn(cache)).hasSize(1));
       Path archive = archivesIn(cache).get(0);
       assertThat(filesMappedAfterARestart(rig)).contains(archive.toString());
+      assertThat(rig.node(1).logTail(1000)).doesNotContain("[cds");
 
       byte[] whole = Files.readAllBytes(archive);
       byte[] holed = whole.clone();
