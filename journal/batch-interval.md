@@ -30,4 +30,7 @@ The default is now 500 ms. It has most of the gain, and a second would double th
   not, and the event would be redated. So during a window's first 400 ms, an event of an earlier window causes a batch of its own, after 10 ms and a fifth of the time since the end.
   A sender whose events are always late pays about a dozen small batches a window for that.
 
+**A long interval makes a burst.** The batches at a window's end hold half an interval's events of the whole fleet. In one run at 12 M events a second with a batch every second, on five 4-core VMs,
+that was 6 M events at once. Between 0.14 and 0.56% of each window was redated, where 0.2.0 redated none, and results came after 1.04 s instead of 0.84. One more batch shortly before the end would shrink the burst, but has not been tried.
+
 The fault tests keep their batch every 100 ms, so that a fault still finds batches under way.

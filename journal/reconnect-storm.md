@@ -29,6 +29,10 @@ The same test, with the same client on both sides. Each is one run on a busy mac
 
 To repeat it, pin `magpie cluster start --secure` to two cores and `magpie load --sources 6000 --rate 40k --batch-interval 100ms` to two others.
 
+A harder run recovered only slowly: 600,000 events a second with a batch every 500 ms on the same two cores, and all nodes paused for 4 s while they were still cold.
+Every event was saved, but 26 s after the pause the cores were still full, and clients still opened 100 to 600 connections a second, with a falling number open. Receipts took 1.6 s at the median and 6.4 s at p99.
+The run ended there. Its client still had the fourth step.
+
 ## What would not have helped
 
 I expected cheaper handshakes to be the cure, but the profile of a cold node shows little to gain. None of these was built.
