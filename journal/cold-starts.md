@@ -109,3 +109,7 @@ The very first start gains nothing. Classes of picocli and of the signed Bouncy 
 With inlining limits of 100 and 500, and with the savings in the batches and the entries that were made at the same time, five 2-core VMs took the reference load with TLS from cold, in one run.
 No result was partial and the slowest took 1.17 s, though receipts took 3.9 s at p99. With C1 alone the slowest took 0.99 s. Three such machines gave results
 after 1.2 to 2.2 s, and redated up to 42% of the events for 40 s.
+
+A later run, once windows closed on watermarks and so waited for senders that were still connecting, gave the first result after 2.7 s and the others after 0.35 to 0.57 s.
+Three machines then gave results after 22.6, 20.7, 11, 2.6, 1.0 and 0.5 s, none partial. After five 4-core VMs lost power for 5 s, results were within a second again 30 s after the cut.
+The final inlining limits were not measured on VMs when this was written.
