@@ -56,6 +56,7 @@ Read these first:
 | Entry | Question | Decided |
 |---|---|---|
 | [takeover](takeover.md) † | Who takes a log over, and when? | A standby, after 0.6 s of silence that a witness confirms. † It now [replays before it claims](standbys.md), and the clock has [new rules](time.md). |
+| [trials](trials.md) | A hot standby, two live owners, or Raft? And how little CPU could the work take? | Save CPU first, and then make takeovers cheap. Raft costs more, and loses data to an old disk. |
 | [one-detector](one-detector.md) | How did the rules of failover become few? | An owner is judged against its standby, and the voters' leader owns no logs. |
 | [standbys](standbys.md) † | When does a standby replay? | At 0.3 s of silence, before it has the log. † [One detector](one-detector.md) replaced the other rules. |
 | [late-parts](late-parts.md) † | What if an owner is slow but alive? | The publisher asks its standby for the part. † A slow node [no longer takes its logs back](overload.md). |
