@@ -11,7 +11,7 @@ machine is full, when several owners struggle, when the standby's own link is po
 
 ## The options
 
-- **Tune the existing rules to a shorter timeout.** A prototype did so, with a standby that followed the log and a fixed 200 ms. On 8-core VMs it gave 0.44 s
+- **Tune the existing rules to a shorter timeout.** [A prototype](trials.md) did so, with a standby that followed the log and a fixed 200 ms. On 8-core VMs it gave 0.44 s
   through a fault. On 4-core VMs its worst case was 4.6 s against 3.3, and it took ten logs from healthy nodes in twelve faults.
 - **An accrual detector**, which learns each owner's delays. Version 0.2's `Patience` was one. It grew more patient with an owner behind a failing link, which
   needed a further detector (`OwnLink`) to correct it. Not built again.
@@ -43,10 +43,56 @@ One thing is worse. A group that is too much for its machine used to move after 
 A failure of the voters' leader needed an election of about a second, and only then a takeover. There are two ways to part them.
 
 - **The leader's machine owns no logs.** Built, in about 30 lines. It idles a fifth of a cluster of five, though that machine still stores, stands by, and gets logs while another is down.
-- **Record the succession beforehand,** so that a takeover needs no ZooKeeper. Not built here. An earlier trial took 11 to 17 ms on real bookies, but it changes the
+- **Record the succession beforehand,** so that a takeover needs no ZooKeeper. Not built here. [An earlier trial](trials.md#can-a-design-do-without-takeovers) took 11 to 17 ms on real bookies, but it changes the
   recovery protocol, which is what keeps data safe.
 
 So this trade-off was decided on paper, and clusters of three or four machines still pay for both steps.
+
+## How warm the standby is
+
+A standby can begin to replay when it suspects the owner (`early`), or follow the log all the time (`follow`). Both ran on five 4-core VMs with TLS, at the
+reference load, through twelve faults 30 s apart and within 0.25 s of a window's end. This is one run of each, with an early form of this detector, and from
+before windows closed on watermarks, so a healthy result still took 0.58 to 0.70 s.
+
+| | `early` | `follow` |
+|---|--:|--:|
+| Freshness through a power cut, ms | 659\*, 843, 1,374, 1,412 | 609\*, 1,058, 1,212, 1,629 |
+| Through a pause | 1,121, 1,316, 1,538, 1,581 | 1,462, 1,479, 1,581, 1,588 |
+| Through a partition | 616\*, 679\*, 1,008, 1,083 | 620\*, 891\*, 1,003, 1,072 |
+| The worst window's redated share | 0.66% | 0.49% |
+| Server cores | 2.84 | 3.38 |
+
+\* The machine led the voters, and so owned no logs.
+
+Neither run had a partial result, or took a log from a healthy node. Following cost 19% more CPU and was no fresher, so `early` is the default. Both remain,
+as the setting `standby`. Most of the time went to detection (0.4 s) and to the grace that a new owner then still gave again (0.45 to 0.6 s).
+The recovery took 33 to 120 ms, but often 200 to 460 ms. Now that the second grace is gone, recovery is a larger share of the whole, and the comparison has not been repeated.
+A standby that follows only the sessions, or that is sent the owner's summaries, was not built.
+
+## Before and after
+
+| | 0.2.0 (`d9f0381`) | Before this design (`289bbf4`) | With it (`181a099`) |
+|---|--:|--:|--:|
+| Lines of `takeover/` | 1,445 | 1,465 | 1,155 |
+| Lines of `placement/` | 775 | 778 | 747 |
+| Lines of the server's main code | 26,543 | 32,727 | 35,406 |
+| Named timings in `takeover/` and `placement/` | 37 | 37 | 5 |
+| Named timings in the server and the client | 216 | 232 | 218 |
+| Rules of failover | 37 | not counted | 27 |
+| Failure detectors | 11 | not counted | 1 |
+
+Lines include comments and blank ones. A named timing is a constant that is a `Duration`, or whose name ends in a unit of time. For a commit and a folder, such as `server/src/main/java`:
+
+```
+git grep -h '' COMMIT -- FOLDER | wc -l
+git grep -E 'static final (Duration \w+|\w+ \w+_(MS|MICROS|NANOS|SECONDS)) =' COMMIT -- FOLDER | wc -l
+```
+
+That misses timings which are computed or have no name. In particular, `FailoverSettings` holds the one timeout and four that follow from it, so ten is the fairer figure for today's failover.
+The rules of 0.2.0 are the outside count of its mechanisms, and today's are the rows of `FailoverRulesTest`. Those are different methods, so the two figures compare only roughly.
+
+The timings of failover fell by about three quarters, but its lines by only 15%, where we had hoped for half. The server as a whole grew, since the same commits also brought
+watermarks, fair shares and the savings in CPU.
 
 ## What went wrong
 
