@@ -218,16 +218,17 @@ class WatermarkScenariosTest {
   @RepeatedTest(2)
   void overdueWindowsThatFillTheMemoryAreSealedSoThatSendersGoOn() {
     restartWithHeap(32 << 20);
+    // Without watermarks, so that it is never done and its windows stay open.
+    Source source = fleet.add(100, false).source;
     addSenders(4);
-    Source source = fleet.senders.get(0).source;
     long fromMs = source.clockMs();
     world.hosts.forEach(host -> host.paused.lastFor(20_000));
     world.scheduler.runFor(19_990);
-    for (int window = 0; window < 10; window++) {
-      long timeMs = fromMs + window * WINDOW_MS;
+    for (int batch = 0; batch < 40; batch++) {
+      long timeMs = fromMs + batch * WINDOW_MS / 4;
       source.send(
-          IntStream.range(0, 1500)
-              .mapToObj(i -> new Event(timeMs, timeMs + "/" + i, "eu", i))
+          IntStream.range(0, 800)
+              .mapToObj(i -> new Event(timeMs, timeMs + "/".repeat(100) + i, "eu", i))
               .toList());
     }
     long sentMs = world.scheduler.nowMs();
