@@ -71,6 +71,8 @@ The hard part is to tell a backlog from a sender that is simply late. These were
    counts from when the group serves again. After that, 500 ms without an arrival ends the wait.
 4. **A later outage replaced the bounds of an earlier one,** so a cold node's short pause could have ended a long catch-up. (This one was found by reading.) Now each outage adds four times its length.
 5. **Only the owner's own refusals counted as backpressure.** A batch that another node kept refusing was redated. Now that node tells the owner, ten times a second at most.
+6. **Only the group that moved waited.** A healthy group sealed at the grace without a batch that the dead node had been carrying to it. Now any takeover gives late watermarks the grace from that moment.
+7. **One pause was allowed for clients' retries.** After a crash of all, a try went to a node that was still down, and the next came too late. Senders whose watermarks are behind now get two (4.5 s).
 
 A new owner takes the outage's length from the time in the log's last entry. In a quiet group that is too long, so the full length is used only while a watermark shows that a sender is behind.
 
@@ -87,4 +89,6 @@ Each is one run, from before the proportional wait.
 - Senders that have no history get no late close. A cluster that is overloaded from its very first window therefore still redates: 1.4% of one window on five cold 2-core VMs, and 23% on three.
 - OpenTelemetry exports have no session. After an outage they get the pause for retries, but their arrivals do not extend it.
 - A sender that was punctual and then pretends to catch up can hold a window for four times a real outage. Four such sources can also cause backpressure on purpose, and so delay each result by 3 s beyond the grace.
-- An outage between the senders and a healthy owner, such as a failed load balancer, is not seen, and extends nothing.
+- At 12 million events a second in batches of 1 s, on five half-busy VMs, 0.14 to 0.56% of each window was redated, and none by 0.2. The whole fleet's last batches then
+  come at once, and some miss the seal. The cause has not been traced.
+- An outage between the senders and a healthy owner, such as a failed load balancer or a node that owns no log, is not seen, and extends nothing.

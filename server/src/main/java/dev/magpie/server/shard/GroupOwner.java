@@ -9,6 +9,7 @@ import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Beat;
+import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.retention.ServedTime;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
@@ -237,6 +238,7 @@ final class GroupOwner {
     private final long beganMs = loop.nowMs();
     private final ServedTime served;
     private final Map<String, Long> refusedAtMs = new HashMap<>();
+    private long epochs = sumOfEpochs();
     private long lookedMs = loop.nowMs();
     // Whether a sender without watermarks was live at the last look.
     private boolean unmarked;
@@ -270,6 +272,7 @@ final class GroupOwner {
       admission.settle();
       tenure.afterAppends(() -> progressMs = loop.nowMs());
       noteAnyBackpressure();
+      noteAnyFailover();
       long waitMs = TICK_MS;
       long sinceEndMs = context.timeMs() - layout.endOf(state.oldestOpen());
       if (sinceEndMs >= 0) {
@@ -329,6 +332,20 @@ final class GroupOwner {
       if (refused && refusedAtMs.size() >= REFUSED_SOURCES) {
         policy.noteOutage(context.timeMs() - TICK_MS, context.timeMs());
       }
+    }
+
+    private void noteAnyFailover() {
+      long now = sumOfEpochs();
+      if (now != epochs) {
+        epochs = now;
+        policy.noteFailover(context.timeMs());
+      }
+    }
+
+    private long sumOfEpochs() {
+      return context.directory().view().owners().values().stream()
+          .mapToLong(Ownership::epoch)
+          .sum();
     }
 
     /** Events must not be put in a window that is already published without this group. */

@@ -36,6 +36,9 @@ final class SealPolicy {
   /** Above a client's longest pause between two tries. */
   private static final long MAX_RETRY_MS = 3000;
 
+  /** Above two such pauses, since a try may go to a node that is still down. */
+  private static final long MAX_RETRIES_MS = 4500;
+
   /** A backlog has ended when none of it has come for this long. */
   private static final long BACKLOG_GAP_MS = 500;
 
@@ -52,6 +55,7 @@ final class SealPolicy {
   private long catchUpEndMs;
   // As much of that time as one long outage accounts for by itself.
   private long longCatchUpEndMs;
+  private long failoverMs = Long.MIN_VALUE;
   // For each open window, when events last came that the outage had held up.
   private final NavigableMap<Long, Long> lastArrivalMs = new TreeMap<>();
 
@@ -93,6 +97,13 @@ final class SealPolicy {
     if (CATCH_UP_PER_OUTAGE * lengthMs > MAX_RETRY_MS) {
       longCatchUpEndMs = Math.max(longCatchUpEndMs, nowMs + CATCH_UP_PER_OUTAGE * lengthMs);
     }
+  }
+
+  /**
+   * Some log has a new owner. The node that failed may have had this group's batches on their way.
+   */
+  void noteFailover(long nowMs) {
+    failoverMs = nowMs;
   }
 
   /** Whether a new batch seems to have been held up by the last outage. */
@@ -140,12 +151,14 @@ final class SealPolicy {
     // senders whose watermarks show that they are behind.
     long lengthMs = awaited.late() ? outageMs : certainOutageMs;
     // Clients pause between tries in proportion to it.
-    long heldMs = resumedMs + Math.max(graceMs, Math.min(MAX_RETRY_MS, lengthMs / 2));
+    long longestMs = awaited.late() ? MAX_RETRIES_MS : MAX_RETRY_MS;
+    long heldMs = resumedMs + Math.max(graceMs, Math.min(longestMs, lengthMs / 2));
     // They work through a backlog in order, so an older window's events speak for this one too.
     for (long arrivalMs : lastArrivalMs.headMap(window, true).values()) {
       heldMs = Math.max(heldMs, arrivalMs + BACKLOG_GAP_MS);
     }
     long latestMs = Math.max(layout.endOf(window) + graceMs + MAX_RETRY_MS, longCatchUpEndMs);
-    return Math.min(heldMs, Math.min(catchUpEndMs, latestMs));
+    heldMs = Math.min(heldMs, Math.min(catchUpEndMs, latestMs));
+    return awaited.late() ? Math.max(heldMs, Math.min(failoverMs + graceMs, latestMs)) : heldMs;
   }
 }
