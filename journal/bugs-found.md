@@ -923,3 +923,18 @@ On a local cluster no result came for 59 s, although no other sender was refused
 **Fix.** Only a takeover or a single pause of over 750 ms lets a window wait for more than 3 s beyond its grace. The same attack still delays each result by that much, and on three saturated cores it delayed one by 6.4 s. The price is that a long overload redates events sooner.
 **Test.** `SealPolicyTest`.
 **Why it was missed.** The scenarios had senders that stretch a real outage, but none that makes one.
+
+## A node without logs took them all when every disk stalled
+
+**Cause.** A standby sets an owner's stall against its own, and one without logs has none. Among five machines, the voters' leader is such a node. In the simulation, a stall of all disks for 3 s cost 34 takeovers,
+and slow syncs for 30 s cost 38 to 73, with partial results.
+**Fix.** Such a standby goes by the owner that is best off, if it hears at least two.
+**Test.** `FailoverScenariosTest.aNodeWithoutLogsTakesNoneWhenAllDisksStall`.
+**Why it was missed.** In the scenarios with a shared fault, every node had logs.
+
+## An owner that hung in its recovery kept the log for good
+
+**Cause.** A late thread counted as a stall only once the log was served. Heartbeats come from another thread, so the owner looked well, and every result was partial.
+**Fix.** In a recovery it counts too, beyond the 12 s for which trouble is remembered.
+**Test.** `FailoverScenariosTest.anOwnerThatHangsInItsRecoveryLosesItsLogInTheEnd`.
+**Why it was missed.** The scenario of a hanging thread began with a log that was served.

@@ -197,7 +197,9 @@ public final class FailoverController {
   private void standBy() {
     logs.forEach(log -> standbys.compute(log, this::standbyOf));
     detector.tick(
-        standbys.values().stream().map(standby -> standby.owner).toList(), owned.stalledMs());
+        standbys.values().stream().map(standby -> standby.owner).toList(),
+        owned.stalledMs(),
+        states.isEmpty());
     standbys.forEach(
         (log, standby) -> {
           if (standby.tick() == Standby.State.CLAIMING) {

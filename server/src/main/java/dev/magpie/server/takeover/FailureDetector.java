@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -81,13 +82,18 @@ final class FailureDetector {
     this.ownStall = new RecentMax(settings);
   }
 
-  /** Sends a round of heartbeats. {@code stalledMs} is this node's own, as in {@link LogState}. */
-  void tick(Collection<Member> owners, long stalledMs) {
+  /**
+   * Sends a round of heartbeats.
+   *
+   * @param stalledMs this node's own, as in {@link LogState}
+   * @param idle whether it has no logs, and so cannot feel a stall that any owner would have
+   */
+  void tick(Collection<Member> owners, long stalledMs, boolean idle) {
     if (peers.isEmpty()) {
       heardAnyMs = loop.nowMs();
     }
     ownDelay.add(loop.nowMs() - heardAnyMs - settings.heartbeatMs());
-    ownStall.add(stalledMs);
+    ownStall.add(Math.max(stalledMs, idle ? leastStallMs() : 0));
     List<Member> witnesses = owners.isEmpty() ? List.of() : witnesses();
     Set<Member> watched = new LinkedHashSet<>(owners);
     watched.addAll(witnesses);
@@ -102,6 +108,17 @@ final class FailureDetector {
         witnesses.stream().filter(other -> !other.equals(node)).forEach(w -> send(w, relay, peer));
       }
     }
+  }
+
+  /** That of the owner which is best off. One alone is no measure for itself. */
+  private long leastStallMs() {
+    LongSummaryStatistics stalls = new LongSummaryStatistics();
+    for (Peer peer : peers.values()) {
+      if (peer.reply != null && loop.nowMs() - peer.heardMs < settings.timeoutMs()) {
+        peer.reply.logs().stream().mapToLong(LogState::stalledMs).max().ifPresent(stalls);
+      }
+    }
+    return stalls.getCount() > 1 ? stalls.getMin() : 0;
   }
 
   /** How long ago the owner was last known to get on with the log. It must be watched. */

@@ -113,6 +113,8 @@ final class OwnedLogs {
     long stalledMs = Math.max(storageMs, Math.max(tenure.loopDelayMs(), tenure.hinderedMs()));
     // The cause is most likely the storage, which all share. But nothing else would ever find out.
     stalledMs = Math.max(stalledMs, failingMs(owned) - settings.memoryMs());
+    // A recovery may keep its loop busy, but no single step takes that long.
+    stalledMs = Math.max(stalledMs, tenure.uncheckedMs() - settings.memoryMs());
     String trouble = tenure.hasEnded() ? tenure.endReason() : tenure.hindrance();
     if (trouble == null && !tenure.isServing()) {
       trouble = Objects.requireNonNullElse(owned.lastFailure, "recovering");

@@ -50,10 +50,12 @@ public final class Tenure {
     this.epoch = epoch;
     this.loop = loop;
     this.beganMs = loop.nowMs();
+    this.checkedMs = beganMs;
   }
 
   /** Fences earlier writers, then runs the task with {@link #nextIndex} at the log's end. */
   public void takeOver(LogStore logs, Runnable then) {
+    checkUntilServing();
     loop.after(
         logs.takeOver(log, epoch),
         taken -> {
@@ -67,6 +69,13 @@ public final class Tenure {
           then.run();
         },
         this::fail);
+  }
+
+  private void checkUntilServing() {
+    if (!serving) {
+      checkedMs = loop.nowMs();
+      schedule(CHECK_MS, this::checkUntilServing);
+    }
   }
 
   /** Says that recovery is over. From now on, a loop that is late counts against this node. */
@@ -223,6 +232,11 @@ public final class Tenure {
   /** How late the loop is. A recovery may keep it as busy as it likes. */
   long loopDelayMs() {
     return isServing() ? Math.max(0, loop.nowMs() - checkedMs - CHECK_MS) : 0;
+  }
+
+  /** For how long the loop has not come round to this tenure, be it serving or not. */
+  long uncheckedMs() {
+    return loop.nowMs() - checkedMs;
   }
 
   long appendDelayMs() {

@@ -75,6 +75,18 @@ class FailoverRulesTest {
             "MARGIN * ownStall.value",
             "0"),
         new Rule(
+            "a standby without logs sets a stall against the other owners'",
+            "Failover.aNodeWithoutLogs",
+            DETECTOR,
+            "idle ? leastStallMs() : 0",
+            "0"),
+        new Rule(
+            "a recovery whose thread stands still is a stall",
+            "Failover.anOwnerThatHangsInItsRecovery",
+            OWNED,
+            "tenure.uncheckedMs() - settings.memoryMs()",
+            "0"),
+        new Rule(
             "one long step is no stall",
             "Failover.anOwnerWhoseGroupsHang",
             DETECTOR,

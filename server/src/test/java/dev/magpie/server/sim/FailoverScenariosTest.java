@@ -192,6 +192,42 @@ class FailoverScenariosTest {
     assertThat(world.metadata.claims()).isEqualTo(claims);
   }
 
+  @RepeatedTest(2)
+  void aNodeWithoutLogsTakesNoneWhenAllDisksStall() {
+    Simulation world = withIdleLeader();
+    long claims = world.metadata.claims();
+    for (int i = 0; i < 5; i++) {
+      SimulatedDisk disk = world.logs.machines.get(i).disk;
+      disk.syncMs = 3000;
+      disk.slow.lastFor(3000);
+    }
+    assertCompleteFor(world, 10_000, 8000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+
+    world.ownerOf(GROUP).noLogs.lastFor(60_000);
+    world.await("a lone struggler is relieved", 15_000, () -> !world.ownerOf(GROUP).noLogs.isOn());
+  }
+
+  private Simulation withIdleLeader() {
+    Simulation world = settled(seed, Plan.onOwnMachines(5, 1000), StoragePlan.ON_EVERY_NODE);
+    world.metadata.leader = world.hosts.get(0);
+    world.scheduler.runFor(5000);
+    assertThat(logsOf(world, world.hosts.get(0))).isEmpty();
+    return world;
+  }
+
+  @RepeatedTest(2)
+  void anOwnerThatHangsInItsRecoveryLosesItsLogInTheEnd() {
+    Simulation world = cluster(5, 1000);
+    Host owner = world.ownerOf(GROUP);
+    owner.crash();
+    owner.groupsHang.lastFor(120_000);
+    world.start(owner);
+    world.scheduler.runFor(3000);
+    assertThat(world.ownerOf(GROUP)).isEqualTo(owner);
+    world.await("it is relieved", 15_000, () -> !world.ownerOf(GROUP).equals(owner));
+  }
+
   @RepeatedTest(SEEDS)
   void aColdNodeGetsNoLogByBalancingFailureOrARestartOfAnother() {
     Simulation world = cluster(5, 1000);
