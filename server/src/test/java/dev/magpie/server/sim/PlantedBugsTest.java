@@ -58,8 +58,8 @@ class PlantedBugsTest {
             List.of(COUNTED_ONCE),
             new Edit(
                 SERVER + "shard/WindowRecorder.java",
-                "return new WindowPart(",
-                "shards[0] = new ShardRecorder(foldSettings, firstShard); return new WindowPart(")),
+                "this.foldEarlyAtMs =",
+                "shards[0] = new ShardRecorder(foldSettings, firstShard); this.foldEarlyAtMs =")),
         new Bug(
             "skipping a group whose part must be made again",
             List.of(COUNTED_ONCE),
@@ -81,7 +81,7 @@ class PlantedBugsTest {
         new Bug(
             "taking a number only in the groups that get events",
             List.of(SAVED_ONCE, TRUE_RECEIPT),
-            new Edit(SERVER + "ingest/Piece.java", "!= null || numbered", "!= null")),
+            new Edit(SERVER + "ingest/Piece.java", "else if (numbered)", "else if (false)")),
         new Bug(
             "forgetting the batches since the checkpoint",
             List.of(SAVED_ONCE),
@@ -109,8 +109,8 @@ class PlantedBugsTest {
             List.of(BOUNDS_HOLD),
             new Edit(
                 SUMMARY + "counter/Shortlist.java",
-                "b.countOf(key, column);",
-                "new KeyCount(key, x.lower(), x.lower(), false);")),
+                "long lower = Math.max(x.lower(), y.lower());",
+                "y = new Entry(any.key(), any.column(), x.lower(), x.lower()); long lower = x.lower();")),
         new Bug(
             "publishing the last window again after a takeover",
             List.of(PUBLISHED_ONCE),
