@@ -38,7 +38,7 @@ public final class SecondRound {
   private static final long MAX_MS = 200;
 
   /** The round ends this long after the grace at the latest, so a late window gets no later. */
-  private static final long LAST_MS = 450;
+  private static final long LAST_MS = 280;
 
   /**
    * With less time than this nothing is asked. Each relay has this much less, which ends cycles.
