@@ -104,4 +104,6 @@ watermarks, fair shares and the savings in CPU.
   though the cause may be one that the taker shares.
 - **Once folds took time in the simulation, the results log went round for good.** A publisher with a backlog took a second to decode replies, asked again for
   what was still in its queue, and so called itself hindered; the next publisher began from nothing. A reply now counts when it arrives, and empty ones need no thread.
+- **A standby remembered its own pause at full length.** After a pause of all nodes for 3 s, an owner that then lost its storage kept its logs for 12 s.
+  A long delay now excuses the owner only until it ends.
 - **A receipt ended the client's search for another node, even when one old batch was stuck.** The client then dialled 426 times in a minute.

@@ -13,13 +13,13 @@ import dev.magpie.server.takeover.Heartbeats.Reply;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,20 +49,26 @@ final class FailureDetector {
     }
   }
 
-  /** The largest of the latest samples. */
-  private static final class RecentMax {
-    private final long[] samples;
+  /** This node's recent delays of one kind. */
+  private final class Troubles {
+    private final long[] samples = new long[(int) (settings.memoryMs() / settings.heartbeatMs())];
     private int next;
-    long value;
+    long worstMs;
+    private long outageEndMs = Long.MIN_VALUE / 2;
 
-    RecentMax(FailoverSettings settings) {
-      samples = new long[(int) (settings.memoryMs() / settings.heartbeatMs())];
+    /** A long delay is an outage. It excuses the owner for its own length, and predicts little. */
+    void add(long delayMs) {
+      samples[next] = Math.min(delayMs, settings.longestStepMs());
+      next = (next + 1) % samples.length;
+      worstMs = Arrays.stream(samples).max().orElseThrow();
+      if (delayMs > settings.longestStepMs()) {
+        outageEndMs = loop.nowMs();
+      }
     }
 
-    void add(long sample) {
-      samples[next] = sample;
-      next = (next + 1) % samples.length;
-      value = Arrays.stream(samples).max().orElseThrow();
+    /** The part of an owner's delay that came after this node's last outage. */
+    long sinceOutage(long delayMs) {
+      return Math.min(delayMs, loop.nowMs() - outageEndMs);
     }
   }
 
@@ -70,16 +76,16 @@ final class FailureDetector {
   private final Loop loop;
   private final FailoverSettings settings;
   private final Map<String, Peer> peers = new HashMap<>();
-  private final RecentMax ownDelay;
-  private final RecentMax ownStall;
+  private final Troubles ownDelay;
+  private final Troubles ownStall;
   private long heardAnyMs;
 
   FailureDetector(Context context, Loop loop, FailoverSettings settings) {
     this.context = context;
     this.loop = loop;
     this.settings = settings;
-    this.ownDelay = new RecentMax(settings);
-    this.ownStall = new RecentMax(settings);
+    this.ownDelay = new Troubles();
+    this.ownStall = new Troubles();
   }
 
   /**
@@ -131,8 +137,10 @@ final class FailureDetector {
     if (peer.reply != null && (state == null || !state.serving()) && !canRecover(owner)) {
       return Long.MAX_VALUE;
     }
-    long excusedMs = Math.max(settings.longestStepMs(), MARGIN * ownStall.value);
-    return silenceMs + (state == null ? 0 : Math.max(0, state.stalledMs() - excusedMs));
+    long excusedMs = Math.max(settings.longestStepMs(), MARGIN * ownStall.worstMs);
+    long stalledMs = state == null ? 0 : ownStall.sinceOutage(state.stalledMs());
+    return (hasSession(owner) ? ownDelay.sinceOutage(silenceMs) : silenceMs)
+        + Math.max(0, stalledMs - excusedMs);
   }
 
   /** The lag at which the first standby should take over. */
@@ -143,7 +151,7 @@ final class FailureDetector {
     }
     // After a crash of all nodes, an owner that has joined may still be opening its storage.
     long leastMs = peerOf(owner).reply == null ? settings.memoryMs() : settings.timeoutMs();
-    return Math.max(leastMs, MARGIN * ownDelay.value);
+    return Math.max(leastMs, MARGIN * ownDelay.worstMs);
   }
 
   /** What the owner last said of the log. A deposed owner may not know it yet, and is ignored. */
@@ -196,12 +204,15 @@ final class FailureDetector {
         silence -> {});
   }
 
-  /** Each node has a few of its own, so that in a large cluster they do not flock. */
+  /** Evenly spaced round the cluster from this node, so that all are asked about equally often. */
   private List<Member> witnesses() {
     ClusterView view = context.directory().view();
-    List<Member> others = new ArrayList<>(view.members().values());
+    List<Member> others = new ArrayList<>(view.members().tailMap(context.self()).values());
+    others.addAll(view.members().headMap(context.self()).values());
     others.removeIf(node -> node.id().equals(context.self()) || !hasSession(node));
-    Collections.rotate(others, context.self().hashCode());
-    return others.subList(0, Math.min(WITNESSES, others.size()));
+    return IntStream.range(0, others.isEmpty() ? 0 : WITNESSES)
+        .mapToObj(i -> others.get((2 * i + 1) * others.size() / (2 * WITNESSES)))
+        .distinct()
+        .toList();
   }
 }

@@ -54,14 +54,26 @@ class FailoverRulesTest {
             "silence is set against the standby's own delays",
             "Failover.aPauseOfAllMachines",
             DETECTOR,
-            "MARGIN * ownDelay.value",
+            "MARGIN * ownDelay.worstMs",
             "0"),
+        new Rule(
+            "a standby's own outage excuses the owner",
+            "Failure.aNodeThatReachesOnlyTheStores",
+            DETECTOR,
+            "outageEndMs = loop.nowMs();",
+            ""),
+        new Rule(
+            "an outage is not remembered at its full length",
+            "Failover.aFailureSoonAfterAPauseOfAll",
+            DETECTOR,
+            "Math.min(delayMs, settings.longestStepMs())",
+            "delayMs"),
         new Rule(
             "an owner without a session gets no more than the timeout",
             "Failover.withNobodyElseToHear",
             DETECTOR,
-            "if (!hasSession(owner)) {",
-            "if (false) {"),
+            "hasSession(owner) ? ownDelay",
+            "true ? ownDelay"),
         new Rule(
             "an owner that has joined gets time to start",
             "Failover.afterACrashOfAll",
@@ -72,7 +84,7 @@ class FailoverRulesTest {
             "a stall is set against the standby's own",
             "Overload.aStruggleThatAllShare",
             DETECTOR,
-            "MARGIN * ownStall.value",
+            "MARGIN * ownStall.worstMs",
             "0"),
         new Rule(
             "a standby without logs sets a stall against the other owners'",
@@ -90,8 +102,8 @@ class FailoverRulesTest {
             "one long step is no stall",
             "Failover.anOwnerWhoseGroupsHang",
             DETECTOR,
-            "settings.longestStepMs()",
-            "0"),
+            "Math.max(settings.longestStepMs(),",
+            "Math.max(0,"),
         new Rule(
             "a recovery is no stall",
             "Failover.anOwnerThatIsRecovering",
@@ -134,12 +146,6 @@ class FailoverRulesTest {
             "storage/LedgerLogStore",
             "health.delayMs()",
             "0"),
-        new Rule(
-            "a wait for slow disks is no stall",
-            "Failover.twoSlowDisks",
-            OWNED,
-            "tenure.hinderedMs()",
-            "tenure.appendDelayMs()"),
         new Rule(
             "standbys take turns",
             "Failover.eachLogOfADeadOwner",

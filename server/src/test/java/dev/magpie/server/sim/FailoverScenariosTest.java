@@ -82,6 +82,16 @@ class FailoverScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
+  void aFailureSoonAfterAPauseOfAllIsStillFoundWithinSeconds() {
+    Simulation world = cluster(5, 1000);
+    world.hosts.forEach(host -> host.paused.lastFor(4000));
+    world.scheduler.runFor(5000);
+    Host owner = world.ownerOf(GROUP);
+    owner.noLogs.lastFor(60_000);
+    world.await("it is relieved", 7500, () -> !world.ownerOf(GROUP).equals(owner));
+  }
+
+  @RepeatedTest(SEEDS)
   void afterACrashOfAllAnOwnerThatIsSlowToAnswerKeepsItsLogs() {
     Simulation world = cluster(5, 1000);
     long claims = world.metadata.claims();
