@@ -294,6 +294,7 @@ final class GroupOwner {
       }
       if (window > state.oldestOpen()) {
         sealBelow(window);
+        policy.noteSeal(window - 1, nowMs);
       }
       return sealAtMs;
     }

@@ -106,6 +106,15 @@ final class SealPolicy {
     failoverMs = nowMs;
   }
 
+  /**
+   * Once it is done with a window that began after the outage, later stragglers have other causes.
+   */
+  void noteSeal(long window, long nowMs) {
+    if (layout.startOf(window) > resumedMs && nowMs < layout.endOf(window + 1) + graceMs) {
+      catchUpEndMs = Math.min(catchUpEndMs, nowMs);
+    }
+  }
+
   /** Whether a new batch seems to have been held up by the last outage. */
   boolean wasHeldUp(BatchHead batch, long nowMs) {
     long dueBeforeMs = layout.startOf(layout.windowOf(nowMs - graceMs));
