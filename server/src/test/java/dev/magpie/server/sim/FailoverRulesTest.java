@@ -147,6 +147,12 @@ class FailoverRulesTest {
             "health.delayMs()",
             "0"),
         new Rule(
+            "a wait for slow disks is no stall",
+            "Failover.aQuorumThatNeedsASlowDisk",
+            OWNED,
+            "tenure.hinderedMs()",
+            "tenure.appendDelayMs()"),
+        new Rule(
             "standbys take turns",
             "Failover.eachLogOfADeadOwner",
             STANDBY,
@@ -160,7 +166,7 @@ class FailoverRulesTest {
             "if (true)"),
         new Rule(
             "a claim is a sign of life",
-            "Failure.aCleanRestartOfEveryNode",
+            "Failover.aNewOwnerGetsAWholeTimeout",
             STANDBY,
             "loop.nowMs() - sinceMs",
             "Long.MAX_VALUE"),

@@ -202,6 +202,35 @@ class FailoverScenariosTest {
     assertThat(world.metadata.claims()).isEqualTo(claims);
   }
 
+  /** There is no other member to roll over to, so every entry waits for a slow disk. */
+  @RepeatedTest(2)
+  void aQuorumThatNeedsASlowDiskMovesNoLog() {
+    Simulation world = settled(seed, Plan.onOwnMachines(3, 1000), StoragePlan.ON_EVERY_NODE);
+    long claims = world.metadata.claims();
+    for (int i = 0; i < 2; i++) {
+      SimulatedDisk disk = world.logs.machines.get((seed + i) % 3).disk;
+      disk.syncMs = 3000;
+      disk.slow.lastFor(3000);
+    }
+    assertCompleteFor(world, 10_000, 8000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(2)
+  void aNewOwnerGetsAWholeTimeoutHoweverLongItWasSilentBefore() {
+    Simulation world = cluster(3, 1000);
+    Host silent = world.ownerOf(GROUP);
+    world.cutFromPeers(silent, 60_000);
+    world.scheduler.runFor(3000);
+    assertThat(world.ownerOf(GROUP)).isNotEqualTo(silent);
+
+    long epoch = world.metadata.truth().epochOf(GROUP);
+    world.calls.ask(
+        silent, core -> core.context().directory().claim(GROUP, epoch), won -> {}, refusal -> {});
+    world.scheduler.runFor(350);
+    assertThat(world.metadata.truth().epochOf(GROUP)).isEqualTo(epoch + 1);
+  }
+
   @RepeatedTest(2)
   void aNodeWithoutLogsTakesNoneWhenAllDisksStall() {
     Simulation world = withIdleLeader();
