@@ -81,6 +81,23 @@ class FailoverScenariosTest {
     assertThat(world.metadata.claims()).isEqualTo(claims);
   }
 
+  /** To that node all the others seem slow. */
+  @RepeatedTest(SEEDS)
+  void aNodeWhoseOwnLinkIsSlowGivesUpItsLogsAndTakesNone() {
+    Simulation world = cluster(seed % 2 == 0 ? 3 : 5, 1000);
+    Host slow = world.hosts.get(seed % 3);
+    long claims = world.metadata.claims() + world.logsServedBy(slow);
+    for (Host other : world.hosts) {
+      for (var link : List.of(world.network.link(slow, other), world.network.link(other, slow))) {
+        link.delayMs = 900;
+        link.poor.lastFor(10_000);
+      }
+    }
+    assertCompleteFor(world, 10_000, FRESH_MS);
+    assertThat(logsOf(world, slow)).isEmpty();
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
   @RepeatedTest(SEEDS)
   void aFailureSoonAfterAPauseOfAllIsStillFoundWithinSeconds() {
     Simulation world = cluster(5, 1000);

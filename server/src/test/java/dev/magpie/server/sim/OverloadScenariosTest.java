@@ -39,6 +39,18 @@ class OverloadScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
+  void aShortStruggleOfMostMachinesCostsOnlyTime(RepetitionInfo repetition) {
+    Simulation world = fullCluster(repetition);
+    List<Host> struggling = world.hosts.subList(0, 2);
+    struggling.forEach(host -> host.logDelayMs = 1500);
+    long claims = world.metadata.claims() + struggling.stream().mapToInt(world::logsServedBy).sum();
+    struggling.forEach(host -> host.slowLogs.lastFor(3500));
+    assertCompleteFor(world, 10_000, 6000);
+    assertThat(world.metadata.claims()).as("no log moves twice").isLessThanOrEqualTo(claims);
+    assertCompleteFor(world, 5000, FRESH_MS);
+  }
+
+  @RepeatedTest(SEEDS)
   void aStruggleOfMostMachinesMovesEachOfTheirLogsOnce(RepetitionInfo repetition) {
     Simulation world = fullCluster(repetition);
     List<Host> struggling = world.hosts.subList(0, 2);

@@ -74,10 +74,16 @@ final class Scheduler {
         due.remove(due.size() - 1);
         record(nowMs + chosen);
         task.run();
-        if (broken != null) {
-          throw broken;
-        }
+        throwIfBroken();
       }
+    }
+    // A check between two runs must not pass because no task happened to be due.
+    throwIfBroken();
+  }
+
+  private void throwIfBroken() {
+    if (broken != null) {
+      throw broken;
     }
   }
 
