@@ -115,7 +115,8 @@ final class Simulation {
     int unmarked = List.of(0, 0, 0, 1, world.sources.size()).get((int) (seed / 2 % 5));
     world.sources.stream().skip(unmarked).forEach(Source::endEachWindow);
     if (seed % 3 == 1) {
-      // Short windows hold fewer events. At the full price they would be beyond any capacity.
+      // Short windows hold fewer events. At the full price a few of these clusters never work off
+      // a backlog, since a part costs several times as much when it is made again from the log.
       long foldMs = seed % 5 * Math.min(1000, plan.layout().windowMs()) / 1000;
       world.hosts.forEach(host -> host.workTakes(seed % 4, foldMs));
     }
