@@ -18,7 +18,6 @@ TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 # Loaders start only this long before the load, so that the servers are listening.
 CONNECT_S = 10
 SLICES_PER_S = 10
-ATTACH_S = 2
 STALL_S = 0.3
 
 
@@ -66,6 +65,8 @@ class Machine:
             # It is not among the processes that are stopped, since it may finish after the run.
             with open(self.out / "check.out", "w") as out:
                 subprocess.run(["nice", *sides.check(self.run, self.out / "reader.out")], stdout=out)
+            # With many regions the results are large, and they have been judged.
+            subprocess.run(["gzip", self.out / "reader.out"])
         if "profile" in self.run.changes and self.role != "reader":
             threading.Thread(target=self.profile, daemon=True).start()
         if "stalling" in self.commands:
@@ -93,9 +94,9 @@ class Machine:
             subprocess.run(["jcmd", str(self.processes[name].pid), *load], stdout=subprocess.DEVNULL)
 
         name = "node" if self.role == "server" else "senders"
-        plans.sleep_until(self.run.measure_from - ATTACH_S)
+        plans.sleep_until(self.run.measure_to + 0.2)
         tell(name, "start,event=cpu,interval=5ms")
-        plans.sleep_until(self.run.measure_to)
+        time.sleep(plans.PROFILE_S)
         tell(name, "stop")
         subprocess.run(["gzip", "-f", self.out / f"{name}.stacks"])
 

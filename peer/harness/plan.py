@@ -9,6 +9,8 @@ WINDOW_S = 10
 # After the load ends: the last acks, and then stopping everything.
 ACKS_S = 5
 STOP_S = 2
+# After the measurement, which the profiler would disturb.
+PROFILE_S = 20
 # A fault falls about a window's end, before its result can be out.
 FAULT_OFFSETS_S = (-0.1, 0.2)
 LOCAL_FAULTS = ("kill", "pause")
@@ -56,7 +58,7 @@ def _run(args, variant, seed, begin):
     duration = own("duration")
     measure_to = measure_from + _whole(len(faults) * args.fault_gap or duration)
     # An event-time window closes only when later events come.
-    load_to = measure_to + 2
+    load_to = measure_to + 2 + (PROFILE_S if "profile" in changes else 0)
     return {
         "variant": variant,
         "side": name,

@@ -22,7 +22,7 @@ def record(plan, run, outs):
     acks = sum((Counter({int(ms): n for ms, n in part["ack_ms"].items()}) for part in sent), Counter())
     windows = _windows(run, folders)
     first = run.measure_from // plans.WINDOW_S
-    measured = [window for window in windows if window["window"] >= first]
+    measured = [window for window in windows if first <= window["window"] < run.measure_to // plans.WINDOW_S]
     result = {
         **{key: getattr(run, key) for key in ("name", "variant", "side", "seed", "rate", "sources", "servers")},
         "all_acked": len(sent) == len(senders) >= len(plan["loaders"]) and all(part["all_acked"] for part in sent),
@@ -69,7 +69,7 @@ def _percentile(counts, q):
 
 def _windows(run, folders):
     for folder in folders:
-        if (folder / "reader.out").exists():
+        if any(folder.glob("reader.out*")):
             rows = _lines(folder / "check.out")
             rows = rows or map(json.loads, subprocess.check_output(sides.check(run, folder / "reader.out")).splitlines())
             return [_rounded({**row.pop("judgement"), **row}) for row in rows]
@@ -120,7 +120,7 @@ def _costs(run, folders, events):
         "server_cores_by_phase": [round(value, 2) for value in phases.values()],
         "peak_mb": {**memory, "server_with_warmup": ever_mb},
         "restarts": restarts,
-        "stored_bytes_per_copy": round(stored / 3 / events, 1) if events else None,
+        "stored_bytes_per_copy": round(stored / 3 / events, 1) if events and not restarts else None,
     }
 
 

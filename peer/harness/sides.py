@@ -135,6 +135,7 @@ class Magpie(Side):
         lines = [f'id = "n{index}"', f'machine = "m{index}"', 'data_dir = "data"', f"voters = [{voters}]"]
         lines += [f'host = "{self.servers[index]}"', f"port = {self.port(index, 0)}"]
         lines += [f"cluster.{key} = {value}" for key, value in {"retention": '"40s"', **changes(self.run, "cluster")}.items()]
+        lines += [f'{key} = "{value}"' for key, value in changes(self.run, "node").items()]
         if self.secrets:
             files = {"ca": "ca.pem", "certificate": f"n{index}.pem", "key": f"n{index}.key", "tokens": "tokens.toml"}
             lines += [f'security.{key} = "{self.secrets / name}"' for key, name in files.items()]
