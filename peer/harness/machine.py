@@ -7,6 +7,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
@@ -69,6 +70,9 @@ class Machine:
             subprocess.run(["gzip", self.out / "reader.out"])
         if "profile" in self.run.changes and self.role != "reader":
             threading.Thread(target=self.profile, daemon=True).start()
+        if "busy" in self.run.changes and self.role == "server":
+            spin = [sys.executable, Path(__file__).with_name("spin.py"), self.run.changes["busy"]]
+            subprocess.Popen([*spin, str(self.run.measure_from - plans.WINDOW_S), str(self.run.measure_to)])
         if "stalling" in self.commands:
             self.stall()
         for fault in self.run.faults:
@@ -109,11 +113,24 @@ class Machine:
             self.processes["stalling"].send_signal(signal.SIGCONT)
 
     def suffer(self, fault):
+        if fault["kind"] == "slow":
+            return self.crawl(fault["at"] - plans.WINDOW_S / 2, fault["at"] + 1.5 * plans.WINDOW_S)
         plans.sleep_until(fault["at"])
+        if fault["kind"] == "restart":
+            return self.send(signal.SIGTERM)
         self.down_until = fault["at"] + fault["seconds"]
         self.send(signal.SIGKILL if fault["kind"] == "kill" else signal.SIGSTOP)
         plans.sleep_until(self.down_until)
         self.send(signal.SIGCONT)
+
+    def crawl(self, start, end):
+        """Lets the processes run for a fifth of the time."""
+        plans.sleep_until(start)
+        while time.time() < end:
+            self.send(signal.SIGSTOP)
+            time.sleep(0.04)
+            self.send(signal.SIGCONT)
+            time.sleep(0.01)
 
     def send(self, number):
         for process in list(self.processes.values()):

@@ -13,7 +13,7 @@ STOP_S = 2
 PROFILE_S = 20
 # A fault falls about a window's end, before its result can be out.
 FAULT_OFFSETS_S = (-0.1, 0.2)
-LOCAL_FAULTS = ("kill", "pause")
+LOCAL_FAULTS = ("kill", "pause", "restart", "slow")
 
 
 def make(args, reader_checks):
@@ -86,8 +86,8 @@ def _magpies(args):
 def _faults(args, kinds, targets, start, draw):
     return [
         {
-            "kind": kind,
-            "server": (i + i // targets) % targets,
+            "kind": kind.partition("@")[0],
+            "server": int(kind.partition("@")[2] or (i + i // targets) % targets),
             "at": start + WINDOW_S + i * args.fault_gap + round(draw.uniform(*FAULT_OFFSETS_S), 2),
             "seconds": args.fault_length,
         }
