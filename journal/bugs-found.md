@@ -938,3 +938,12 @@ and slow syncs for 30 s cost 38 to 73, with partial results.
 **Fix.** In a recovery it counts too, beyond the 12 s for which trouble is remembered.
 **Test.** `FailoverScenariosTest.anOwnerThatHangsInItsRecoveryLosesItsLogInTheEnd`.
 **Why it was missed.** The scenario of a hanging thread began with a log that was served.
+
+## A backlog of windows could grow faster than it was worked off
+
+- **Symptom:** in simulated clusters with 200 ms windows, on machines where work takes time, results fell ever further behind after the faults had ended.
+- **Cause:** a group keeps 32 sealed parts, and makes older ones again from its log. Each was made by a search and a scan of its own. After a late close
+  many windows share the same entries, so every part read them all again.
+- **Why the checks missed it:** reading and folding took no time in the simulation.
+- **Fix:** the windows that wait are made in one pass while they are small, and a scan for a few windows reads ahead only a little.
+- **What remains:** with folds at 4 ms whatever the window's length, seed 847 still never catches up. Eight of 2,000 seeds failed so before.

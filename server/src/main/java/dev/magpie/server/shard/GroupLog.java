@@ -15,6 +15,8 @@ import java.util.function.Consumer;
  * Finds and reads the entries of one group's log. Every {@code end} must be known to be durable.
  */
 final class GroupLog {
+  private static final int FIRST_STRIDE = 8;
+
   private final LogStore logs;
   private final String name;
   private final Executor compute;
@@ -110,14 +112,20 @@ final class GroupLog {
   final class Scan {
     private long next;
     private long end;
-    private final long lastWindow;
+    private long lastWindow;
     private long oldestBeyond = Long.MIN_VALUE;
     private long behind;
+    private long stride = FIRST_STRIDE;
 
     private Scan(long next, long end, long lastWindow) {
       this.next = next;
       this.end = end;
       this.lastWindow = lastWindow;
+    }
+
+    /** For a visitor that finds that it needs fewer windows. */
+    void stopAfter(long window) {
+      lastWindow = Math.min(lastWindow, window);
     }
 
     /** The oldest open window of the entry at which the scan stopped, if it stopped at one. */
@@ -163,9 +171,12 @@ final class GroupLog {
     }
 
     private CompletableFuture<List<byte[]>> readFrom(long index) {
+      // A scan for some windows ends long before the log does, so it reads ahead little at first.
+      long to = lastWindow == Long.MAX_VALUE ? end : Math.min(end, index + stride);
+      stride = Math.min(2 * stride, end);
       return index >= end
           ? CompletableFuture.completedFuture(List.of())
-          : logs.read(name, index, end);
+          : logs.read(name, index, to);
     }
 
     private void visit(

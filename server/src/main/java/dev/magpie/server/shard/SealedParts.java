@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,10 @@ final class SealedParts {
   private final NavigableMap<Long, CompletableFuture<WindowPart>> parts = new TreeMap<>();
   // Gives the last run of windows that a rebuild found to be empty.
   private CompletableFuture<Gap> lastRebuild = CompletableFuture.completedFuture(Gap.NONE);
+  // These two are shared with the rebuilds' threads. The windows that wait for a rebuild, each with
+  // the end of a log that holds its seal; and those of them that an earlier rebuild has made too.
+  private final Map<Long, Long> queued = new ConcurrentHashMap<>();
+  private final Map<Long, WindowPart> madeAlong = new ConcurrentHashMap<>();
   // For a second round, and of the last window only: an older one is too late for that.
   private @Nullable Tables tables;
   // The size of each part that is done, and the charges of the windows that are being folded.
@@ -171,13 +176,20 @@ final class SealedParts {
   /** One at a time, so that a backlog takes no more memory than one open window. */
   private void rebuild(long window) {
     long end = sealEnd;
+    queued.put(window, end);
     CompletableFuture<WindowPart> wanted = Objects.requireNonNull(parts.get(window));
     CompletableFuture<Rebuilt> rebuilt =
         lastRebuild.thenCompose(
-            gap ->
-                gap.contains(window)
-                    ? fold(state.newRecorder(window)).thenApply(part -> new Rebuilt(part, gap))
-                    : replayWithLease(window, end, wanted));
+            gap -> {
+              queued.remove(window);
+              WindowPart made = madeAlong.remove(window);
+              if (made != null) {
+                return CompletableFuture.completedFuture(new Rebuilt(made, gap));
+              }
+              return gap.contains(window)
+                  ? fold(state.newRecorder(window)).thenApply(part -> new Rebuilt(part, gap))
+                  : replayWithLease(window, end, wanted);
+            });
     lastRebuild = rebuilt.thenApply(Rebuilt::emptyAfter).exceptionally(failure -> Gap.NONE);
     finish(window, rebuilt.thenApply(Rebuilt::part));
   }
@@ -192,28 +204,69 @@ final class SealedParts {
         .whenComplete((rebuilt, failure) -> lease.close());
   }
 
+  /**
+   * Windows that were open together share their entries. So the next ones in the queue are made in
+   * the same pass, as long as they are small; else a backlog could grow faster than it is worked
+   * off.
+   */
   private CompletableFuture<Rebuilt> replay(long window, long end, GroupMemory.Lease lease) {
-    WindowRecorder recorder = state.newRecorder(window);
+    NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
+    recorders.put(window, state.newRecorder(window));
+    long sealedEnd = end;
+    for (long next = window + 1; next < window + KEPT && queued.containsKey(next); next++) {
+      recorders.put(next, state.newRecorder(next));
+      sealedEnd = Math.max(sealedEnd, queued.getOrDefault(next, end));
+    }
+    long last = recorders.lastKey();
     AtomicLong reached = new AtomicLong(window);
+    AtomicLong sealed = new AtomicLong(window);
     Consumer<GroupEntry> record =
         entry -> {
           reached.accumulateAndGet(entry.reached(), Math::max);
-          recorder.add(entry.columns(), entry.open(), entry.timeMs());
-          long bytes = recorder.charge().bytes();
-          if (bytes > memory.allowance() || !lease.tryResize(bytes + memory.readBytes())) {
-            recorder.measure();
-            lease.resizeOrFail(recorder.charge().bytes() + memory.readBytes());
-          }
+          long oldest = Math.max(sealed.get(), entry.open().oldest());
+          recorders
+              .subMap(sealed.getAndSet(oldest), oldest)
+              .values()
+              .forEach(recorder -> recorder.sources().noteBehind(entry.behind()));
+          recorders
+              .tailMap(oldest)
+              .values()
+              .forEach(recorder -> recorder.add(entry.columns(), entry.open(), entry.timeMs()));
+          reserve(recorders, lease);
         };
-    return log.scanWindows(window, window, end)
+    return log.scanWindows(window, last, sealedEnd)
         .thenCompose(
             scan ->
-                scan.forEach(record)
-                    .thenRun(() -> recorder.sources().noteBehind(scan.behind()))
-                    .thenCompose(done -> fold(recorder))
-                    .thenApply(
-                        part ->
-                            new Rebuilt(part, new Gap(reached.get() + 1, scan.oldestBeyond()))));
+                scan.forEach(record.andThen(entry -> scan.stopAfter(recorders.lastKey())))
+                    .thenApplyAsync(
+                        done -> {
+                          recorders
+                              .tailMap(sealed.get())
+                              .values()
+                              .forEach(recorder -> recorder.sources().noteBehind(scan.behind()));
+                          WindowPart part = recorders.pollFirstEntry().getValue().seal();
+                          recorders.forEach((next, its) -> madeAlong.put(next, its.seal()));
+                          return new Rebuilt(part, new Gap(reached.get() + 1, scan.oldestBeyond()));
+                        },
+                        context.compute()));
+  }
+
+  /** Lets the later windows go if they take too much, and fails if the first alone does not fit. */
+  private void reserve(NavigableMap<Long, WindowRecorder> recorders, GroupMemory.Lease lease) {
+    while (true) {
+      long bytes = recorders.values().stream().mapToLong(its -> its.charge().bytes()).sum();
+      long limit = recorders.size() > 1 ? cacheLimit() : memory.allowance();
+      if (bytes <= limit && lease.tryResize(bytes + memory.readBytes())) {
+        return;
+      }
+      if (recorders.size() == 1) {
+        WindowRecorder only = recorders.firstEntry().getValue();
+        only.measure();
+        lease.resizeOrFail(only.charge().bytes() + memory.readBytes());
+        return;
+      }
+      recorders.pollLastEntry();
+    }
   }
 
   private CompletableFuture<WindowPart> fold(WindowRecorder recorder) {
