@@ -947,3 +947,11 @@ and slow syncs for 30 s cost 38 to 73, with partial results.
 - **Why the checks missed it:** reading and folding took no time in the simulation.
 - **Fix:** the windows that wait are made in one pass while they are small, and a scan for a few windows reads ahead only a little.
 - **What remains:** with folds at 4 ms whatever the window's length, seed 847 still never catches up. Eight of 2,000 seeds failed so before.
+
+## Below a quarter of the reserve, one unpublished result could keep all events from expiring
+
+- **Symptom:** `SpentReserveIT` failed on a busy machine. The results log waited for good, and so did every trim.
+- **Cause:** the disks took only entries under a thousandth of the free space, which a result with a hundred merchants is not. Events age only from
+  their window's publication, so the space never came back.
+- **Why the checks missed it:** on a quiet machine, the last window with events happened to be published before the test filled the disks.
+- **Fix:** an entry may take a 32nd of what is left. Checkpoints, which recur, keep their smaller share.

@@ -29,7 +29,10 @@ public final class Disk implements AutoCloseable {
   private static final long MB = 1 << 20;
   private static final String PREFIX = "cluster-";
   // Below a quarter of the reserve, an entry may take no more than one part in so many of the rest.
-  private static final int LAST_PARTS = 1024;
+  // A result must fit, since its window's events begin to age only when it is published.
+  private static final int LAST_PARTS = 32;
+  // Every log writes checkpoints again and again, so they get far less.
+  private static final int CHECKPOINT_PARTS = 2048;
   private static final int FAILED_READS_ARE_DAMAGE = 5;
 
   private final Path folder;
@@ -121,15 +124,15 @@ public final class Disk implements AutoCloseable {
 
   /** The size of entry that {@link #admit} will take for some time to come. */
   long fittingBytes() {
-    return isNearlyFull() ? Math.max(0, freeBytes.get()) / LAST_PARTS / 2 : Long.MAX_VALUE;
+    return isNearlyFull() ? Math.max(0, freeBytes.get()) / CHECKPOINT_PARTS : Long.MAX_VALUE;
   }
 
   /**
    * Whether an entry may be written. It takes its size twice: in the journal, then in a ledger.
    *
-   * <p>Markers, seals and the results of empty windows are small, and so go on for longest. So do
-   * write-backs, without which no log can be taken over. The last few megabytes, which are less
-   * than the ballast gives back, are for the metadata that a trim must write.
+   * <p>Markers, seals and results are small, and so go on for longest. So do write-backs, without
+   * which no log can be taken over. The last few megabytes, which are less than the ballast gives
+   * back, are for the metadata that a trim must write.
    *
    * @param owedBytes what is in the journal only, and must fit too, or the next replay would not
    */
