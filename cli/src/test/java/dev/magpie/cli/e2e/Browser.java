@@ -178,9 +178,17 @@ final class Browser implements AutoCloseable {
 
   /** The browser itself logs each request that fails, so a test with faults must allow those. */
   void assertQuietAndAtHome(boolean requestsMayFail) throws IOException {
-    assertThat(requests()).isNotEmpty().allMatch(url -> url.startsWith(home));
+    // Whenever a result is late, the page asks the cluster's other nodes for it.
+    String anyNode = "https?://127\\.0\\.0\\.1:\\d+/v1/";
+    assertThat(requests())
+        .isNotEmpty()
+        .allMatch(url -> url.startsWith(home) || url.matches(anyNode + ".*"));
     assertThat(driver.manage().logs().get(LogType.BROWSER).getAll())
         .filteredOn(entry -> entry.getLevel().intValue() >= Level.WARNING.intValue())
+        .filteredOn(
+            entry ->
+                entry.getMessage().startsWith(home)
+                    || !entry.getMessage().matches(anyNode + "windows/\\d+ - Failed to load.*"))
         .filteredOn(
             entry ->
                 !(requestsMayFail

@@ -186,6 +186,14 @@ final class Rig implements AutoCloseable {
             node.id(), node.handicap() + Guidance.EVEN * Collections.frequency(holders, node.id()));
       }
     }
+    if (owners.size() >= 5) {
+      // The voters' leader is then kept free of logs.
+      status.nodes().stream()
+          .filter(node -> node.has("voter") && owners.contains(node.id()))
+          .filter(node -> !holders.contains(node.id()))
+          .findFirst()
+          .ifPresent(leader -> loads.remove(leader.id()));
+    }
     int tooMuch = Collections.min(loads.values()) + Guidance.EVEN * 3 / 2;
     assertThat(holders).as("%s", status).allMatch(id -> requireNonNull(loads.get(id)) < tooMuch);
   }
