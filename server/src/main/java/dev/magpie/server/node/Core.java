@@ -12,6 +12,7 @@ import dev.magpie.server.placement.Weigher;
 import dev.magpie.server.publish.Publisher;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.rollup.Rollups;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.Groups;
 import dev.magpie.server.shard.Replays;
@@ -163,6 +164,12 @@ public final class Core {
     @Override
     public boolean isCheapToMove() {
       return feed.hasNewsWithin(CHEAP_MOVE_MS);
+    }
+
+    @Override
+    public CompletableFuture<Void> whenLoopsTurn() {
+      return Futures.all(
+          groupLoops.stream().map(loop -> CompletableFuture.runAsync(() -> {}, loop)).toList());
     }
 
     @Override

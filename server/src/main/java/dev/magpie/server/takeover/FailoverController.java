@@ -68,6 +68,9 @@ public final class FailoverController {
     boolean isCheapToMove();
 
     boolean leadsVoters();
+
+    /** Completes when each thread that runs groups has come round, and so does not hang. */
+    CompletableFuture<Void> whenLoopsTurn();
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(FailoverController.class);
@@ -106,7 +109,11 @@ public final class FailoverController {
     this.processors = processors;
     this.duties = duties;
     this.detector = new FailureDetector(context, loop, settings);
-    this.probation = new Probation(loop, processors, settings);
+    this.probation =
+        new Probation(
+            loop,
+            () -> duties.whenLoopsTurn().thenCompose(turned -> processors.trySpeed()),
+            settings);
     this.owned = new OwnedLogs(context, loop, settings, duties::beginTenure, probation::begin);
     this.placement = Placement.of(context);
     context

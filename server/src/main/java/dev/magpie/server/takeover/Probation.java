@@ -1,8 +1,9 @@
 package dev.magpie.server.takeover;
 
 import dev.magpie.server.cluster.FailoverSettings;
-import dev.magpie.server.placement.Processors;
 import dev.magpie.server.runtime.Loop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Keeps logs from a node that has lost one against its will. Without logs any node looks well, so
@@ -18,15 +19,16 @@ final class Probation {
   private static final double FAST_ENOUGH = 0.3;
 
   private final Loop loop;
-  private final Processors processors;
+  private final Supplier<CompletableFuture<Double>> trial;
   private final long firstPenaltyMs;
   private int doublings;
   private long endedMs = Long.MIN_VALUE / 2;
   private boolean over = true;
 
-  Probation(Loop loop, Processors processors, FailoverSettings settings) {
+  /** A trial gives the share of a processor that a thread got. */
+  Probation(Loop loop, Supplier<CompletableFuture<Double>> trial, FailoverSettings settings) {
     this.loop = loop;
-    this.processors = processors;
+    this.trial = trial;
     this.firstPenaltyMs = settings.memoryMs();
   }
 
@@ -49,7 +51,7 @@ final class Probation {
         delayMs,
         () ->
             loop.after(
-                processors.trySpeed(),
+                trial.get(),
                 speed -> judge(speed >= FAST_ENOUGH ? passed + 1 : 0),
                 unknown -> judge(passed + 1)));
   }

@@ -225,6 +225,12 @@ class FailoverRulesTest {
             "speed >= FAST_ENOUGH",
             "true"),
         new Rule(
+            "probation lasts while a group's thread hangs",
+            "Failover.anOwnerWhoseGroupsHangBriefly",
+            CONTROLLER,
+            "duties.whenLoopsTurn()",
+            "CompletableFuture.completedFuture(null)"),
+        new Rule(
             "the voters' leader owns no logs",
             "Failover.theFailureOfTheVotersLeader",
             "placement/Placement",

@@ -174,7 +174,7 @@ class FailoverScenariosTest {
     assertThat(world.metadata.claims()).isEqualTo(claims);
 
     owner.groupsHang.lastFor(60_000);
-    assertCompleteFor(world, 10_000, FRESH_MS);
+    assertCompleteFor(world, 30_000, FRESH_MS);
   }
 
   /** Its own bookie still answers its appends. */
