@@ -928,7 +928,7 @@ On a local cluster no result came for 59 s, although no other sender was refused
 
 **Cause.** A standby sets an owner's stall against its own, and one without logs has none. Among five machines, the voters' leader is such a node. In the simulation, a stall of all disks for 3 s cost 34 takeovers,
 and slow syncs for 30 s cost 38 to 73, with partial results.
-**Fix.** Such a standby goes by the owner that is best off, if it hears at least two.
+**Fix.** Such a standby goes by the log that is best off, if it hears at least two owners. (The first fix went by each owner's worst log, and so kept the node from helping owners that all had troubles of their own.)
 **Test.** `FailoverScenariosTest.aNodeWithoutLogsTakesNoneWhenAllDisksStall`.
 **Why it was missed.** In the scenarios with a shared fault, every node had logs.
 

@@ -116,12 +116,12 @@ final class FailureDetector {
     }
   }
 
-  /** That of the owner which is best off. One alone is no measure for itself. */
+  /** That of the log which is best off. One owner alone is no measure for itself. */
   private long leastStallMs() {
     LongSummaryStatistics stalls = new LongSummaryStatistics();
     for (Peer peer : peers.values()) {
       if (peer.reply != null && loop.nowMs() - peer.heardMs < settings.timeoutMs()) {
-        peer.reply.logs().stream().mapToLong(LogState::stalledMs).max().ifPresent(stalls);
+        peer.reply.logs().stream().mapToLong(LogState::stalledMs).min().ifPresent(stalls);
       }
     }
     return stalls.getCount() > 1 ? stalls.getMin() : 0;

@@ -264,6 +264,13 @@ class FailoverScenariosTest {
     world.await("a lone struggler is relieved", 15_000, () -> !world.ownerOf(GROUP).noLogs.isOn());
   }
 
+  @RepeatedTest(1)
+  void anIdleNodeStillTakesLogsThatEveryOwnerHasItsOwnTroubleWith() {
+    Simulation world = withIdleLeader();
+    world.hosts.subList(1, 5).forEach(host -> host.groupsHang.lastFor(60_000));
+    world.await("it takes some", 5000, () -> world.logsServedBy(world.hosts.get(0)) > 0);
+  }
+
   private Simulation withIdleLeader() {
     Simulation world = settled(seed, Plan.onOwnMachines(5, 1000), StoragePlan.ON_EVERY_NODE);
     world.metadata.leader = world.hosts.get(0);
