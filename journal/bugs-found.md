@@ -955,3 +955,10 @@ and slow syncs for 30 s cost 38 to 73, with partial results.
   their window's publication, so the space never came back.
 - **Why the checks missed it:** on a quiet machine, the last window with events happened to be published before the test filled the disks.
 - **Fix:** an entry may take a 32nd of what is left. Checkpoints, which recur, keep their smaller share.
+## An owner that could not serve had a batch withdrawn
+
+**Cause.** A small node that was still waiting for memory to replay a log told its limit all the same. A batch beyond it was withdrawn, and the withdrawal waited until the larger owner was back, which could have taken the batch.
+By then the sender had tried again, so it got 409 and never the 413. Nothing acknowledged was lost, but the Java client would have given those events up as unknown.
+**Fix.** An owner tells its limit only once it serves. A sender whose 413 is lost on the way still gets 409 for its retry, and must ask for the withdrawal's answer to learn that nothing is saved.
+**Test.** `MemoryScenariosTest.anOwnerThatWaitsForMemoryHasNoBatchWithdrawnAsTooLarge`. One seed of another scenario found it.
+**Why it was missed.** The scenarios of large batches have owners that serve.

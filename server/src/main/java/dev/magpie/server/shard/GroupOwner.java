@@ -149,6 +149,12 @@ final class GroupOwner {
                 new Groups.Sealed(group.parts.sealedBelow(), group.parts.sealEnd())));
   }
 
+  /** A batch beyond it is withdrawn for good, so an owner that may never serve does not say. */
+  CompletableFuture<Groups.Limit> limit() {
+    return whenServing(
+        group -> CompletableFuture.completedFuture(new Groups.Limit(memory.batchLimit())));
+  }
+
   /** Fails if the batch is too old to tell, or if a later owner may have saved it. */
   CompletableFuture<Boolean> hasSaved(BatchId id, BatchLabel label) {
     return whenServing(

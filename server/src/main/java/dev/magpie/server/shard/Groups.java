@@ -96,12 +96,7 @@ public final class Groups {
         query ->
             ask(query.group(), owner -> owner.hasSaved(query.id(), query.label()))
                 .thenApply(Saved::new));
-    peers.serve(
-        LimitQuery.class,
-        query ->
-            ask(
-                query.group(),
-                owner -> CompletableFuture.completedFuture(new Limit(memory.batchLimit()))));
+    peers.serve(LimitQuery.class, query -> ask(query.group(), GroupOwner::limit));
     peers.serve(
         Backpressure.class,
         news ->

@@ -4,6 +4,8 @@ import static dev.magpie.protocol.Durations.FOREVER_MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
@@ -59,6 +61,52 @@ class MemoryScenariosTest {
     assertThat(troubles).noneMatch(trouble -> trouble.contains("memory"));
     world.start(dead);
     recover(world);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anOwnerThatWaitsForMemoryHasNoBatchWithdrawnAsTooLarge(long seed) {
+    Simulation world =
+        cluster(seed, Plan.of(3, 10_000, FOREVER_MS), node -> node == 2 ? 400 * MB : 8 * MB);
+    Host large = world.hosts.get(2);
+    String name = sourceOwnedBy(world, large);
+    fillAndCrash(world, large);
+    world.scheduler.runFor(10_000);
+    String waiting =
+        world.hosts.subList(0, 2).stream()
+            .flatMap(
+                host -> requireNonNull(requireNonNull(host.core()).failover()).states().stream())
+            .filter(state -> String.valueOf(state.trouble()).startsWith("waiting for memory"))
+            .findFirst()
+            .orElseThrow()
+            .log();
+    Layout layout = world.plan.layout();
+    List<Event> events =
+        newNames(world, 20, 4000, 4000).stream()
+            .filter(
+                event ->
+                    Context.groupLog(layout.groupOf(layout.shardOf(name, event.merchant())))
+                        .equals(waiting))
+            .toList();
+    BatchId id = new BatchId(name, "u", 0);
+    world.model.send(id, events);
+
+    // The small nodes have no room to take it in, and the large one does not own the log yet.
+    world.start(large);
+    while (large.core() == null) {
+      world.scheduler.runFor(1);
+    }
+    int[] status = {0};
+    for (int tries = 0; tries < 100 && status[0] != 200; tries++) {
+      world.calls.ask(
+          large,
+          core -> core.ingest().save(Batch.of(id, events)),
+          receipt -> status[0] = 200,
+          refusal -> status[0] = refusal.status());
+      world.scheduler.runFor(300);
+      assertThat(status[0]).isNotIn(409, 413);
+    }
+    assertThat(status[0]).isEqualTo(200);
   }
 
   @ParameterizedTest
