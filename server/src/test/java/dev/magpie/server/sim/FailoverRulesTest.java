@@ -82,7 +82,7 @@ class FailoverRulesTest {
             "false ?"),
         new Rule(
             "a stall is set against the standby's own",
-            "Overload.aStruggleThatAllShare",
+            "Failover.anOwnerThatIsOnlySomewhatSlower",
             DETECTOR,
             "MARGIN * ownStall.worstMs",
             "0"),

@@ -177,6 +177,16 @@ class FailoverScenariosTest {
     assertCompleteFor(world, 30_000, FRESH_MS);
   }
 
+  @RepeatedTest(SEEDS)
+  void anOwnerThatIsOnlySomewhatSlowerThanItsStandbysKeepsItsLogs() {
+    Simulation world = cluster(5, 1000);
+    long claims = world.metadata.claims();
+    world.hosts.forEach(host -> host.groupsHang.lastFor(700));
+    world.ownerOf(GROUP).groupsHang.lastFor(1800);
+    assertCompleteFor(world, 6000, 4000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
   /** Its own bookie still answers its appends. */
   @RepeatedTest(SEEDS)
   void anOwnerThatReachesNoOtherBookieLosesItsLogs() {
