@@ -947,6 +947,8 @@ and slow syncs for 30 s cost 38 to 73, with partial results.
 - **Why the checks missed it:** reading and folding took no time in the simulation.
 - **Fix:** the windows that wait are made in one pass while they are small, and a scan for a few windows reads ahead only a little.
 - **What remains:** with folds at 4 ms whatever the window's length, seed 847 still never catches up. Eight of 2,000 seeds failed so before.
+  That overstates the gain: the simulation charges one fold for each task, and the pass is one task. The saved reads are real, but no fold is saved.
+  The parts that are made along the way, at most a quarter of a group's allowance, are in no memory account until their turn in the queue.
 
 ## Below a quarter of the reserve, one unpublished result could keep all events from expiring
 
