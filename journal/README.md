@@ -73,6 +73,7 @@ Read these first:
 | Entry | Question | Decided |
 |---|---|---|
 | [baseline](baseline.md) | What did version 0.1 cost? | 4.8 server cores for the reference load. Later runs are held against it. |
+| [half-the-cpu](half-the-cpu.md) | Where did the bottleneck go while version 0.3 was made cheaper? | From the client port to storage's wake-ups, and then evenly everywhere. The CPU fell to 0.5 to 0.6, and cold starts on slow hosts still fail. |
 | [sockets](sockets.md) | How do greedy callers and silent peers do no harm? | Charge bytes as they arrive; two links to each node. |
 | [heap-shares](heap-shares.md) | How is the heap bounded, and how does a result of any size get published? | Shares of the heap, a charge for each batch, leases for replays, and chunks. |
 | [cost](cost.md) † | How are bytes and wake-ups saved? | Zstandard, a 20 ms beat, and sockets in rounds. † Entries are now [by columns](columns.md), on [one slower beat](beat-and-warm-up.md). |
