@@ -94,6 +94,15 @@ The rules of 0.2.0 are the outside count of its mechanisms, and today's are the 
 The timings of failover fell by about three quarters, but its lines by only 15%, where we had hoped for half. The server as a whole grew, since the same commits also brought
 watermarks, fair shares and the savings in CPU.
 
+## On real machines
+
+[The benchmarks](../docs/benchmarks.md) have the runs. On five 4-core VMs with room to spare, nine pauses delayed a result by at most 1.2 s and eight power cuts by up to 3.2 s,
+where 0.2 took 1.4 to 3.3 s. A rolling restart cost 0.5 s.
+
+**On full machines the new detector is worse than the old rules.** It took logs from live nodes in every cold start on 2-core VMs, where 0.2.0 took at most one, and 16 times after
+two power cuts of all. Most of those owners had been silent for just over 400 ms. I had assumed that a standby's own delays would show whenever an owner's do. They do in a steady
+overload, but not in its first second, and not when the machines stall at different moments. The next thing to try is the owner's own recent delays as a second measure, which 0.2 had and I removed.
+
 ## What went wrong
 
 - **A new owner lost its log 21 ms after claiming it.** Its standby had last heard that node before it restarted, and held the silence against the new epoch. A

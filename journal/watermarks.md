@@ -86,9 +86,8 @@ Each is one run, from before the proportional wait.
 
 ## What remains
 
-- A part that must be made again is read from all the log in which its window was open, one window at a time. After a late close those stretches are long and overlap.
-  With 200 ms windows and a deep backlog the publisher then barely gains on the clock: seeds 9200083 and 9200263, two of 500 new ones, miss the simulation's limit on recovery,
-  and pass without the late close. No result is wrong. Keeping more sealed parts did not help, since new owners have none. One pass over the log should make several parts.
+- Four of 101,000 new seeds (`scripts/simulate 59059000 101000` at `c206d89`) miss the simulation's limit on lateness after the faults have ended: 59070584, 59094576, 59114473 and 59120669.
+  No result is wrong. In the first, a window waits 4.2 s for a sender that is behind. The other three look like waits of the late close too, but have not been traced.
 - Senders that have no history get no late close. A cluster that is overloaded from its very first window therefore still redates: 1.4% of one window on five cold 2-core VMs, and 23% on three.
 - OpenTelemetry exports have no session. After an outage they get the pause for retries, but their arrivals do not extend it.
 - A sender that was punctual and then pretends to catch up can hold a window for four times a real outage. Four such sources can also cause backpressure on purpose, and so delay each result by 3 s beyond the grace.
