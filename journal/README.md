@@ -21,7 +21,7 @@ Read these first:
 | [gk-or-histogram](gk-or-histogram.md) | Is GK worth its cost beside the histogram? | Yes; the histogram alone is a setting. |
 | [shape-policy](shape-policy.md) † | Which tree for which summary? | `kary:16` for counts, a chain for latency. † [A cluster](trees-on-a-cluster.md) gains far less from it. |
 | [trees-on-a-cluster](trees-on-a-cluster.md) | Does the shape still matter in a cluster's stages? | Little. Flat is as good, and the policy stays for its bound on memory. |
-| [second-round](second-round.md) | What if flat traffic leaves the top 100 uncertain? | Ask the shards again: first for bounds without names, then for a few names. |
+| [second-round](second-round.md) † | What if flat traffic leaves the top 100 uncertain? | Ask the shards again: first for bounds without names, then for a few names. † It must now [end sooner](one-detector.md#what-went-wrong). |
 | [rollup](rollup.md) | How is an hour or a day answered? | Keep each window's root, and fold aligned blocks of 8. |
 
 ## Events, keys and retries
@@ -60,7 +60,7 @@ Read these first:
 | [one-detector](one-detector.md) | How did the rules of failover become few? | An owner is judged against its standby, and the voters' leader owns no logs. |
 | [standbys](standbys.md) † | When does a standby replay? | At 0.3 s of silence, before it has the log. † [One detector](one-detector.md) replaced the other rules. |
 | [late-parts](late-parts.md) † | What if an owner is slow but alive? | The publisher asks its standby for the part. † A slow node [no longer takes its logs back](overload.md). |
-| [client-failover](client-failover.md) † | When does the client leave a node? | After 600 ms without a receipt, and only once another has greeted. † It now also [sends less under overload](overload.md). |
+| [client-failover](client-failover.md) † | When does the client leave a node? | After 600 ms without a receipt, and only once another has greeted. † It now also [sends less under overload](overload.md), and [waits only 400 ms](one-detector.md#the-client). |
 | [weighted-placement](weighted-placement.md) | How are uneven groups placed? | By weights that one node writes, seldom. |
 | [slow-disks](slow-disks.md) | What if two members of a segment are slow? | The writer compares each with the fastest, and rolls over to others. The log keeps its owner. |
 | [slow-machines](slow-machines.md) † | Why did 40 machines carry so little? | The slowest set the limit, so busy machines get a handicap. † Handicaps are now [planned all at once](overload.md). |

@@ -91,8 +91,17 @@ git grep -E 'static final (Duration \w+|\w+ \w+_(MS|MICROS|NANOS|SECONDS)) =' CO
 That misses timings which are computed or have no name. In particular, `FailoverSettings` holds the one timeout and four that follow from it, so ten is the fairer figure for today's failover.
 The rules of 0.2.0 are the outside count of its mechanisms, and today's are the rows of `FailoverRulesTest`. Those are different methods, so the two figures compare only roughly.
 
+Five more rules were added after that commit, each for a fault that a review found. So there are now 32, and the two packages have 1,957 lines.
+That is how the old design grew, too. The two limits of 12 s on a recovery, one for failures and one for a thread that hangs, should become one measure of its progress.
+
 The timings of failover fell by about three quarters, but its lines by only 15%, where we had hoped for half. The server as a whole grew, since the same commits also brought
 watermarks, fair shares and the savings in CPU.
+
+## The client
+
+A client now leaves a silent node after 400 ms, not 600, which is when the standby claims the log. It turns to any other node, which holds its batches until there is a new owner.
+Telling it the standby, or keeping a second connection open, was not built: the first needs a new reply format, and the second doubles the connections.
+It keeps up to three tries open, and stops looking as soon as its own node answers again. We measured these changes only together with the detector.
 
 ## On real machines
 
@@ -115,4 +124,6 @@ overload, but not in its first second, and not when the machines stall at differ
   what was still in its queue, and so called itself hindered; the next publisher began from nothing. A reply now counts when it arrives, and empty ones need no thread.
 - **A standby remembered its own pause at full length.** After a pause of all nodes for 3 s, an owner that then lost its storage kept its logs for 12 s.
   A long delay now excuses the owner only until it ends.
+- **Takeovers became quick enough to be followed by a second round of counting,** which made a late window later. That round must now end 280 ms after the grace, not 450.
+  We did not measure how often this cuts it short on slow machines.
 - **A receipt ended the client's search for another node, even when one old batch was stuck.** The client then dialled 426 times in a minute.
