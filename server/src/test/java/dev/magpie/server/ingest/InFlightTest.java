@@ -7,6 +7,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.runtime.IdleLoop;
 import dev.magpie.server.runtime.Loop;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,19 +19,7 @@ class InFlightTest {
 
   private long nowMs;
   private int sources;
-  private final Loop loop =
-      new Loop() {
-        @Override
-        public long nowMs() {
-          return nowMs;
-        }
-
-        @Override
-        public void schedule(long delayMs, Runnable task) {}
-
-        @Override
-        public void execute(Runnable task) {}
-      };
+  private final Loop loop = new IdleLoop(() -> nowMs);
   private final InFlight inFlight = new InFlight(LAYOUT, loop, 2, 80 * MB);
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
+import dev.magpie.server.runtime.IdleLoop;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.takeover.Tenure;
 import java.util.Collections;
@@ -12,19 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class InboxTest {
   private long nowMs;
-  private final Loop loop =
-      new Loop() {
-        @Override
-        public long nowMs() {
-          return nowMs;
-        }
-
-        @Override
-        public void schedule(long delayMs, Runnable task) {}
-
-        @Override
-        public void execute(Runnable task) {}
-      };
+  private final Loop loop = new IdleLoop(() -> nowMs);
   private final Inbox inbox = new Inbox(new Tenure("group-0", 1, loop), () -> {});
 
   @Test

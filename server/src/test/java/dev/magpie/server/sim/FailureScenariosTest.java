@@ -54,15 +54,7 @@ class FailureScenariosTest {
   void oneMachineThatDiesPausesOrIsCutOffDelaysNoResultBeyondThreeSeconds() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, 8000));
     Host host = victim(world);
-    switch (seed / 3 % 3) {
-      case 0 -> host.crash();
-      case 1 -> host.paused.lastFor(10_000);
-      default -> {
-        world.cutFromPeers(host, 10_000);
-        host.noLogs.lastFor(10_000);
-        host.noDirectory.lastFor(10_000);
-      }
-    }
+    Scenario.crashPauseOrCutOff(world, host, seed / 3 % 3);
     assertCompleteFor(world, 10_000, FRESH_MS);
     world.start(host);
     assertCompleteFor(world, 20_000, FRESH_MS);

@@ -33,6 +33,19 @@ final class Scenario {
     return world;
   }
 
+  /** One of the three, by its number. A pause or a cut lasts ten seconds. */
+  static void crashPauseOrCutOff(Simulation world, Host host, int fault) {
+    switch (fault) {
+      case 0 -> host.crash();
+      case 1 -> host.paused.lastFor(10_000);
+      default -> {
+        world.cutFromPeers(host, 10_000);
+        host.noLogs.lastFor(10_000);
+        host.noDirectory.lastFor(10_000);
+      }
+    }
+  }
+
   /** Runs on, and returns the results that appeared meanwhile. */
   static List<Model.Published> resultsWithin(Simulation world, long ms) {
     List<Model.Published> all = world.model.published();

@@ -148,15 +148,7 @@ class WatermarkScenariosTest {
     runUntilWindowEnd(world.scheduler.between(0, 400) - 350);
     Host host =
         world.hosts.get((world.ownerOf(Context.RESULTS_LOG).index + seed / 9) % world.hosts.size());
-    switch (seed / 3 % 3) {
-      case 0 -> host.crash();
-      case 1 -> host.paused.lastFor(10_000);
-      default -> {
-        world.cutFromPeers(host, 10_000);
-        host.noLogs.lastFor(10_000);
-        host.noDirectory.lastFor(10_000);
-      }
-    }
+    Scenario.crashPauseOrCutOff(world, host, seed / 3 % 3);
     assertWhole(resultsWithin(world, 8000), 0, 1500);
   }
 
