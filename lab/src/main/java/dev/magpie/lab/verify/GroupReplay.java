@@ -6,9 +6,10 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.WindowResult;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Tallies one group's replay, and notes batches that are there twice or in the wrong group. */
@@ -18,7 +19,11 @@ final class GroupReplay implements Consumer<SavedBatch> {
   private final Layout layout;
   private final int group;
   private final GroupTally tally;
-  private final Set<BatchId> seen = new HashSet<>();
+  private final Set<BatchId> seen =
+      new TreeSet<>(
+          Comparator.comparingLong(BatchId::sequence)
+              .thenComparing(BatchId::source)
+              .thenComparing(BatchId::session));
   private final List<String> violations = new ArrayList<>();
 
   GroupReplay(Layout layout, int group, WindowResult result) {

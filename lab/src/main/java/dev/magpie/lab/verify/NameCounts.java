@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.magpie.protocol.Names;
+import java.security.SecureRandom;
 import java.util.Arrays;
 
 /** An exact count for each name, with no object per name. Not thread-safe. */
@@ -14,7 +15,8 @@ final class NameCounts {
     void visit(byte[] bytes, int offset, int length, long count);
   }
 
-  private static final Hasher64 HASH = Hashing.wyhashFinal4();
+  // Senders choose the names, so they must not be able to tell which ones collide.
+  private static final Hasher64 HASH = Hashing.polymurHash2_0(0, new SecureRandom().nextLong());
 
   // Pairs of (32 bits of hash and the name's place in names, count), probed linearly.
   // Invariant: at most half are used, and a count of zero marks a free pair.

@@ -64,7 +64,7 @@ final class StoredRegions implements RegionRegistry {
     Regions {
       names = List.copyOf(new TreeSet<>(names));
       registrants = new TreeMap<>(registrants);
-      registrants.keySet().retainAll(Set.copyOf(names));
+      registrants.keySet().retainAll(new HashSet<>(names));
     }
 
     Regions with(List<String> others) {
@@ -150,7 +150,8 @@ final class StoredRegions implements RegionRegistry {
   synchronized void heard(Document stored) {
     if (stored.version() > knownVersion) {
       knownVersion = stored.version();
-      known = Set.copyOf(parse(stored).names());
+      // Set.copyOf would search one by one among names that share a hash code.
+      known = new HashSet<>(parse(stored).names());
     }
   }
 

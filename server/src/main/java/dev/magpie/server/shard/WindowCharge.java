@@ -8,7 +8,6 @@ import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.latency.LatencyRecorder;
-import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
@@ -39,7 +38,8 @@ final class WindowCharge {
 
     /** By a look at each event. Only those whose times are counted here add anything. */
     static Growth of(Batch batch, Layout layout, LongPredicate counted) {
-      Set<ByteBuffer> merchants = new HashSet<>();
+      // The keys must be comparable, or names that share a hash code take quadratic time.
+      Set<String> merchants = new HashSet<>();
       Set<Integer> recorders = new HashSet<>();
       Set<String> used = new HashSet<>();
       long events = 0;
@@ -49,7 +49,7 @@ final class WindowCharge {
           events++;
           int offset = event.merchantOffset();
           int length = event.merchantLength();
-          nameBytes += merchants.add(ByteBuffer.wrap(batch.bytes(), offset, length)) ? length : 0;
+          nameBytes += merchants.add(event.merchant()) ? length : 0;
           int column = layout.columnOf(batch.bytes(), offset, length);
           recorders.add(event.regionIndex() * layout.columns() + column);
           used.add(event.region());
