@@ -34,6 +34,9 @@ final class Route {
   private final Deque<Link> candidates = new ArrayDeque<>();
   private volatile @Nullable Link current;
   private @Nullable Link previous;
+  // That of the first greeting, which comes from a given URL. Any address can later pass to a node
+  // of another cluster, whose receipts would be for events that our results never count.
+  private @Nullable String clusterId;
   private long connectAtMs;
   private long hintsFromMs;
   // True from the start, and from the current link's failure, until some node answers.
@@ -86,9 +89,19 @@ final class Route {
 
   /** Returns whether the link has become the current one. */
   boolean greeted(Link link, Reply.Greeting greeting, long nowMs) {
-    if (!candidates.remove(link)) {
+    if (!candidates.contains(link)) {
       return false;
     }
+    if (clusterId != null && !clusterId.equals(greeting.clusterId())) {
+      Warnings.OTHER_CLUSTER.warn(
+          "{} is a node of another cluster than {}, and gets no events. To send to it, build a new client",
+          link.url(),
+          clusterId);
+      broke(link, "it belongs to another cluster", nowMs);
+      return false;
+    }
+    clusterId = greeting.clusterId();
+    candidates.remove(link);
     if (discover) {
       nodes.learn(greeting.nodes());
     }

@@ -11,6 +11,7 @@ final class Warnings {
   static final Warnings INVALID = new Warnings();
   static final Warnings UNSAVED = new Warnings();
   static final Warnings DELAYED = new Warnings();
+  static final Warnings OTHER_CLUSTER = new Warnings();
   static final Warnings LISTENER = new Warnings();
 
   private static final Logger LOG = LoggerFactory.getLogger(MagpieClient.class);

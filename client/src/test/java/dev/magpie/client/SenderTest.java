@@ -114,6 +114,31 @@ class SenderTest {
   }
 
   @Test
+  void anAddressThatHasPassedToAnotherClusterGetsNoEvents() {
+    for (long seed = 0; seed < 20; seed++) {
+      World world = new World(seed, 100);
+      world.load(1_000);
+      // The client was given a, and has learnt b and c from it.
+      world.a.hint = "b";
+      world.b.cluster = "theirs";
+      world.load(5_000);
+      world.host.kill("a");
+      world.host.kill("c");
+      world.load(5_000);
+      world.a.cluster = "theirs";
+      world.a.state = State.UP;
+      int beforeItPassed = world.a.batches;
+      world.load(5_000);
+
+      world.heal();
+
+      world.assertAllSavedOnce();
+      assertThat(world.b.batches).isZero();
+      assertThat(world.a.batches).isEqualTo(beforeItPassed);
+    }
+  }
+
+  @Test
   void aHealthyClusterGetsTenBatchesASecondAndNoRetry() {
     World world = new World();
     world.a.roundTripMs = 80;

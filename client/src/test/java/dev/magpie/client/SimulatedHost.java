@@ -29,6 +29,7 @@ final class SimulatedHost implements Host {
 
   static final class Node {
     State state = State.UP;
+    String cluster = "ours";
     long roundTripMs = 2;
     long saveMs = 15;
     @Nullable String hint;
@@ -121,7 +122,7 @@ final class SimulatedHost implements Host {
     }
     pipe.reply(
         2 * node.roundTripMs,
-        new Reply.Greeting(WINDOW_MS, List.copyOf(nodes.keySet()), clusterTimeMs()));
+        new Reply.Greeting(WINDOW_MS, List.copyOf(nodes.keySet()), clusterTimeMs(), node.cluster));
     return pipe;
   }
 

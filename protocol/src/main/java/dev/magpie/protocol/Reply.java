@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What a node sends in one of the {@link Frames}.
  *
  * <pre>
- * greeting = 0 windowMs nodeCount url* [timeMs]
+ * greeting = 0 windowMs nodeCount url* [timeMs [clusterId]]
  * saved    = 1 sequence betterNode saved redatedCount (index windowStep)*
  * refused  = 2 sequence betterNode status field detail
  * </pre>
@@ -23,9 +23,10 @@ public sealed interface Reply {
   /**
    * The URLs are of nodes that take events, and may be none. The time is the cluster's, for
    * stamping batches. It is {@link Batch#NO_STAMP} from a node of version 0.2, which takes no
-   * stamps.
+   * stamps. Such a node names no cluster either, so its id is empty.
    */
-  record Greeting(long windowMs, List<String> nodes, long timeMs) implements Reply {
+  record Greeting(long windowMs, List<String> nodes, long timeMs, String clusterId)
+      implements Reply {
     private static final int KIND = 0;
 
     public Greeting {
@@ -36,14 +37,14 @@ public sealed interface Reply {
     }
 
     public Greeting(long windowMs, List<String> nodes) {
-      this(windowMs, nodes, Batch.NO_STAMP);
+      this(windowMs, nodes, Batch.NO_STAMP, "");
     }
 
     @Override
     public byte[] toBytes() {
       ByteSink out = new ByteSink(64).unsigned(KIND).unsigned(windowMs).unsigned(nodes.size());
       nodes.forEach(out::text);
-      return (timeMs == Batch.NO_STAMP ? out : out.signed(timeMs)).toBytes();
+      return (timeMs == Batch.NO_STAMP ? out : out.signed(timeMs).text(clusterId)).toBytes();
     }
 
     private static Greeting read(ByteSource in) {
@@ -52,7 +53,8 @@ public sealed interface Reply {
       for (int left = in.count(); left > 0; left--) {
         nodes.add(in.text());
       }
-      return new Greeting(windowMs, nodes, in.hasMore() ? in.signed() : Batch.NO_STAMP);
+      long timeMs = in.hasMore() ? in.signed() : Batch.NO_STAMP;
+      return new Greeting(windowMs, nodes, timeMs, in.hasMore() ? in.text() : "");
     }
   }
 

@@ -17,7 +17,7 @@ class FramesTest {
     for (Reply reply :
         List.of(
             new Reply.Greeting(10_000, List.of("http://a:1", "http://b:2")),
-            new Reply.Greeting(10_000, List.of(), 1_799_000_000_000L),
+            new Reply.Greeting(10_000, List.of(), 1_799_000_000_000L, "a-cluster"),
             new Reply.Saved(7, RECEIPT, "http://b:2"),
             new Reply.Saved(0, new Receipt(1, List.of()), null))) {
       assertThat(Reply.parse(reply.toBytes())).isEqualTo(reply);

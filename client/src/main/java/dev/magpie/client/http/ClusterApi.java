@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Reads from any node of a cluster, and turns to another when one fails. Thread-safe. */
+/**
+ * Reads from any node of a cluster, and turns to another when one fails. It never turns to another
+ * cluster than the one that answered first. Thread-safe.
+ */
 public final class ClusterApi {
   /** It may be made more than once, so it must start afresh each time. */
   public interface Read<T> {
@@ -32,19 +35,25 @@ public final class ClusterApi {
   }
 
   public ClusterApi(List<URI> urls, int silenceMs, long patienceMs) {
-    nodes = new ArrayList<>(urls.stream().map(url -> new NodeApi(url, silenceMs)).toList());
+    this(urls, silenceMs, patienceMs, new ClusterPin());
+  }
+
+  private ClusterApi(List<URI> urls, int silenceMs, long patienceMs, ClusterPin pin) {
+    nodes = new ArrayList<>(urls.stream().map(url -> new NodeApi(url, silenceMs, pin)).toList());
     this.patienceMs = patienceMs;
   }
 
   /** The given nodes, and a few more with this role that the first to answer knows of. */
   public static ClusterApi discover(List<URI> urls, String role) throws IOException {
     Set<URI> all = new LinkedHashSet<>(urls);
-    for (ClusterStatus.Node node : new ClusterApi(urls).readOnce(NodeApi::status).nodes()) {
+    ClusterPin pin = new ClusterPin();
+    ClusterApi given = new ClusterApi(urls, SILENCE_MS, PATIENCE_MS, pin);
+    for (ClusterStatus.Node node : given.readOnce(NodeApi::status).nodes()) {
       if (all.size() < MAX_NODES && node.has(role)) {
         all.add(URI.create(node.url()));
       }
     }
-    return new ClusterApi(List.copyOf(all));
+    return new ClusterApi(List.copyOf(all), SILENCE_MS, PATIENCE_MS, pin);
   }
 
   public List<URI> urls() {

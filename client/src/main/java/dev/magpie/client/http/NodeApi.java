@@ -34,8 +34,9 @@ import org.jspecify.annotations.Nullable;
  * thrown as a {@link Refusal}, and no answer as an {@link IOException}. Thread-safe.
  *
  * @param silenceMs how long the node may send nothing, before or within an answer
+ * @param pin shared by the nodes that must be of one cluster
  */
-public record NodeApi(URI url, int silenceMs) {
+public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
   private static final int CONNECT_MS = 2_000;
 
   public NodeApi {
@@ -43,6 +44,10 @@ public record NodeApi(URI url, int silenceMs) {
         || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
       throw new IllegalArgumentException("'" + url + "' is not a URL like http://127.0.0.1:7401");
     }
+  }
+
+  public NodeApi(URI url, int silenceMs) {
+    this(url, silenceMs, new ClusterPin());
   }
 
   public NodeApi(URI url) {
@@ -139,6 +144,7 @@ public record NodeApi(URI url, int silenceMs) {
     connection.setReadTimeout(silenceMs);
     connection.setRequestProperty("Accept", "*/*");
     headers.forEach(connection::setRequestProperty);
+    pin.nameIn(connection);
     return connection;
   }
 
@@ -153,6 +159,7 @@ public record NodeApi(URI url, int silenceMs) {
       if (connection.getResponseCode() / 100 != 2) {
         throw refusalOf(connection);
       }
+      pin.check(connection);
       return connection.getInputStream();
     } catch (IOException e) {
       if (e.getCause() instanceof CertificateException bad) {

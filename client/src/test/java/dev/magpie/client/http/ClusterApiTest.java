@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
@@ -20,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +85,35 @@ class ClusterApiTest {
     URI named = serve(200, status.formatted(reader, taker).getBytes(UTF_8));
     ClusterApi cluster = ClusterApi.discover(List.of(named), "ingest");
     assertThat(cluster.urls()).containsExactly(named, taker);
+  }
+
+  @Test
+  void aLearntAddressThatHasPassedToAnotherClusterIsNotBelieved() throws IOException {
+    List<String> named = new CopyOnWriteArrayList<>();
+    URI stranger =
+        serve(
+            exchange -> {
+              named.add(String.valueOf(exchange.getRequestHeaders().getFirst(Headers.CLUSTER)));
+              exchange.getResponseHeaders().add(Headers.CLUSTER, "theirs");
+              exchange.sendResponseHeaders(200, -1);
+              exchange.close();
+            });
+    String status = "{\"nodes\": [{\"url\": \"" + stranger + "\", \"roles\": [\"ingest\"]}]}";
+    URI given =
+        serve(
+            exchange -> {
+              exchange.getResponseHeaders().add(Headers.CLUSTER, "ours");
+              exchange.sendResponseHeaders(
+                  exchange.getRequestMethod().equals("GET") ? 200 : 503, 0);
+              exchange.getResponseBody().write(status.getBytes(UTF_8));
+              exchange.close();
+            });
+    ClusterApi cluster = ClusterApi.discover(List.of(given), "ingest");
+
+    assertThatThrownBy(() -> cluster.readOnce(node -> node.send("POST", "/v1/events", null)))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("another cluster");
+    assertThat(named).containsExactly("ours");
   }
 
   @Test

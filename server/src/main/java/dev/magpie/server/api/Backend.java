@@ -30,6 +30,9 @@ public interface Backend {
     CompletableFuture<List<SavedBatch>> next();
   }
 
+  /** Null until this node or its data directory has joined a cluster. It never refuses. */
+  @Nullable String clusterId();
+
   Layout layout();
 
   /** The cluster's first window, whether or not its result has expired. */

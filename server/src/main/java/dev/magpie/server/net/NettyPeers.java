@@ -70,6 +70,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
   // Looking up a name blocks, so it is kept off the event loops.
   private final ExecutorService resolver =
       Executors.newCachedThreadPool(new DefaultThreadFactory("magpie-resolve", true));
+  private volatile @Nullable String clusterId;
   private volatile boolean closed;
 
   /** Starts listening. {@code ownAddress} is the {@code host:port} by which this node is known. */
@@ -83,6 +84,19 @@ public final class NettyPeers implements Peers, AutoCloseable {
         listen.getAddress().isAnyLocalAddress()
             ? null
             : new InetSocketAddress(listen.getAddress(), 0);
+  }
+
+  /**
+   * From now on this node neither serves nor is served by the nodes of other clusters. Until then
+   * it must ask and serve only what joining needs.
+   */
+  public void belongTo(String cluster) {
+    clusterId = cluster;
+  }
+
+  /** Null until this node or its data directory has joined one. */
+  public @Nullable String clusterId() {
+    return clusterId;
   }
 
   /** Those that this node has dialled, and those that it has accepted. */
@@ -109,7 +123,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
             new IdleStateHandler(INCOMING_IDLE_SECONDS, 0, 0),
             new FlushConsolidationHandler(64, true),
             PeerFrames.splitter(),
-            new PeerResponder(requests, services));
+            new PeerResponder(requests, services, this::clusterId));
   }
 
   @Override
@@ -135,7 +149,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
         timer = listener.eventLoop();
       } else {
         PeerLink link = link(new Lane(address, request.bulky()));
-        link.send(request, reply);
+        link.send(clusterId, request, reply);
         requests.increment();
         timer = link.loop();
       }

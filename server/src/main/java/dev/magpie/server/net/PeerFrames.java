@@ -24,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * frame = length:4 HEARTBEAT
- *       | length:4 REQUEST id:8 nameLength:2 name CBOR
+ *       | length:4 REQUEST id:8 nameLength:2 name clusterLength:2 cluster CBOR
  *       | length:4 (REPLY | REFUSED | FAILED) id:8 CBOR
  * name  = format "/" type
  * </pre>
  *
- * Each request names its format, so nodes of different formats do nothing for each other.
+ * Each request names its format, so nodes of different formats do nothing for each other. It also
+ * names the asker's cluster, if the asker has one yet, since an address can pass to a node of
+ * another cluster, whose logs and windows have the same names as ours.
  */
 final class PeerFrames {
   static final byte HEARTBEAT = 0;
@@ -43,6 +45,8 @@ final class PeerFrames {
 
   /** A connection takes no further frame while more than this waits to be sent. */
   static final int MAX_QUEUED_BYTES = 32 << 20;
+
+  static final String ANY_CLUSTER = "";
 
   private static final String OUR_FORMAT = Version.FORMAT + "/";
 
@@ -63,9 +67,11 @@ final class PeerFrames {
     return Unpooled.buffer(5).writeInt(1).writeByte(HEARTBEAT);
   }
 
-  static ByteBuf request(long id, Peers.Request<?> request) {
-    byte[] name = nameOf(request.getClass()).getBytes(UTF_8);
-    return finish(begin(REQUEST, id).writeShort(name.length).writeBytes(name), request);
+  static ByteBuf request(long id, @Nullable String clusterId, Peers.Request<?> request) {
+    ByteBuf frame = begin(REQUEST, id);
+    writeName(frame, nameOf(request.getClass()));
+    writeName(frame, clusterId == null || request.crossesClusters() ? ANY_CLUSTER : clusterId);
+    return finish(frame, request);
   }
 
   static ByteBuf answer(byte kind, long id, @Nullable Object body) {
@@ -79,6 +85,11 @@ final class PeerFrames {
 
   static boolean isOfOurFormat(String name) {
     return name.startsWith(OUR_FORMAT);
+  }
+
+  private static void writeName(ByteBuf frame, String name) {
+    byte[] bytes = name.getBytes(UTF_8);
+    frame.writeShort(bytes.length).writeBytes(bytes);
   }
 
   static String readName(ByteBuf frame) {

@@ -13,6 +13,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,10 +25,15 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final LongAdder requests;
   private final Map<String, Service<?, ?>> services;
+  private final Supplier<@Nullable String> clusterId;
   private long lastHeartbeatNanos = System.nanoTime();
   private boolean warned;
 
-  PeerResponder(LongAdder requests, Map<String, Service<?, ?>> services) {
+  PeerResponder(
+      LongAdder requests,
+      Map<String, Service<?, ?>> services,
+      Supplier<@Nullable String> clusterId) {
+    this.clusterId = clusterId;
     this.requests = requests;
     this.services = services;
   }
@@ -46,13 +52,25 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
     long id = frame.readLong();
     String name = PeerFrames.readName(frame);
     if (!PeerFrames.isOfOurFormat(name)) {
-      refuseFormat(channel, id);
+      refuse(
+          channel,
+          id,
+          "runs Magpie %s, which speaks only format %d".formatted(Version.NUMBER, Version.FORMAT));
       return;
     }
+    String askersCluster = PeerFrames.readName(frame);
     // The name only picks among the served types: it never loads a class.
     Service<?, ?> service = services.get(name);
     if (service == null) {
       send(channel, PeerFrames.FAILED, id, "it does not serve " + name);
+      return;
+    }
+    // Only now, since a node learns its cluster before it begins to serve that cluster's requests.
+    String ours = clusterId.get();
+    if (ours != null
+        && !askersCluster.equals(PeerFrames.ANY_CLUSTER)
+        && !askersCluster.equals(ours)) {
+      refuse(channel, id, "belongs to another cluster, " + ours);
       return;
     }
     Object request;
@@ -65,19 +83,12 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
     service.handle(request).whenComplete((reply, failure) -> answer(channel, id, reply, failure));
   }
 
-  private void refuseFormat(Channel channel, long id) {
+  private void refuse(Channel channel, long id, String reason) {
     if (!warned) {
       warned = true;
-      LOG.warn(
-          "Refusing the node at {}: its Magpie has another format than {}",
-          channel.remoteAddress(),
-          Version.FORMAT);
+      LOG.warn("Refusing the node at {}, because this one {}", channel.remoteAddress(), reason);
     }
-    send(
-        channel,
-        PeerFrames.FAILED,
-        id,
-        "it runs Magpie %s, which speaks only format %d".formatted(Version.NUMBER, Version.FORMAT));
+    send(channel, PeerFrames.FAILED, id, "it " + reason);
   }
 
   private static void answer(

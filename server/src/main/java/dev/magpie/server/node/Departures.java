@@ -55,7 +55,7 @@ record Departures(Context context, LedgerLogStore logs, SeatKeeper seatKeeper, N
     String address = Drains.memberOf(directory().view(), heir).peerAddress();
     return context
         .peers()
-        .ask(address, new SeatKeeper.TakeSeat(leaver), HANDOVER_MS)
+        .ask(address, new SeatKeeper.TakeSeat(leaver, heir), HANDOVER_MS)
         .thenApply(
             now -> {
               if (!now.caughtUp()) {

@@ -80,6 +80,7 @@ public final class Node implements AutoCloseable {
           own(
               new NettyPeers(
                   peerLoops, listenOn(config.ports().peer()), config.self().peerAddress()));
+      Identity.of(config.dataDir()).map(Identity::clusterId).ifPresent(peers::belongTo);
       InnerPorts.confirm();
       lockDataDir();
       seating = new Seating(config);
@@ -130,6 +131,7 @@ public final class Node implements AutoCloseable {
     WarmUp.giveWayTo(api::connections, () -> 0);
     backend.waitFor("the metadata store");
     Metadata member = own(Metadata.join(config, peers, seating::holders, this::currentWindow));
+    peers.belongTo(member.clusterId());
     metadata = member;
     seatKeeper.joined(member);
     Storage storage = own(Storage.open(config, member));

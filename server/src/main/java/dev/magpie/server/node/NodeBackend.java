@@ -65,6 +65,11 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public @Nullable String clusterId() {
+    return peers.clusterId();
+  }
+
+  @Override
   public Layout layout() {
     return parts().core().context().layout();
   }

@@ -98,7 +98,7 @@ public final class Publisher {
 
   /** If it fails, the next one makes up for it. */
   private void trim() {
-    long oldest = feed.oldestKept();
+    long oldest = feed.resultsTrimmableBelow();
     context.logs().trim(Context.RESULTS_LOG, oldest - context.firstWindow());
     if (oldest > context.firstWindow()) {
       feed.overflowOf(oldest)
@@ -201,7 +201,7 @@ public final class Publisher {
     ResultEntry.Head head = expiry.head();
     tenure.append(
         ResultEntry.of(window, head, json, prepared.summary(), chunks),
-        () -> feed.learn(window, json, head.expired()));
+        () -> feed.learnFromLog(window, json, head.expired()));
     tenure.afterAppends(() -> expiry.published(window, head.stamp()));
     folding = false;
     tick();

@@ -74,6 +74,8 @@ public final class ResultFeed {
   private final Loop loop;
   private final long retentionMs;
   private final AtomicReference<Expired> expired;
+  // What this node itself has read from the results log, or made durable in it.
+  private final AtomicReference<Expired> logged;
   private final AtomicLong latest;
   private final NavigableMap<Long, byte[]> cache = new ConcurrentSkipListMap<>();
   // Readers share the connections to storage with appends, and must leave them room.
@@ -97,6 +99,7 @@ public final class ResultFeed {
     this.loop = loop;
     this.retentionMs = retentionMs;
     this.expired = new AtomicReference<>(nothingExpired());
+    this.logged = new AtomicReference<>(nothingExpired());
     this.latest = new AtomicLong(context.firstWindow() - 1);
     this.reads = new Throttle(2, 128, "this node is reading too many old results", loop);
     this.relays = new Relays(context.self());
@@ -122,6 +125,19 @@ public final class ResultFeed {
   /** The oldest window whose summary has not expired. */
   public long oldestSummaryKept() {
     return expired().summariesBelow();
+  }
+
+  /**
+   * The results below this window may be deleted. Unlike {@link #oldestKept} it does not rest on
+   * what other nodes have said, since a deletion cannot be undone.
+   */
+  long resultsTrimmableBelow() {
+    return Objects.requireNonNull(logged.get()).resultsBelow();
+  }
+
+  /** The same for summaries. */
+  public long summariesTrimmableBelow() {
+    return Objects.requireNonNull(logged.get()).summariesBelow();
   }
 
   /** For results. The publisher's setting is the one that counts. */
@@ -240,11 +256,17 @@ public final class ResultFeed {
 
   /** This node has become the publisher, and found the log to end with this window. */
   void publishFrom(Tenure tenure, long window, Expired gone) {
-    learn(window, null, gone);
+    learnFromLog(window, null, gone);
     publisher = tenure;
   }
 
-  void learn(long window, byte @Nullable [] json, Expired gone) {
+  /** This window's entry, which says what has expired, is durable in the results log. */
+  void learnFromLog(long window, byte @Nullable [] json, Expired gone) {
+    learn(window, json, gone);
+    logged.accumulateAndGet(gone, Expired::max);
+  }
+
+  private void learn(long window, byte @Nullable [] json, Expired gone) {
     if (json != null) {
       remember(window, json);
     }

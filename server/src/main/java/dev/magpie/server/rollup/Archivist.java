@@ -100,7 +100,7 @@ final class Archivist {
 
   /** If it fails, the next one makes up for it. */
   private void trim() {
-    long oldest = archive.oldestKept();
+    long oldest = feed.summariesTrimmableBelow();
     if (oldest > context.firstWindow()) {
       long expiredBlocks = Block.countWithin(oldest - context.firstWindow());
       context.logs().trim(Context.BLOCKS_LOG, Math.min(expiredBlocks, log.end()));

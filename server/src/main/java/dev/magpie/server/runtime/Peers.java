@@ -21,6 +21,14 @@ public interface Peers {
     default boolean bulky() {
       return false;
     }
+
+    /**
+     * Whether a node of another cluster may get this request, because the request and its reply
+     * name their clusters and both sides act on that. It refuses all others.
+     */
+    default boolean crossesClusters() {
+      return false;
+    }
   }
 
   /** It or its reply may be large. The others never queue behind such a request. */
@@ -33,7 +41,8 @@ public interface Peers {
 
   /**
    * Asks the node at {@code host:port}, which may be this one. The future fails if the time runs
-   * out, the node cannot be reached, it serves no such request, or its handler fails.
+   * out, the node cannot be reached or belongs to another cluster, it serves no such request, or
+   * its handler fails.
    */
   <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs);
 

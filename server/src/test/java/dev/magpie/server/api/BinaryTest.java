@@ -48,7 +48,8 @@ class BinaryTest extends ServedApi {
       Thread.sleep(at < 100 ? 1 : 0);
       at += cut;
     }
-    assertThat(read(socket)).isEqualTo(new Reply.Greeting(10_000, List.of(OTHER_NODE), 0));
+    assertThat(read(socket))
+        .isEqualTo(new Reply.Greeting(10_000, List.of(OTHER_NODE), 0, MemoryBackend.CLUSTER));
     for (int i = 0; i < 200; i++) {
       Reply.Saved saved = (Reply.Saved) read(socket);
       Batch batch = backend.received.take();

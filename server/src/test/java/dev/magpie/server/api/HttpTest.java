@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.runtime.NoAnswer;
@@ -33,6 +34,20 @@ class HttpTest extends ServedApi {
     Batch batch = backend.received.remove();
     assertThat(batch.id()).isEqualTo(new BatchId("a", "s", 42));
     assertThat(batch.events()).containsExactly(new Event(5, "m", "r", 7));
+  }
+
+  @Test
+  void aRequestForAnotherClusterIsRefusedAndSavesNothing() throws Exception {
+    var post = at("/v1/events").POST(BodyPublishers.ofString(batchJson(0, 1)));
+
+    problem(503, send(post.setHeader(Headers.CLUSTER, "another")));
+
+    assertThat(backend.received).isEmpty();
+    HttpResponse<String> saved = send(post.setHeader(Headers.CLUSTER, MemoryBackend.CLUSTER));
+    assertThat(saved.statusCode()).isEqualTo(200);
+    assertThat(get("/v1/regions").headers().firstValue(Headers.CLUSTER))
+        .hasValue(MemoryBackend.CLUSTER);
+    assertThat(get("/-/healthy").headers().firstValue(Headers.CLUSTER)).isEmpty();
   }
 
   @Test

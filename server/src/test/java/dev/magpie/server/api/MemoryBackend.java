@@ -32,6 +32,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
   record Waiter(long window, CompletableFuture<Void> published) {}
 
   static final Layout LAYOUT = new Layout(10_000, 8, 2, 2);
+  static final String CLUSTER = "our-cluster";
   static final String OTHER_NODE = "http://other:7401";
 
   final BlockingQueue<Batch> received = new LinkedBlockingQueue<>();
@@ -65,6 +66,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
     known = new Published(first, latest);
     truth = completedFuture(known);
     waiters.stream().filter(w -> w.window <= latest).forEach(w -> w.published.complete(null));
+  }
+
+  @Override
+  public String clusterId() {
+    return CLUSTER;
   }
 
   @Override

@@ -61,7 +61,9 @@ class SeatsTest {
     }
 
     SeatKeeper.Voters askToReplace(String leaver) {
-      return peers.ask(config.self().peerAddress(), new SeatKeeper.TakeSeat(leaver), 10_000).join();
+      return peers
+          .ask(config.self().peerAddress(), new SeatKeeper.TakeSeat(leaver, config.id()), 10_000)
+          .join();
     }
 
     void replace(String leaver) throws Exception {

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.runtime.NoAnswer;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.ThreadLoop;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -78,18 +80,45 @@ class NettyPeersTest {
   void aRequestIsServedOnlyInOurFormat() throws Exception {
     start(port).serve(Ping.class, ping -> completedFuture(new Pong()));
 
-    assertThat(answerTo("3/NettyPeersTest$Ping").charAt(0)).isEqualTo((char) PeerFrames.REPLY);
-    assertThat(answerTo("4/NettyPeersTest$Ping")).contains("speaks only format 3");
-    assertThat(answerTo(Ping.class.getName())).contains("speaks only format 3");
+    assertThat(answerTo(Version.FORMAT + "/NettyPeersTest$Ping").charAt(0))
+        .isEqualTo((char) PeerFrames.REPLY);
+    assertThat(answerTo((Version.FORMAT + 1) + "/NettyPeersTest$Ping"))
+        .contains("speaks only format " + Version.FORMAT);
+    assertThat(answerTo(Ping.class.getName())).contains("speaks only format " + Version.FORMAT);
+  }
+
+  @Test
+  void aNodeOfAnotherClusterDoesNothingForUs() throws Exception {
+    AtomicInteger served = new AtomicInteger();
+    NettyPeers other = start(port);
+    other.serve(
+        Ping.class,
+        ping -> {
+          served.incrementAndGet();
+          return completedFuture(new Pong());
+        });
+    other.belongTo("theirs");
+    // A node that is still joining cannot name a cluster. It keeps this connection afterwards.
+    asker.ask(address, new Ping(), LONG_MS).get();
+
+    asker.belongTo("ours");
+
+    assertThat(failureOf(asker.ask(address, new Ping(), LONG_MS)))
+        .isInstanceOf(NoAnswer.class)
+        .hasMessageContaining("another cluster");
+    assertThat(served).hasValue(1);
+    other.belongTo("ours");
+    asker.ask(address, new Ping(), LONG_MS).get();
   }
 
   private String answerTo(String name) throws IOException {
     try (Socket socket = new Socket(LOOPBACK, port)) {
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-      out.writeInt(12 + name.length());
+      out.writeInt(14 + name.length());
       out.writeByte(PeerFrames.REQUEST);
       out.writeLong(1);
       out.writeUTF(name);
+      out.writeUTF(PeerFrames.ANY_CLUSTER);
       out.writeByte(0xA0); // An empty map in CBOR.
       DataInputStream in = new DataInputStream(socket.getInputStream());
       byte[] frame;

@@ -45,4 +45,22 @@ class BookiesTest extends StorageFixture {
       client.to("a").breakOnNextUse();
     }
   }
+
+  /** To the second store, the node at the address of "a" is one of another cluster. */
+  @Test
+  void aPlainReadIsNotAnsweredFromAnotherClustersLedger() throws Exception {
+    cluster.start("a");
+    Client client = cluster.client();
+    StorageCluster.await(() -> client.store.health().of("a").isUp());
+    Bookies bookies = client.store.fleet().bookies();
+    long ledger = client.store.fleet().create(LOG, List.of("a"), false).join();
+    LedgerEntry entry = LedgerEntry.of(ledger, 0, -1, 100, new byte[100]);
+    assertThat(bookies.append("a", entry).join()).isEqualTo(Added.SYNCED);
+    assertThat(bookies.read("a", ledger, 0, 1).join()).hasSize(1);
+
+    try (LedgerLogStore other =
+        LedgerLogStore.embedded("reader", "other", client, client.documents, cluster.settings)) {
+      assertThat(other.fleet().bookies().read("a", ledger, 0, 1).join()).isEmpty();
+    }
+  }
 }

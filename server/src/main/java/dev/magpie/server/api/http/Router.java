@@ -3,6 +3,7 @@ package dev.magpie.server.api.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.security.AuditLog;
 import dev.magpie.server.security.AuditLog.Outcome;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +33,11 @@ public final class Router {
   private final List<Route> routes = new ArrayList<>();
   private final AuditLog audit;
   private final Predicate<String> isNode;
+  private final Supplier<@Nullable String> clusterId;
 
   /** {@code isNode} tells whether a URL is that of one of the cluster's nodes. */
-  public Router(AuditLog audit, Predicate<String> isNode) {
+  public Router(AuditLog audit, Predicate<String> isNode, Supplier<@Nullable String> clusterId) {
+    this.clusterId = clusterId;
     this.isNode = isNode;
     this.audit = audit;
   }
@@ -78,6 +82,19 @@ public final class Router {
 
   /** Throws, or fails its future with, whatever should become a problem document. */
   public CompletableFuture<Response> answer(Request request) {
+    String ours = clusterId.get();
+    String meant = request.headers().get(Headers.CLUSTER);
+    if (meant != null && !meant.equals(ours)) {
+      throw Refusal.unavailable("this node has not joined the cluster that the request names");
+    }
+    CompletableFuture<Response> answer = route(request);
+    // What anyone may ask tells nothing of the cluster that the caller did not know.
+    return ours == null || (meant == null && scopeFor(request) == null)
+        ? answer
+        : answer.thenApply(response -> response.with(Headers.CLUSTER, ours));
+  }
+
+  private CompletableFuture<Response> route(Request request) {
     if (isPreflight(request)) {
       return completedFuture(
           Response.of(200, "text/plain", new byte[0])

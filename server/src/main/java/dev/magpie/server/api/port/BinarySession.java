@@ -20,6 +20,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +107,10 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   private void greet(@Nullable String token) {
     connection.gate().admit(token, Scope.INGEST);
     admitted = true;
-    send(new Reply.Greeting(backend.layout().windowMs(), backend.ingestUrls(), backend.timeMs()));
+    long windowMs = backend.layout().windowMs();
+    // It has joined, or it would have no layout.
+    String clusterId = Objects.requireNonNull(backend.clusterId());
+    send(new Reply.Greeting(windowMs, backend.ingestUrls(), backend.timeMs(), clusterId));
   }
 
   private void save(byte[] frame) {

@@ -41,7 +41,7 @@ public final class Routes {
   private final Router router;
 
   private Routes(Backend backend, Executor workers, AuditLog audit) {
-    this.router = new Router(audit, backend::isNodeUrl);
+    this.router = new Router(audit, backend::isNodeUrl, backend::clusterId);
     this.backend = backend;
     this.workers = workers;
   }

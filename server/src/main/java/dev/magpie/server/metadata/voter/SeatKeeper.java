@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SeatKeeper implements AutoCloseable {
   /** Asks a node to take the seat of another. */
-  public record TakeSeat(String of) implements Peers.Request<Voters> {}
+  public record TakeSeat(String of, String heir) implements Peers.Request<Voters> {}
 
   /** {@code caughtUp}: the node that answers has a seat, and serves. */
   public record Voters(List<String> voters, boolean caughtUp) {}
@@ -57,7 +57,14 @@ public final class SeatKeeper implements AutoCloseable {
     this.seating = seating;
     clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
     matchSeat();
-    peers.serve(TakeSeat.class, request -> takeSeatOf(request.of()));
+    peers.serve(
+        TakeSeat.class,
+        request ->
+            request.heir().equals(config.id())
+                ? takeSeatOf(request.of())
+                : CompletableFuture.failedFuture(
+                    Refusal.unavailable(
+                        config.id() + " is now at the address of " + request.heir())));
     thread.start();
   }
 

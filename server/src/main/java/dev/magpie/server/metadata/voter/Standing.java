@@ -45,7 +45,12 @@ record Standing(
    * Tells a voter what we know and asks for its standing. {@code vouch}: it is to trust its disk.
    */
   record Ask(@Nullable String clusterId, List<Seat> seats, List<VoterRun> roster, boolean vouch)
-      implements Peers.Request<Standing> {}
+      implements Peers.Request<Standing> {
+    @Override
+    public boolean crossesClusters() {
+      return clusterId != null;
+    }
+  }
 
   /** Whether it is bound to this leader, and has promised nothing later. */
   boolean isIn(VoterRun leader, long epoch) {

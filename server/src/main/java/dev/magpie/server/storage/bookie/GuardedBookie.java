@@ -101,7 +101,8 @@ final class GuardedBookie implements Bookie, LocalStore {
   }
 
   @Override
-  public ByteBuf readEntry(long ledger, long entryId) throws IOException, BookieException {
+  public ByteBuf readEntry(long idOrAlias, long entryId) throws IOException, BookieException {
+    long ledger = self.ledgerOf(idOrAlias);
     store.checkRunning();
     if (ledger == OwnFleet.REPORT_LEDGER) {
       byte[] report =

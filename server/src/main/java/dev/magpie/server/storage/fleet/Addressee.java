@@ -30,6 +30,20 @@ public final class Addressee {
     return ByteBuffer.allocate(BookieProtocol.MASTER_KEY_LENGTH).put(name).putLong(run).array();
   }
 
+  /**
+   * The id under which a plain read asks this addressee for a ledger. Such a read carries no key,
+   * and all clusters number their ledgers alike, so the name goes into the id. To anyone else the
+   * alias stands for a random one of 2^63 ledgers, which it does not have.
+   */
+  public long aliasOf(long ledger) {
+    return ledger ^ (ByteBuffer.wrap(name).getLong() | Long.MIN_VALUE);
+  }
+
+  /** Undoes {@link #aliasOf}. Aliases are negative, and any other id stands for itself. */
+  public long ledgerOf(long id) {
+    return id < 0 ? aliasOf(id) : id;
+  }
+
   public boolean isNamedIn(byte[] key) {
     return key.length == BookieProtocol.MASTER_KEY_LENGTH
         && Arrays.equals(key, 0, NAME_BYTES, name, 0, NAME_BYTES);

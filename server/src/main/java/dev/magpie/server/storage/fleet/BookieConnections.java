@@ -28,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
 import java.util.function.UnaryOperator;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.WriteFlag;
@@ -59,6 +60,7 @@ public final class BookieConnections implements Bookies {
   private record Target(BookieId id, byte[] key) {}
 
   private final Function<String, byte[]> keyOf;
+  private final ToLongBiFunction<String, Long> aliasOf;
   private final UnaryOperator<String> bookieOf;
   private final Map<String, BookieId> ids = new ConcurrentHashMap<>();
   private final EventLoopGroup sockets;
@@ -76,10 +78,12 @@ public final class BookieConnections implements Bookies {
       EventLoopGroup sockets,
       BookieAddressResolver resolver,
       UnaryOperator<String> bookieOf,
-      Function<String, byte[]> keyOf) {
+      Function<String, byte[]> keyOf,
+      ToLongBiFunction<String, Long> aliasOf) {
     this.sockets = sockets;
     this.bookieOf = bookieOf;
     this.keyOf = keyOf;
+    this.aliasOf = aliasOf;
     ClientConfiguration conf = configuration();
     // The client leaks a batch that comes after its own timeout, so we time reads ourselves.
     conf.setReadEntryTimeout(600);
@@ -101,14 +105,14 @@ public final class BookieConnections implements Bookies {
   public static BookieConnections toMembers(
       EventLoopGroup sockets, String clusterId, Directory directory, LedgerIds ids) {
     Map<String, Addressee> addressees = new ConcurrentHashMap<>();
+    Function<String, Addressee> addresseeOf =
+        node -> addressees.computeIfAbsent(node, unused -> new Addressee(clusterId, node));
     return new BookieConnections(
         sockets,
         id -> resolve(directory, id),
         node -> bookieOf(directory, node),
-        node ->
-            addressees
-                .computeIfAbsent(node, unused -> new Addressee(clusterId, node))
-                .key(ids.runOf(node)));
+        node -> addresseeOf.apply(node).key(ids.runOf(node)),
+        (node, ledger) -> addresseeOf.apply(node).aliasOf(ledger));
   }
 
   /** Few, since entries come in bursts, and a thread that takes a whole burst wakes only once. */
@@ -203,7 +207,7 @@ public final class BookieConnections implements Bookies {
     CompletableFuture<List<LedgerEntry>> entries = new CompletableFuture<>();
     client.batchReadEntries(
         targetOf(node).id(),
-        ledger,
+        aliasOf.applyAsLong(node, ledger),
         from,
         (int) Math.min(to - from, 10_000),
         READ_BYTES,

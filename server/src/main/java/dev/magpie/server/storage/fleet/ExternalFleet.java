@@ -76,7 +76,11 @@ public final class ExternalFleet implements Fleet {
       ids = bookKeeper.getLedgerManagerFactory().newLedgerIdGenerator();
       bookies =
           new BookieConnections(
-              sockets, bookKeeper.getBookieAddressResolver(), node -> node, node -> key);
+              sockets,
+              bookKeeper.getBookieAddressResolver(),
+              node -> node,
+              node -> key,
+              (node, ledger) -> ledger);
     } catch (BKException | NoSuchAlgorithmException e) {
       throw new IOException("cannot use the BookKeeper at " + metadataUri, e);
     } catch (InterruptedException e) {

@@ -1,0 +1,24 @@
+# One peer's word could make the publisher delete all old results
+
+Status: fixed.
+
+## How it showed
+
+After nodes of a second cluster had run at members' addresses, the first cluster's oldest results were trimmed, long before their retention had passed.
+
+## Cause
+
+Each node keeps the highest expiry that any peer has reported, and the publisher and the archivist trimmed their logs up to it. A young cluster reports that everything before its own first window has expired.
+
+## Fix
+
+Nodes of other clusters [are no longer heard](bug-other-cluster-at-address.md). In addition, logs are now trimmed only up to an expiry that this node has read from the results log,
+or has made durable in it (`ResultFeed.resultsTrimmableBelow`).
+
+## Cost
+
+None.
+
+## Test
+
+`StrangerScenariosTest.aPeersWordThatResultsHaveExpiredDeletesNothing`.

@@ -1,0 +1,12 @@
+package dev.magpie.protocol;
+
+/** The HTTP headers that are Magpie's own. */
+public final class Headers {
+  /**
+   * In an answer, the id of the cluster that gave it. In a request, the id of the cluster that it
+   * is meant for: a node of any other refuses it, and does nothing.
+   */
+  public static final String CLUSTER = "Magpie-Cluster";
+
+  private Headers() {}
+}
