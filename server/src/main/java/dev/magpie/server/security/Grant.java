@@ -5,28 +5,37 @@ import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the holders of one token may send through this node. Thread-safe. */
 public final class Grant {
   /** For every caller of a cluster that is not secured. */
-  public static final Grant ANYONE = new Grant(BatchLabel.NO_TOKEN, TokenLimits.NONE, any -> true);
+  public static final Grant ANYONE =
+      new Grant(BatchLabel.NO_TOKEN, TokenLimits.NONE, any -> true, null);
 
   private final String token;
   private final TokenLimits limits;
   private final Predicate<String> sources;
   private final @Nullable RateLimit rate;
 
-  /** {@code sources} tells which source names the token may use. */
-  Grant(String token, TokenLimits limits, Predicate<String> sources) {
+  /**
+   * @param sources tells which source names the token may use
+   * @param earlier the token's grant before its file changed, whose debt this one takes on
+   */
+  Grant(String token, TokenLimits limits, Predicate<String> sources, @Nullable Grant earlier) {
     this.token = token;
     this.limits = limits;
     this.sources = sources;
-    this.rate =
-        limits.rate() == TokenLimits.ANY_RATE
-            ? null
-            : new RateLimit(limits.rate(), System::nanoTime);
+    if (limits.rate() == TokenLimits.ANY_RATE) {
+      rate = null;
+    } else if (earlier == null || earlier.rate == null) {
+      rate = new RateLimit(limits.rate(), System::nanoTime);
+    } else {
+      rate = earlier.rate;
+      rate.changeTo(limits.rate());
+    }
   }
 
   public String token() {
@@ -40,11 +49,15 @@ public final class Grant {
   /** Throws a {@link Refusal} if the token is over its rate. Call before parsing a request. */
   public void checkRate() {
     if (rate != null && rate.isEmpty()) {
-      throw Refusal.overloaded(
-              "token '%s' has reached its limit of %d events a second through one node"
-                  .formatted(token, limits.rate()))
-          .because(Reason.TOKEN_LIMIT);
+      throw overRate();
     }
+  }
+
+  private Refusal overRate() {
+    return Refusal.overloaded(
+            "token '%s' has reached its limit of %d events a second through one node"
+                .formatted(token, limits.rate()))
+        .because(Reason.TOKEN_LIMIT);
   }
 
   /**
@@ -52,9 +65,24 @@ public final class Grant {
    * a {@link Refusal}.
    */
   public Batch admit(Batch batch) {
-    if (rate != null) {
-      rate.take(Math.max(1, batch.size()));
+    charge(batch.size());
+    return label(batch);
+  }
+
+  /** The same for the batches of one request, which the rate lets in together or not at all. */
+  public List<Batch> admitAll(List<Batch> batches) {
+    charge(batches.stream().mapToInt(Batch::size).sum());
+    return batches.stream().map(this::label).toList();
+  }
+
+  /** Many requests can pass {@link #checkRate} before the first is parsed, so this decides. */
+  private void charge(int events) {
+    if (rate != null && !rate.tryTake(Math.max(1, events))) {
+      throw overRate();
     }
+  }
+
+  private Batch label(Batch batch) {
     String source = batch.id().source();
     if (!sources.test(source)) {
       throw new Refusal(

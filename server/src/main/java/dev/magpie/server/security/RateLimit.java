@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 final class RateLimit {
   private static final long SECOND_NANOS = 1_000_000_000;
 
-  private final int perSecond;
+  private int perSecond;
   private final LongSupplier nanos;
   // When all that was taken will have been earned again.
   private long fullAtNanos;
@@ -18,6 +18,22 @@ final class RateLimit {
     this.perSecond = perSecond;
     this.nanos = nanos;
     this.fullAtNanos = nanos.getAsLong();
+  }
+
+  /** The debt stays, as a number of events. */
+  synchronized void changeTo(int otherPerSecond) {
+    long now = nanos.getAsLong();
+    fullAtNanos = now + Math.max(0, fullAtNanos - now) * perSecond / otherPerSecond;
+    perSecond = otherPerSecond;
+  }
+
+  /** Takes nothing if it is empty. */
+  synchronized boolean tryTake(int events) {
+    if (isEmpty()) {
+      return false;
+    }
+    take(events);
+    return true;
   }
 
   synchronized boolean isEmpty() {

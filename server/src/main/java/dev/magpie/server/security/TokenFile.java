@@ -57,6 +57,10 @@ public final class TokenFile {
   private static final Set<String> KEYS =
       Set.of(
           "sha256", "scopes", "sources", "max_sources", "max_sessions", "max_regions", "max_rate");
+
+  /** The start of a file is often valid TOML too, with fewer tokens and fewer limits. */
+  private static final String END = "# end of tokens";
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private TokenFile() {}
@@ -114,6 +118,11 @@ public final class TokenFile {
   }
 
   static List<Entry> parse(Path file, String toml) {
+    List<String> lines = toml.stripTrailing().lines().toList();
+    if (lines.isEmpty() || lines.indexOf(END) != lines.size() - 1) {
+      throw new IllegalArgumentException(
+          file + " may be cut short: its last line, and no other, must be '" + END + "'");
+    }
     try {
       List<Entry> entries = new ArrayList<>();
       for (var token : new TomlMapper().readTree(toml).properties()) {
@@ -177,6 +186,6 @@ public final class TokenFile {
         toml.append("max_rate = " + entry.limits.rate() + "\n");
       }
     }
-    Secrets.write(file, toml.toString(), Secrets.PUBLIC);
+    Secrets.write(file, toml + "\n" + END + "\n", Secrets.PUBLIC);
   }
 }

@@ -38,7 +38,7 @@ public final class Tokens implements AutoCloseable {
   private final AuditLog audit;
   private final ScheduledExecutorService thread = Threads.scheduler("tokens");
   // Looked up by hash, so the time that it takes says nothing about any token.
-  private volatile Map<String, Listed> byHash;
+  private volatile Map<String, Listed> byHash = Map.of();
   private String lastRead;
   private String lastUsed;
   private String complaint = "";
@@ -128,7 +128,9 @@ public final class Tokens implements AutoCloseable {
           entry.sources().isEmpty()
               ? source -> !reserved.contains(source)
               : new SourceNames(entry.sources())::contains;
-      Grant grant = new Grant(entry.name(), entry.limits(), sources);
+      Listed earlier = byHash.get(entry.sha256());
+      Grant grant =
+          new Grant(entry.name(), entry.limits(), sources, earlier == null ? null : earlier.grant);
       index.putIfAbsent(entry.sha256(), new Listed(entry.scopes(), grant));
     }
     return index;

@@ -3,14 +3,18 @@ package dev.magpie.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.TokenLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GrantTest {
   private static final String ODD = "it's \"\u0100\"\\\n";
   private static final List<String> SOURCES = List.of("shop-", "shop-1", "shop", ODD, "api");
+  private static final Batch LARGE =
+      Batch.of(new BatchId("s", "t", 0), Collections.nCopies(20_000, new Event(0, "m", "r", 1)));
 
   @TempDir private Path dir;
 
@@ -40,9 +46,63 @@ class GrantTest {
       strings = {"source = ['a']", "sources = 'a'", "max_regions = '5'", "max_sources = -1"})
   void aMistypedLimitIsAnErrorAndNotTheDefault(String line) throws IOException {
     add("shop");
-    Files.writeString(file(), line + "\n", StandardOpenOption.APPEND);
+    Files.writeString(file(), Files.readString(file()).replace("scopes =", line + "\nscopes ="));
 
-    assertThatThrownBy(() -> TokenFile.read(file())).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> TokenFile.read(file()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .message()
+        .doesNotContain("cut short");
+  }
+
+  @Test
+  void aFileThatIsCutShortAnywhereIsRefused() throws IOException {
+    add("shop", "shop-*");
+    add("other");
+    String whole = Files.readString(file()).stripTrailing();
+    for (int length = 0; length < whole.length(); length++) {
+      String start = whole.substring(0, length);
+      assertThatThrownBy(() -> TokenFile.parse(file(), start), start)
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @Test
+  void batchesThatPassedTheFirstCheckTogetherDoNotAllGetIn() throws IOException {
+    String token = addWithRateOfOne();
+    try (Tokens tokens = new Tokens(file(), new AuditLog())) {
+      Grant grant = tokens.check(token, Scope.INGEST).grant();
+      grant.checkRate();
+      grant.checkRate();
+      grant.admit(LARGE);
+
+      assertThatThrownBy(() -> grant.admit(LARGE)).hasMessageContaining("reached its limit");
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aChangeToAnotherTokenForgivesNoDebt() throws Exception {
+    String token = addWithRateOfOne();
+    String other = add("other");
+    try (Tokens tokens = new Tokens(file(), new AuditLog())) {
+      Tokens.Pass pass = tokens.check(token, Scope.INGEST);
+      Tokens.Pass otherPass = tokens.check(other, Scope.INGEST);
+      pass.grant().admit(LARGE);
+      TokenFile.revoke(file(), "other");
+      while (otherPass.isValid()) {
+        Thread.sleep(20);
+      }
+
+      assertThatThrownBy(pass.grant()::checkRate).hasMessageContaining("reached its limit");
+    }
+  }
+
+  private String addWithRateOfOne() throws IOException {
+    return TokenFile.add(
+        file(),
+        "slow",
+        Set.of(Scope.INGEST),
+        token -> token.limitedTo(List.of(), new TokenLimits(10, 10, 10, 1)));
   }
 
   private Path file() {

@@ -47,7 +47,7 @@ public record Traces(Backend backend, Parsers parsers) {
 
   private CompletableFuture<Void> saveAll(Export export, Grant grant) {
     // All are checked first, since 403 says that nothing is saved.
-    List<Batch> batches = export.takeBatches().stream().map(grant::admit).toList();
+    List<Batch> batches = grant.admitAll(export.takeBatches());
     return Futures.all(batches.stream().map(batch -> save(batch, export)).toList());
   }
 
