@@ -1,19 +1,20 @@
 package dev.magpie.server.api.http;
 
+import com.google.common.base.Utf8;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.security.Grant;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP request that has arrived whole. The path is still percent-encoded. */
@@ -30,7 +31,9 @@ public record Request(
     // A proxy may send the whole URL.
     String uri = head.uri();
     QueryStringDecoder target =
-        new QueryStringDecoder(uri.startsWith("/") ? uri : uri.replaceFirst("^https?://[^/]*", ""));
+        QueryStringDecoder.builder()
+            .semicolonIsNormalChar(true)
+            .build(escaped(uri.startsWith("/") ? uri : uri.replaceFirst("^https?://[^/]*", "")));
     try {
       return new Request(
           head.method().name(),
@@ -43,6 +46,36 @@ public record Request(
     } catch (IllegalArgumentException badEscape) {
       throw new Refusal(Refusal.INVALID, null, "the query is not percent-encoded");
     }
+  }
+
+  /**
+   * Escapes the bytes above 127, which arrive as one character each. A target that is not UTF-8, or
+   * has a fragment, is refused: a name in it would be taken for another.
+   */
+  private static String escaped(String target) {
+    StringBuilder text = new StringBuilder(target.length());
+    ByteBuffer meant = ByteBuffer.allocate(target.length());
+    for (int i = 0; i < target.length(); i++) {
+      char next = target.charAt(i);
+      if (next == '#') {
+        throw new Refusal(Refusal.INVALID, null, "a # in the URL must be written as %23");
+      } else if (next == '%' && isHex(target, i + 1) && isHex(target, i + 2)) {
+        text.append(target, i, i + 3);
+        meant.put((byte) HexFormat.fromHexDigits(target, i + 1, i + 3));
+        i += 2;
+      } else {
+        text.append(next < 0x80 ? String.valueOf(next) : "%%%02X".formatted((int) next));
+        meant.put((byte) next);
+      }
+    }
+    if (!Utf8.isWellFormed(meant.array(), 0, meant.position())) {
+      throw new Refusal(Refusal.INVALID, null, "the URL is not UTF-8");
+    }
+    return text.toString();
+  }
+
+  private static boolean isHex(String text, int index) {
+    return index < text.length() && HexFormat.isHexDigit(text.charAt(index));
   }
 
   public static Refusal tooLarge() {
@@ -107,7 +140,7 @@ public record Request(
     if (!gzipped()) {
       return body;
     }
-    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(body))) {
+    try (InputStream in = new GzipMembers(body)) {
       byte[] content = in.readNBytes(Limits.MAX_BODY_BYTES);
       if (in.read() >= 0) {
         throw tooLarge();

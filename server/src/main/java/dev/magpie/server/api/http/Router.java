@@ -189,7 +189,7 @@ public final class Router {
   private static boolean isFromAnotherSite(Request request) {
     String site = request.headers().get("Sec-Fetch-Site");
     if (site != null) {
-      return site.equals("cross-site");
+      return !site.equals("same-origin") && !site.equals("none");
     }
     String origin = request.headers().get("Origin");
     return origin != null && !origin.endsWith("://" + request.headers().get("Host"));
