@@ -36,13 +36,26 @@ public record WindowResult(
    */
   public record Sources(long reporting, long behind) {}
 
-  /** Reads no further than that field, which comes before the long lists. */
   public static @Nullable Sources sourcesIn(byte[] json) {
+    return fieldIn(json, "sources", Sources.class);
+  }
+
+  /** What a result lacks, or null if it is complete. */
+  public static Rollup.@Nullable Missing missingIn(byte[] json) {
+    Integer[] shards = Objects.requireNonNull(fieldIn(json, "missing_shards", Integer[].class));
+    long window = Objects.requireNonNull(fieldIn(json, "window", Long.class));
+    return shards.length == 0
+        ? null
+        : new Rollup.Missing(window, window, Rollup.Missing.SHARDS, List.of(shards));
+  }
+
+  /** Reads no further than that field, which must come before the long lists to be quick. */
+  private static <T> @Nullable T fieldIn(byte[] json, String name, Class<T> type) {
     try (JsonParser in = Json.MAPPER.createParser(json)) {
       in.nextToken();
       while (in.nextValue() != JsonToken.END_OBJECT) {
-        if (in.currentName().equals("sources")) {
-          return in.readValueAs(Sources.class);
+        if (in.currentName().equals(name)) {
+          return in.readValueAs(type);
         }
         in.skipChildren();
       }

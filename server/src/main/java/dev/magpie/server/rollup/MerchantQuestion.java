@@ -6,6 +6,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.MerchantHistory.Point;
 import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.summary.RangeSummary;
@@ -22,11 +23,6 @@ import java.util.concurrent.CompletableFuture;
  */
 record MerchantQuestion(Span span, String merchant, long leastStep)
     implements Question<MerchantHistory> {
-  @Override
-  public Class<MerchantHistory> answerType() {
-    return MerchantHistory.class;
-  }
-
   @Override
   public CompletableFuture<MerchantHistory> answer(Context context, ArchiveWalk walk) {
     Layout layout = context.layout();
@@ -51,8 +47,8 @@ record MerchantQuestion(Span span, String merchant, long leastStep)
   }
 
   @Override
-  public long bytesOf(MerchantHistory history) {
-    return 500 + 100L * history.points().size() + Span.bytesOf(history.missing());
+  public List<Missing> missingIn(MerchantHistory answer) {
+    return answer.missing();
   }
 
   private static Point pointOf(Layout layout, RangeSummary part, KeyCount count) {

@@ -1,14 +1,13 @@
 package dev.magpie.server.rollup;
 
+import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.server.Context;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Implemented by records, and equal questions have equal answers for ever. */
 interface Question<A> {
-  Class<A> answerType();
-
   CompletableFuture<A> answer(Context context, ArchiveWalk walk);
 
-  /** About what the answer holds on the heap. */
-  long bytesOf(A answer);
+  List<Missing> missingIn(A answer);
 }

@@ -2,6 +2,7 @@ package dev.magpie.server.rollup;
 
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.Results;
@@ -13,11 +14,6 @@ import java.util.concurrent.CompletableFuture;
 /** The top merchants and the percentiles of a range. */
 record RangeQuestion(Span span) implements Question<Rollup> {
   @Override
-  public Class<Rollup> answerType() {
-    return Rollup.class;
-  }
-
-  @Override
   public CompletableFuture<Rollup> answer(Context context, ArchiveWalk walk) {
     RangeMerger merger = new RangeMerger(context);
     return walk.forEach(span.blocks(context.firstWindow(), Block.MAX_LEVEL), merger::add)
@@ -25,8 +21,8 @@ record RangeQuestion(Span span) implements Question<Rollup> {
   }
 
   @Override
-  public long bytesOf(Rollup rollup) {
-    return 20_000 + 400L * rollup.regions().size() + Span.bytesOf(rollup.missing());
+  public List<Missing> missingIn(Rollup answer) {
+    return answer.missing();
   }
 
   private Rollup rollupOf(Context context, RangeMerger merger) {

@@ -3,10 +3,9 @@ package dev.magpie.server.rollup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
-import dev.magpie.protocol.MerchantHistory;
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Rollup;
-import dev.magpie.protocol.Series;
+import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.publish.SummaryWriter;
@@ -15,6 +14,7 @@ import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +33,12 @@ public final class Rollups {
   private static final int MAX_WAITING = 32;
   private static final long ANSWER_CACHE_BYTES = 4 << 20;
 
-  private record Answered(Object answer, long bytes) {}
+  /** It is encoded once, here, however many readers ask or leave without waiting for it. */
+  public record Answer(byte[] json, List<Missing> missing) {
+    private long heapBytes() {
+      return 500 + json.length + Span.bytesOf(missing);
+    }
+  }
 
   private final Context context;
   private final Loop loop;
@@ -41,9 +46,9 @@ public final class Rollups {
   private final Archive archive;
 
   // These belong to the loop.
-  private final Cache<Question<?>, Answered> answers =
-      Archive.cacheOf(ANSWER_CACHE_BYTES, Answered::bytes);
-  private final Map<Question<?>, CompletableFuture<Object>> open = new HashMap<>();
+  private final Cache<Question<?>, Answer> answers =
+      Archive.cacheOf(ANSWER_CACHE_BYTES, Answer::heapBytes);
+  private final Map<Question<?>, CompletableFuture<Answer>> open = new HashMap<>();
   private final Queue<Runnable> waiting = new ArrayDeque<>();
 
   public Rollups(Context context, Loop loop, ResultFeed feed) {
@@ -59,18 +64,17 @@ public final class Rollups {
   }
 
   /** Both ends are included. */
-  public CompletableFuture<Rollup> rollup(long from, long to) {
+  public CompletableFuture<Answer> rollup(long from, long to) {
     return ask(from, to, RangeQuestion::new);
   }
 
   /** Each point has at least {@code leastStep} windows, apart from the first and the last. */
-  public CompletableFuture<MerchantHistory> history(
-      String merchant, long from, long to, long leastStep) {
+  public CompletableFuture<Answer> history(String merchant, long from, long to, long leastStep) {
     checkStep(leastStep);
     return ask(from, to, span -> new MerchantQuestion(span, merchant, leastStep));
   }
 
-  public CompletableFuture<Series> series(long from, long to, long leastStep) {
+  public CompletableFuture<Answer> series(long from, long to, long leastStep) {
     checkStep(leastStep);
     return ask(from, to, span -> new SeriesQuestion(span, leastStep));
   }
@@ -86,7 +90,7 @@ public final class Rollups {
     return SummaryWriter.RETENTION_MS / context.layout().windowMs() + 1;
   }
 
-  private <A> CompletableFuture<A> ask(long from, long to, Function<Span, Question<A>> about) {
+  private <A> CompletableFuture<Answer> ask(long from, long to, Function<Span, Question<A>> about) {
     long farthest = Long.MAX_VALUE / 2 / context.layout().windowMs();
     if (from < -farthest || from > farthest) {
       throw Refusal.invalid("from", "is not a window of any possible time");
@@ -103,24 +107,24 @@ public final class Rollups {
                   about.apply(
                       Span.of(
                           from, to, context.firstWindow(), archive.oldestKept(), feed.latest()));
-              return share(question).thenApply(question.answerType()::cast);
+              return share(question);
             },
             loop);
   }
 
-  private <A> CompletableFuture<Object> share(Question<A> question) {
-    Answered known = answers.getIfPresent(question);
+  private <A> CompletableFuture<Answer> share(Question<A> question) {
+    Answer known = answers.getIfPresent(question);
     if (known != null) {
-      return completedFuture(known.answer());
+      return completedFuture(known);
     }
-    CompletableFuture<Object> underWay = open.get(question);
+    CompletableFuture<Answer> underWay = open.get(question);
     if (underWay != null) {
       return underWay;
     }
     if (waiting.size() >= MAX_WAITING) {
       throw Refusal.overloaded("this node is busy with other ranges");
     }
-    CompletableFuture<Object> outcome = new CompletableFuture<>();
+    CompletableFuture<Answer> outcome = new CompletableFuture<>();
     ArchiveWalk walk = new ArchiveWalk(archive, loop);
     open.put(question, outcome);
     waiting.add(() -> run(question, walk, outcome));
@@ -134,11 +138,13 @@ public final class Rollups {
     }
   }
 
-  private <A> void run(Question<A> question, ArchiveWalk walk, CompletableFuture<Object> outcome) {
+  private <A> void run(Question<A> question, ArchiveWalk walk, CompletableFuture<Answer> outcome) {
     loop.after(
-        completedFuture(walk).thenCompose(begun -> question.answer(context, begun)),
+        completedFuture(walk)
+            .thenCompose(begun -> question.answer(context, begun))
+            .thenApply(value -> new Answer(Json.toBytes(value), question.missingIn(value))),
         answer -> {
-          answers.put(question, new Answered(answer, question.bytesOf(answer)));
+          answers.put(question, answer);
           finish(question);
           outcome.complete(answer);
         },

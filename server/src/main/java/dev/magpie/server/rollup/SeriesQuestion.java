@@ -3,6 +3,7 @@ package dev.magpie.server.rollup;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Series;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.Results;
@@ -15,11 +16,6 @@ import java.util.concurrent.CompletableFuture;
 record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
   /** Regions in all points together: some 5 MB of JSON. */
   private static final int MAX_REGIONS = 20_000;
-
-  @Override
-  public Class<Series> answerType() {
-    return Series.class;
-  }
 
   @Override
   public CompletableFuture<Series> answer(Context context, ArchiveWalk walk) {
@@ -60,11 +56,8 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
   }
 
   @Override
-  public long bytesOf(Series series) {
-    return 500
-        + 100L * series.points().size()
-        + 300 * regionsIn(series.points())
-        + Span.bytesOf(series.missing());
+  public List<Missing> missingIn(Series answer) {
+    return answer.missing();
   }
 
   private static long regionsIn(List<Series.Point> points) {

@@ -235,6 +235,20 @@ class HttpTest extends ServedApi {
     assertThatThrownBy(this::connect).isInstanceOf(IOException.class);
   }
 
+  @Test
+  void aMerchantWhoseNameWasCutAtAnAmpersandIsRefused() throws Exception {
+    assertThat(problem(400, get("/v1/merchants?name=AT&T&from=1&to=1")).path("detail").asText())
+        .contains("%26");
+  }
+
+  @Test
+  void aPageOnAnotherPortOfTheSameHostMayChangeNothing() throws Exception {
+    HttpRequest.Builder leap = at("/v1/clock/leap").POST(BodyPublishers.noBody());
+    problem(403, send(leap.copy().header("Sec-Fetch-Site", "same-site")));
+    assertThat(send(leap.copy().header("Sec-Fetch-Site", "same-origin")).statusCode())
+        .isEqualTo(200);
+  }
+
   private HttpRequest.Builder chunked(byte[] body) {
     return at("/v1/events")
         .POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)));

@@ -168,6 +168,26 @@ class LimitsTest extends ServedApi {
     readUntil(honest, "[]}");
   }
 
+  @Test
+  void aCallerThatHangsUpKeepsItsPlaceUntilItsRequestHasEnded() throws Exception {
+    restartWith(new Limits(3, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
+    CompletableFuture<Backend.Published> slow = new CompletableFuture<>();
+    backend.truth = slow;
+    for (int i = 0; i < 20; i++) {
+      try (Socket leaver = connectAndSay(rawGet("/v1/windows/latest"))) {
+        leaver.shutdownOutput();
+        readToEnd(leaver);
+      } catch (IOException turnedAway) {
+        // A connection beyond the limit may be reset.
+      }
+      awaitQuietLoops();
+    }
+    assertThat(slow.getNumberOfDependents()).isEqualTo(3);
+
+    slow.complete(new Backend.Published(0, -1));
+    await(this::isServed);
+  }
+
   private boolean isServed() {
     return HTTP.sendAsync(at("/-/healthy").build(), BodyHandlers.discarding())
         .handle((response, failure) -> failure == null && response.statusCode() == 200)

@@ -23,6 +23,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
       () -> {
         throw Refusal.unavailable("there is only one node");
       };
+  volatile LongFunction<byte[]> results = window -> resultOf(window).getBytes(UTF_8);
   volatile boolean ready = true;
   private volatile long firstWindow = Long.MAX_VALUE;
   private volatile Published known = new Published(0, -1);
@@ -161,7 +163,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
     return completedFuture(
         LongStream.rangeClosed(from, Math.min(to, now.latest()))
             .limit(3)
-            .mapToObj(window -> resultOf(window).getBytes(UTF_8))
+            .mapToObj(results)
             .toList());
   }
 

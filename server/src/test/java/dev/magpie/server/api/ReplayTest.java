@@ -106,8 +106,38 @@ class ReplayTest extends ServedApi {
   void aFailureMidwaySpoilsBothTheTransferAndTheFile() throws Exception {
     backend.replays = group -> replayOf(5, LARGE, failedFuture(Refusal.unavailable("disk gone")));
     assertThatThrownBy(() -> get(PATH)).isInstanceOf(IOException.class);
+    assertThat(readToEnd(connectAndSay(rawGet(PATH))))
+        .endsWith(",1\n\r\n17\r\n\"BROKEN OFF: disk gone\n\r\n");
+  }
+
+  @Test
+  void csvIsRefusedWhereACutWouldLookLikeItsEnd() throws Exception {
+    restartWith(new Limits(10, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
+    backend.replays = group -> replayOf(1, LARGE, completedFuture(List.of()));
     assertThat(readToEnd(connectAndSay("GET " + PATH + " HTTP/1.0\r\n\r\n")))
-        .endsWith(",1\n\"BROKEN OFF: disk gone\n");
+        .startsWith("HTTP/1.1 400")
+        .contains("proxy_http_version 1.1")
+        .doesNotContain(HEADER);
+    assertThat(readToEnd(connectAndSay("GET " + PATH + "&format=binary HTTP/1.0\r\n\r\n")))
+        .startsWith("HTTP/1.1 200")
+        .endsWith("\0\0\0\0");
+  }
+
+  @Test
+  void aReplayThatIsAbandonedKeepsItsPlaceUntilItsReadHasEnded() throws Exception {
+    restartWith(new Limits(10, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
+    CompletableFuture<List<SavedBatch>> slow = new CompletableFuture<>();
+    backend.replays = group -> replayOf(0, LARGE, slow);
+    Socket leaver = connectAndSay(rawGet(PATH));
+    await(() -> steps.get() == 1);
+    leaver.shutdownOutput();
+    readToEnd(leaver);
+    awaitQuietLoops();
+
+    backend.replays = group -> replayOf(0, LARGE, completedFuture(List.of()));
+    problem(429, get(PATH));
+    slow.complete(List.of());
+    awaitFreePlace();
   }
 
   @Test

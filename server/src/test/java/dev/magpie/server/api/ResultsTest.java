@@ -1,6 +1,7 @@
 package dev.magpie.server.api;
 
 import static dev.magpie.server.api.MemoryBackend.resultOf;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -122,6 +124,49 @@ class ResultsTest extends ServedApi {
     }
     assertThat(backend.resultReads.get()).isLessThan(30);
     await(backend.waiters::isEmpty);
+  }
+
+  @Test
+  void aRangeOverHttp10NamesItsLengthSoThatACutShows() throws Exception {
+    backend.publish(100, 5000);
+    String[] whole =
+        readToEnd(connectAndSay("GET /v1/windows?from=0&to=9999 HTTP/1.0\r\n\r\n"))
+            .split("\r\n\r\n", 2);
+    assertThat(whole[1].lines()).hasSize(4901);
+    assertThat(whole[0].lines())
+        .anyMatch(("Content-Length: " + whole[1].length())::equalsIgnoreCase);
+  }
+
+  @Test
+  void aResultThatIsLargerThanThePortsBufferReachesAllItsReaders() throws Exception {
+    restartWith(new Limits(100, 1, 2 << 20, LONG_MS, LONG_MS, LONG_MS));
+    String result = "{\"window\":\"" + "x".repeat(15_000_000) + "\"}";
+    byte[] bytes = result.getBytes(UTF_8);
+    backend.results = window -> bytes;
+    backend.publish(1, 1);
+    List<Socket> readers = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      readers.add(connectAndSay("GET /v1/windows/1 HTTP/1.1\r\nConnection: close\r\n\r\n"));
+      readUntil(readers.get(i), "\r\n\r\n");
+    }
+    for (Socket reader : readers) {
+      assertThat(Arrays.mismatch(reader.getInputStream().readAllBytes(), bytes)).isEqualTo(-1);
+    }
+    assertThat(get("/v1/windows?from=1&to=1").body().length()).isEqualTo(bytes.length + 1);
+  }
+
+  @Test
+  void aSecondSuchResultIsRefusedUntilTheFirstIsRead() throws Exception {
+    restartWith(new Limits(100, 1, 2 << 20, LONG_MS, LONG_MS, LONG_MS));
+    backend.results = window -> new byte[15_000_000];
+    backend.publish(1, 2);
+    Socket slow = connectAndSay(rawGet("/v1/windows/1"));
+    readUntil(slow, "\r\n\r\n");
+    problem(429, get("/v1/windows/2"));
+    slow.close();
+    while (get("/v1/windows/2").statusCode() != 200) {
+      Thread.sleep(20);
+    }
   }
 
   private Socket listen(String query, String headers) throws IOException {

@@ -29,6 +29,7 @@ import dev.magpie.server.security.AuditLog;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Secrets;
 import dev.magpie.server.security.TokenFile;
+import dev.magpie.server.security.Tokens;
 import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.ByteArrayOutputStream;
@@ -331,6 +332,30 @@ class SecuredApiTest extends ServedApi {
                   + "\r\n");
       assertThat(readUntil(say(socket, bomb.toByteArray()), "\r\n")).startsWith("HTTP/1.1 413");
     }
+  }
+
+  /**
+   * The node looks for revoked connections so seldom here that only each request's check counts.
+   */
+  @Test
+  void aRevokedTokenSavesNothingMoreOnAConnectionThatIsOpen() throws Exception {
+    restartWith(ROOMY);
+    String token = token(Scope.INGEST);
+    Tokens.Pass pass = guard.tokens().check(token, Scope.INGEST);
+    Socket binary = sender(token);
+    String body = batchJson(0, 1);
+    Socket http =
+        sayOverTls(
+            "POST /v1/events HTTP/1.1\r\nExpect: 100-continue\r\n"
+                + bearer(token)
+                + ("Content-Length: " + body.length() + "\r\n\r\n"));
+    readUntil(http, "\r\n\r\n");
+    TokenFile.revoke(secrets.tokens(), "ingest");
+    await(() -> !pass.isValid());
+
+    assertEnds(say(binary, frame(batch(0, 1))), 401);
+    assertThat(readUntil(say(http, body.getBytes(UTF_8)), "\r\n")).startsWith("HTTP/1.1 401");
+    assertThat(backend.received).isEmpty();
   }
 
   private Socket overTls() throws IOException {

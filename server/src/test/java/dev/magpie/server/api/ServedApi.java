@@ -127,6 +127,13 @@ abstract class ServedApi {
     }
   }
 
+  /** Waits for what the event loops are doing, and for the tasks that this leaves behind. */
+  void awaitQuietLoops() {
+    for (int round = 0; round < 3; round++) {
+      loops.group().forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
+    }
+  }
+
   /** The value at which a rising count comes to rest. */
   static int settled(IntSupplier count) throws InterruptedException {
     int before;

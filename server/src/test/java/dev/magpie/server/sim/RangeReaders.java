@@ -1,5 +1,6 @@
 package dev.magpie.server.sim;
 
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
@@ -7,9 +8,11 @@ import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.rollup.Rollups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +51,14 @@ final class RangeReaders {
     }
   }
 
+  static <A> Function<Rollups.Answer, A> as(Class<A> type) {
+    return answer -> Json.read(answer.json(), type);
+  }
+
   private void askSeries(long from, long to) {
     long shownBefore = shown.getAsLong();
     calls.askAny(
-        core -> core.rollups().series(from, to, scheduler.upTo(70)),
+        core -> core.rollups().series(from, to, scheduler.upTo(70)).thenApply(as(Series.class)),
         series -> {
           checkMissing(from, to, series.missing(), shownBefore);
           long events = series.points().stream().mapToLong(Series.Point::events).sum();
@@ -74,7 +81,7 @@ final class RangeReaders {
   private void askRollup(long from, long to, @Nullable Rollup earlier) {
     long shownBefore = shown.getAsLong();
     calls.askAny(
-        core -> core.rollups().rollup(from, to),
+        core -> core.rollups().rollup(from, to).thenApply(as(Rollup.class)),
         rollup -> {
           checkMissing(from, to, rollup.missing(), shownBefore);
           ExactAnswer.check(scheduler, rollup, eventsOf(from, to, rollup.missing()));
@@ -111,7 +118,10 @@ final class RangeReaders {
     String merchant = "m" + scheduler.upTo(25);
     long step = scheduler.upTo(70) + 1;
     calls.askAny(
-        core -> core.rollups().history(merchant, from, to, scheduler.chance(0.5) ? 1 : step),
+        core ->
+            core.rollups()
+                .history(merchant, from, to, scheduler.chance(0.5) ? 1 : step)
+                .thenApply(as(MerchantHistory.class)),
         history -> {
           checkMissing(from, to, history.missing(), shownBefore);
           checkCount(history, from, to, history.lower(), history.upper());

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Rollup;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Retry;
 import java.util.List;
@@ -19,7 +18,7 @@ class RollupScenariosTest {
 
   @Test
   void readersOfOneRangeShareOneAnswer() {
-    List<CompletableFuture<Rollup>> answers = askAtOnce(reader -> 30);
+    List<CompletableFuture<Rollups.Answer>> answers = askAtOnce(reader -> 30);
     assertThat(answers)
         .allSatisfy(
             answer ->
@@ -28,17 +27,17 @@ class RollupScenariosTest {
 
   @Test
   void readersOfTooManyRangesAreToldToWaitAndTheOthersAreAnswered() {
-    List<CompletableFuture<Rollup>> answers = askAtOnce(reader -> reader);
+    List<CompletableFuture<Rollups.Answer>> answers = askAtOnce(reader -> reader);
     assertThat(answers).allMatch(CompletableFuture::isDone);
     assertThat(answers.stream().map(RollupScenariosTest::statusOf))
         .containsOnly(200, Refusal.OVERLOADED);
   }
 
-  private List<CompletableFuture<Rollup>> askAtOnce(LongUnaryOperator length) {
+  private List<CompletableFuture<Rollups.Answer>> askAtOnce(LongUnaryOperator length) {
     world.scheduler.runFor(20_000);
     Rollups rollups = requireNonNull(world.hosts.get(0).core()).rollups();
     long to = world.model.latest() - 5;
-    List<CompletableFuture<Rollup>> answers =
+    List<CompletableFuture<Rollups.Answer>> answers =
         LongStream.range(0, 300)
             .mapToObj(reader -> rollups.rollup(to - length.applyAsLong(reader), to))
             .toList();

@@ -2,6 +2,7 @@ package dev.magpie.server.api.http;
 
 import dev.magpie.protocol.Refusal;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,6 +23,20 @@ public interface StreamedBody {
    * program that reads it: these spoil the file that is left behind.
    */
   byte[] brokenOff(Refusal why);
+
+  /**
+   * Asked before the first piece, for a caller that speaks HTTP/1.0. Such a caller takes a closed
+   * connection for the end, unless it is told the length. A body that knows neither that nor
+   * another way to show a cut is refused.
+   *
+   * @return the length, or nothing if the bytes themselves show whether they are whole
+   */
+  default CompletableFuture<OptionalLong> lengthWithoutChunks() {
+    throw new Refusal(
+        Refusal.INVALID,
+        null,
+        "this needs HTTP/1.1, or a cut answer would look whole; in nginx, set proxy_http_version 1.1");
+  }
 
   /** Whether waiting for its end would be in vain. */
   default boolean endless() {

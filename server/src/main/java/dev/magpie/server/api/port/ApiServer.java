@@ -31,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,8 @@ public final class ApiServer implements AutoCloseable {
   private final FairBudget arrivingRequests;
   private final Budget unreadAnswers;
   private final Budget strangersAnswers;
+  private final LargeAnswers largeAnswers;
+  // Its queue has at most one job for each connection that holds a slot.
   private final ExecutorService workers;
   private final Router router;
   private final ChannelGroup channels;
@@ -80,6 +83,7 @@ public final class ApiServer implements AutoCloseable {
     arrivingRequests = new FairBudget(limits.bufferBytes(), 7);
     unreadAnswers = new Budget(limits.bufferBytes());
     strangersAnswers = new Budget(limits.bufferBytes() / 4);
+    largeAnswers = new LargeAnswers(limits.bufferBytes());
     workers =
         Executors.newFixedThreadPool(
             Math.min(4, Runtime.getRuntime().availableProcessors()),
@@ -133,10 +137,13 @@ public final class ApiServer implements AutoCloseable {
       channel.close();
       return;
     }
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    ended.thenRun(() -> slots.giveBack(1));
     Connection connection =
         new Connection(
             channel,
-            new Gate(channel, port, own.handshakes),
+            ended,
+            new Gate(channel, ended, port, own.handshakes),
             limits,
             unreadAnswers,
             strangersAnswers,
@@ -144,13 +151,7 @@ public final class ApiServer implements AutoCloseable {
             refusals);
     own.connections.add(connection);
     channels.add(channel);
-    channel
-        .closeFuture()
-        .addListener(
-            gone -> {
-              own.connections.remove(connection);
-              slots.giveBack(1);
-            });
+    channel.closeFuture().addListener(gone -> own.connections.remove(connection));
     channel.pipeline().addLast(connection, new ProtocolChooser(connection));
   }
 
@@ -169,7 +170,12 @@ public final class ApiServer implements AutoCloseable {
       if (Frames.startsOpening(first.getByte(first.readerIndex()))) {
         context.pipeline().addLast(new BinarySession(connection, backend, buffer));
       } else {
-        HttpSession session = new HttpSession(connection, router, buffer);
+        HttpSession session =
+            new HttpSession(
+                connection,
+                router,
+                buffer,
+                body -> new SlicedBody(body, largeAnswers, limits.patienceMs()));
         connection.add(session);
         context.pipeline().addLast(session.decoder(), session.encoder(), session);
       }

@@ -22,6 +22,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Speaks the protocol of {@link Frames} on one connection. A batch's bytes are copied once. */
@@ -33,6 +34,8 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   private final Channel channel;
   private final Backend backend;
   private final RequestBuffer payload;
+  // A batch is charged for its own bytes only, so it must not keep a closed session alive.
+  private final AtomicReference<@Nullable BinarySession> whileOpen = new AtomicReference<>(this);
 
   // The opening is read like a frame whose length is already known.
   private boolean opened;
@@ -114,6 +117,7 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void save(byte[] frame) {
+    connection.gate().checkNotRevoked();
     Batch batch;
     Batch.Preview preview = null;
     try {
@@ -145,8 +149,15 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
     }
     inFlight++;
     addOutstanding(events);
+    AtomicReference<@Nullable BinarySession> waiter = whileOpen;
     saving.whenCompleteAsync(
-        (receipt, failure) -> answer(id, events, receipt, failure), channel.eventLoop());
+        (receipt, failure) -> {
+          BinarySession session = waiter.get();
+          if (session != null) {
+            session.answer(id, events, receipt, failure);
+          }
+        },
+        channel.eventLoop());
   }
 
   private void answer(BatchId id, int events, Receipt receipt, @Nullable Throwable failure) {
@@ -232,7 +243,7 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event == Connection.Shutdown.REVOKED) {
-      endWith(new Refusal(Refusal.UNAUTHORIZED, null, "the token has been revoked"));
+      endWith(Gate.revoked());
     } else if (event instanceof Connection.Shutdown) {
       endWith(Refusal.unavailable("this node is shutting down"));
     }
@@ -240,6 +251,7 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    whileOpen.set(null);
     payload.clear();
   }
 

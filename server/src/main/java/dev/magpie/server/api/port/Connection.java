@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps one caller within its {@link Limits}, whatever protocol it speaks. Only TLS stands before
@@ -43,6 +44,8 @@ final class Connection extends ChannelDuplexHandler {
   private final HeldBytes heldOnLoop;
   private final List<HeldBytes.Holder> holders = new ArrayList<>(4);
   private final Queue<ByteBuf> backlog = new ArrayDeque<>(2);
+  private final CompletableFuture<Void> ended;
+  private int stepsUnderWay;
   private boolean held;
   private boolean feeding;
   private boolean finished;
@@ -53,8 +56,10 @@ final class Connection extends ChannelDuplexHandler {
   // Strangers have room of their own, or they could get every slow reader cut off.
   private Budget charged;
 
+  /** It completes {@code ended} once it is closed, and all work for its caller has ended too. */
   Connection(
       Channel channel,
+      CompletableFuture<Void> ended,
       Gate gate,
       Limits limits,
       Budget unreadAnswers,
@@ -69,6 +74,24 @@ final class Connection extends ChannelDuplexHandler {
     this.limits = limits;
     this.unreadAnswers = unreadAnswers;
     charged = strangersAnswers;
+    this.ended = ended;
+    channel.closeFuture().addListener(gone -> endIfDone());
+  }
+
+  /** A caller that hangs up keeps its place until {@link #endWork}, or it could pile up work. */
+  void beginWork() {
+    stepsUnderWay++;
+  }
+
+  void endWork() {
+    stepsUnderWay--;
+    endIfDone();
+  }
+
+  private void endIfDone() {
+    if (stepsUnderWay == 0 && !channel.isOpen()) {
+      ended.complete(null);
+    }
   }
 
   Channel channel() {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ final class Gate implements HeldBytes.Holder {
       Pattern.compile("[^.]*|[0-9.]+|\\[.*]|.*\\.localhost", Pattern.CASE_INSENSITIVE);
 
   private final Channel channel;
+  private final CompletableFuture<Void> ended;
   private final Port port;
   private final @Nullable Tokens tokens;
   private final Runnable leaveLobby;
@@ -67,7 +69,8 @@ final class Gate implements HeldBytes.Holder {
   private boolean refused;
 
   /** If the port is secured, also puts TLS at the head of the channel's pipeline. */
-  Gate(Channel channel, Port port, Handshakes handshakes) {
+  Gate(Channel channel, CompletableFuture<Void> ended, Port port, Handshakes handshakes) {
+    this.ended = ended;
     this.channel = channel;
     this.port = port;
     if (port.security == null) {
@@ -110,7 +113,7 @@ final class Gate implements HeldBytes.Holder {
         throw Refusal.overloaded("this node has too many connections with the scope " + scope);
       }
       used.add(scope);
-      channel.closeFuture().addListener(gone -> share.giveBack(caller, 1));
+      ended.thenRun(() -> share.giveBack(caller, 1));
     }
   }
 
@@ -149,6 +152,17 @@ final class Gate implements HeldBytes.Holder {
   /** Whether the token by which the caller last got in no longer allows that. */
   boolean isRevoked() {
     return pass != null && !pass.isValid();
+  }
+
+  /** For each request, since a connection learns of a revocation only at its next tick. */
+  void checkNotRevoked() {
+    if (isRevoked()) {
+      throw revoked();
+    }
+  }
+
+  static Refusal revoked() {
+    return new Refusal(Refusal.UNAUTHORIZED, null, "the token has been revoked");
   }
 
   @Override

@@ -34,10 +34,12 @@ import io.netty.util.ReferenceCountUtil;
 import java.net.SocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Speaks HTTP/1.1 on one connection. It takes up a request when the one before is answered. */
@@ -50,6 +52,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
   private final SocketAddress caller;
   private final Router router;
   private final RequestBuffer body;
+  private final UnaryOperator<StreamedBody> inSlices;
   private final RequestDecoder decoder = new RequestDecoder();
   private final Queue<HttpObject> pipelined = new ArrayDeque<>(2);
 
@@ -62,8 +65,15 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
   // The body that is being streamed, and whether it waits for the reader to catch up.
   private @Nullable StreamedBody streaming;
   private boolean awaitingReader;
+  // How much more a stream has promised to send, if it has named its length.
+  private long promisedBytes;
 
-  HttpSession(Connection connection, Router router, RequestBuffer body) {
+  HttpSession(
+      Connection connection,
+      Router router,
+      RequestBuffer body,
+      UnaryOperator<StreamedBody> inSlices) {
+    this.inSlices = inSlices;
     this.connection = connection;
     this.channel = connection.channel();
     this.caller = channel.remoteAddress();
@@ -133,6 +143,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
       body.append(bytes, bytes.readableBytes(), bodyLimit);
     }
     if (part instanceof LastHttpContent) {
+      connection.gate().checkNotRevoked();
       connection.progressed(false);
       answer(
           () -> router.answer(Request.of(head, body.toBytes(), connection.gate().grant(), caller)));
@@ -166,10 +177,15 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
           body.clear();
           if (failure != null) {
             refuse(failure);
-          } else if (response.stream() == null) {
-            sendWhole(response);
+          } else if (response.stream() != null) {
+            openStream(response, response.stream(), OptionalLong.empty());
+          } else if (response.bytes().length > SlicedBody.LARGE_BYTES) {
+            openStream(
+                response,
+                SlicedBody.of(response.bytes()),
+                OptionalLong.of(response.bytes().length));
           } else {
-            beginStream(response, response.stream());
+            sendWhole(response);
           }
         });
   }
@@ -195,12 +211,31 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
     answered();
   }
 
-  private void beginStream(Response response, StreamedBody stream) {
+  private void openStream(Response response, StreamedBody source, OptionalLong length) {
+    StreamedBody stream = inSlices.apply(source);
     streaming = stream;
     if (!channel.isActive()) {
       closeStream();
-      return;
+    } else if (length.isPresent() || hasChunks()) {
+      beginStream(response, stream, length);
+    } else {
+      await(
+          stream::lengthWithoutChunks,
+          (measured, failure) -> {
+            if (failure != null) {
+              refuse(failure);
+            } else if (channel.isActive()) {
+              beginStream(response, stream, measured);
+            }
+          });
     }
+  }
+
+  private boolean hasChunks() {
+    return head.protocolVersion().equals(HTTP_1_1);
+  }
+
+  private void beginStream(Response response, StreamedBody stream, OptionalLong length) {
     await(
         stream::next,
         (first, failure) -> {
@@ -208,11 +243,17 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
             refuse(failure);
             return;
           }
-          // HTTP/1.0 has no chunks: there, closing ends the body.
-          boolean chunked = head.protocolVersion().equals(HTTP_1_1);
-          lastRequest |= !chunked;
-          HttpResponse start = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
-          HttpUtil.setTransferEncodingChunked(start, chunked);
+          HttpResponse start =
+              new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
+          promisedBytes = length.orElse(Long.MAX_VALUE);
+          if (length.isPresent()) {
+            HttpUtil.setContentLength(start, promisedBytes);
+          } else if (hasChunks()) {
+            HttpUtil.setTransferEncodingChunked(start, true);
+          } else {
+            // With neither, closing ends the body.
+            lastRequest = true;
+          }
           channel.write(withHeaders(start, response));
           sendPiece(head.method().equals(HttpMethod.HEAD) ? List.of() : first);
         });
@@ -225,8 +266,9 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
       answered();
       return;
     }
-    channel.writeAndFlush(
-        new DefaultHttpContent(Unpooled.wrappedBuffer(piece.toArray(byte[][]::new))));
+    ByteBuf bytes = Unpooled.wrappedBuffer(piece.toArray(byte[][]::new));
+    promisedBytes -= bytes.readableBytes();
+    channel.writeAndFlush(new DefaultHttpContent(bytes));
     awaitingReader = true;
     continueStream();
   }
@@ -246,9 +288,10 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
           if (failure == null) {
             sendPiece(piece);
           } else {
-            // No last chunk follows, so every HTTP client reports an error.
+            // The last chunk or the last byte never comes, so every HTTP client reports an error.
             byte[] mark = stream.brokenOff(Problems.refusalOf(failure));
-            channel.write(new DefaultHttpContent(Unpooled.wrappedBuffer(mark)));
+            int fitting = (int) Math.min(mark.length, Math.max(0, promisedBytes - 1));
+            channel.write(new DefaultHttpContent(Unpooled.wrappedBuffer(mark, 0, fitting)));
             lastRequest = true;
             answered();
           }
@@ -303,12 +346,15 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
     } catch (RuntimeException failure) {
       future = CompletableFuture.failedFuture(failure);
     }
+    connection.beginWork();
     future.whenCompleteAsync(
         (value, failure) -> {
           try {
             then.accept(value, failure);
           } catch (RuntimeException unexpected) {
             Problems.hangUp(channel, unexpected);
+          } finally {
+            connection.endWork();
           }
         },
         channel.eventLoop());
@@ -334,10 +380,14 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (!answering) {
-      // Otherwise a worker may still hold the body, which stays charged until it is answered.
+    if (answering) {
+      // A worker may still hold the body, which stays charged until it is answered.
+      body.dropBytes();
+    } else {
       body.clear();
     }
+    // From now on the session counts only as an idle connection.
+    head = NO_REQUEST;
     closeStream();
     pipelined.forEach(ReferenceCountUtil::release);
     pipelined.clear();

@@ -71,6 +71,11 @@ final class RequestBuffer implements HeldBytes.Holder {
       payer = null;
     }
     charged = 0;
+    dropBytes();
+  }
+
+  /** Lets go of the request, which stays charged until {@link #clear}. */
+  void dropBytes() {
     bytes = NONE;
     size = 0;
   }

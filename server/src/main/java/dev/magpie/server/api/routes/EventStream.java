@@ -10,6 +10,7 @@ import dev.magpie.server.api.Backend.Published;
 import dev.magpie.server.api.http.StreamedBody;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** One reader's server-sent events: every result from some window on, with the window as its id. */
@@ -90,6 +91,12 @@ final class EventStream implements StreamedBody {
   @Override
   public byte[] brokenOff(Refusal why) {
     return (": " + why.detail().replaceAll("\\R", " ") + "\n").getBytes(UTF_8);
+  }
+
+  /** It has no end, and a reader drops an event that is not whole. */
+  @Override
+  public CompletableFuture<OptionalLong> lengthWithoutChunks() {
+    return completedFuture(OptionalLong.empty());
   }
 
   @Override

@@ -1,20 +1,15 @@
 package dev.magpie.server.api.routes;
 
-import dev.magpie.protocol.Json;
-import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
-import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
+import dev.magpie.server.rollup.Rollups;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The reads that span windows, and {@code complete_only}, which refuses an answer in part. */
@@ -23,27 +18,21 @@ final class RangeReads {
   private static final int INCOMPLETE = 409;
 
   private final Backend backend;
-  private final Executor workers;
 
-  RangeReads(Backend backend, Executor workers) {
+  RangeReads(Backend backend) {
     this.backend = backend;
-    this.workers = workers;
   }
 
   CompletableFuture<Response> rollup(Request request) {
     Request.Range range = request.range();
-    return respond(
-        isCompleteOnly(request),
-        backend.rollups().rollup(range.from(), range.to()),
-        Rollup::missing);
+    return respond(isCompleteOnly(request), backend.rollups().rollup(range.from(), range.to()));
   }
 
   CompletableFuture<Response> series(Request request) {
     Request.Range range = request.range();
     return respond(
         isCompleteOnly(request),
-        backend.rollups().series(range.from(), range.to(), stepOf(request)),
-        Series::missing);
+        backend.rollups().series(range.from(), range.to(), stepOf(request)));
   }
 
   /** The name may come in the query, since browsers rewrite a path that ends in dots. */
@@ -53,12 +42,15 @@ final class RangeReads {
     if (name == null) {
       throw Refusal.invalid("name", "is missing: give a merchant's name");
     }
+    if (inPath.isEmpty() && request.query().containsValue(List.of(""))) {
+      throw Refusal.invalid(
+          "name", "comes with a parameter that has no value; write & in a name as %26");
+    }
     return respond(
         isCompleteOnly(request),
         backend
             .rollups()
-            .history(Names.check("name", name), range.from(), range.to(), stepOf(request)),
-        MerchantHistory::missing);
+            .history(Names.check("name", name), range.from(), range.to(), stepOf(request)));
   }
 
   /** Applies {@code complete_only} to the read of one result. */
@@ -67,21 +59,14 @@ final class RangeReads {
       return read.get();
     }
     return read.get()
-        .thenApplyAsync(
+        .thenApply(
             response -> {
-              WindowResult result = Json.read(response.bytes(), WindowResult.class);
-              if (!result.complete()) {
-                throw incomplete(
-                    List.of(
-                        new Missing(
-                            result.window(),
-                            result.window(),
-                            Missing.SHARDS,
-                            result.missingShards())));
+              Missing lacking = WindowResult.missingIn(response.bytes());
+              if (lacking != null) {
+                throw incomplete(List.of(lacking));
               }
               return response;
-            },
-            workers);
+            });
   }
 
   /** For reads that stream: they could only break off, so they do not pretend to obey. */
@@ -92,16 +77,15 @@ final class RangeReads {
     return request;
   }
 
-  private <A> CompletableFuture<Response> respond(
-      boolean completeOnly, CompletableFuture<A> answer, Function<A, List<Missing>> missing) {
-    return answer.thenApplyAsync(
-        value -> {
-          if (completeOnly && !missing.apply(value).isEmpty()) {
-            throw incomplete(missing.apply(value));
+  private static CompletableFuture<Response> respond(
+      boolean completeOnly, CompletableFuture<Rollups.Answer> asked) {
+    return asked.thenApply(
+        answer -> {
+          if (completeOnly && !answer.missing().isEmpty()) {
+            throw incomplete(answer.missing());
           }
-          return Response.json(value);
-        },
-        workers);
+          return Response.of(200, Response.JSON, answer.json());
+        });
   }
 
   private static long stepOf(Request request) {

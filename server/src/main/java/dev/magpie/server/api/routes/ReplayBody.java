@@ -15,6 +15,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,6 +34,7 @@ final class ReplayBody implements StreamedBody {
   private boolean begun;
   private boolean ended;
   private volatile boolean closed;
+  private volatile CompletableFuture<?> making = completedFuture(null);
 
   private ReplayBody(Executor workers, Budget replays, ReplayFormat format) {
     this.workers = workers;
@@ -96,6 +98,7 @@ final class ReplayBody implements StreamedBody {
   @Override
   public CompletableFuture<List<byte[]>> next() {
     CompletableFuture<byte[]> piece = new CompletableFuture<>();
+    making = piece;
     workers.execute(() -> fill(Unpooled.buffer(), piece));
     return piece.thenApply(bytes -> bytes.length == 0 ? List.of() : List.of(bytes));
   }
@@ -146,6 +149,13 @@ final class ReplayBody implements StreamedBody {
   }
 
   @Override
+  public CompletableFuture<OptionalLong> lengthWithoutChunks() {
+    return format instanceof ReplayFormat.Binary
+        ? completedFuture(OptionalLong.empty())
+        : StreamedBody.super.lengthWithoutChunks();
+  }
+
+  @Override
   public byte[] brokenOff(Refusal why) {
     return format.brokenOff(why);
   }
@@ -153,6 +163,7 @@ final class ReplayBody implements StreamedBody {
   @Override
   public void close() {
     closed = true;
-    replays.giveBack(1);
+    // A read that is under way takes its memory, whether or not anyone waits for it.
+    making.whenComplete((piece, failure) -> replays.giveBack(1));
   }
 }

@@ -15,7 +15,9 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +35,12 @@ final class ResultReads {
   private record Read(long window, CompletableFuture<List<byte[]>> results) {}
 
   private final Backend backend;
+  private final Executor workers;
   private final long keepAliveMs;
   private volatile @Nullable Read lastSingle;
 
-  ResultReads(Backend backend, long keepAliveMs) {
+  ResultReads(Backend backend, Executor workers, long keepAliveMs) {
+    this.workers = workers;
     this.backend = backend;
     this.keepAliveMs = keepAliveMs;
   }
@@ -159,6 +163,7 @@ final class ResultReads {
 
     private final long last;
     private long next;
+    private volatile boolean closed;
 
     Lines(long first, long last) {
       this.next = first;
@@ -176,6 +181,41 @@ final class ResultReads {
                 next += page.size();
                 return page.stream().flatMap(json -> Stream.of(json, NEWLINE)).toList();
               });
+    }
+
+    /** Results never change, so they can be read once to measure them and again to send them. */
+    @Override
+    public CompletableFuture<OptionalLong> lengthWithoutChunks() {
+      CompletableFuture<OptionalLong> length = new CompletableFuture<>();
+      measure(next, 0, length);
+      return length;
+    }
+
+    private void measure(long from, long bytesBefore, CompletableFuture<OptionalLong> length) {
+      if (closed) {
+        length.completeExceptionally(Refusal.unavailable("the reader has left"));
+      } else if (from > last) {
+        length.complete(OptionalLong.of(bytesBefore));
+      } else {
+        completedFuture(from)
+            .thenCompose(first -> page(first, last))
+            .thenAcceptAsync(
+                page -> {
+                  long bytes = page.stream().mapToLong(json -> json.length + NEWLINE.length).sum();
+                  measure(from + page.size(), bytesBefore + bytes, length);
+                },
+                workers)
+            .exceptionally(
+                failure -> {
+                  length.completeExceptionally(failure);
+                  return null;
+                });
+      }
+    }
+
+    @Override
+    public void close() {
+      closed = true;
     }
 
     @Override

@@ -65,8 +65,8 @@ public final class Routes {
   }
 
   private void forReaders(Limits limits) {
-    ResultReads results = new ResultReads(backend, limits.keepAliveMs());
-    RangeReads ranges = new RangeReads(backend, workers);
+    ResultReads results = new ResultReads(backend, workers, limits.keepAliveMs());
+    RangeReads ranges = new RangeReads(backend);
     Budget replays = new Budget(limits.replays());
     router.read("/v1/windows/latest", (request, none) -> ranges.single(request, results::latest));
     router.read(

@@ -1,0 +1,24 @@
+# A large result could not be read from a node with a small heap
+
+Status: fixed.
+
+## How it showed
+
+A lawful result can have 15 MB. A node cut its reader off after a few megabytes, every time, if that was more than 2% of its heap (P7).
+
+## Cause
+
+The whole answer was written to the connection at once, and all that the socket did not take was charged to the budget for unread answers.
+
+## Fix
+
+An answer or a piece of a stream over 256 KiB is written in slices, as its reader takes them. Its array is charged once for all its readers, and the largest such array is always allowed.
+Without room, the answer is 429 before any byte.
+
+## Cost
+
+A large answer is copied once more. A node may hold one answer beyond its shares.
+
+## Test
+
+`ResultsTest.aResultThatIsLargerThanThePortsBufferReachesAllItsReaders` and `aSecondSuchResultIsRefusedUntilTheFirstIsRead`.
