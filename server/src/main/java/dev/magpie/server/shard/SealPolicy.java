@@ -39,6 +39,9 @@ final class SealPolicy {
   /** Above two such pauses, since a try may go to a node that is still down. */
   private static final long MAX_RETRIES_MS = 4500;
 
+  /** How long a client waits for a silent node. Its next try may go to the failed one again. */
+  private static final long REROUTE_MS = 400;
+
   /** A backlog has ended when none of it has come for this long. */
   private static final long BACKLOG_GAP_MS = 500;
 
@@ -168,6 +171,7 @@ final class SealPolicy {
     }
     long latestMs = Math.max(layout.endOf(window) + graceMs + MAX_RETRY_MS, longCatchUpEndMs);
     heldMs = Math.min(heldMs, Math.min(catchUpEndMs, latestMs));
-    return awaited.late() ? Math.max(heldMs, Math.min(failoverMs + graceMs, latestMs)) : heldMs;
+    long reroutedMs = failoverMs + REROUTE_MS + graceMs;
+    return awaited.late() ? Math.max(heldMs, Math.min(reroutedMs, latestMs)) : heldMs;
   }
 }
