@@ -20,10 +20,15 @@ public interface Directory {
    */
   CompletableFuture<Boolean> claim(String log, long epoch);
 
-  /** Whether the log's epoch was this one at some instant during the call. Never a stale read. */
+  /**
+   * Whether, at some instant during the call, the log's epoch was this one and no other process had
+   * replaced this one. Never a stale read.
+   */
   CompletableFuture<Boolean> isCurrent(String log, long epoch);
 
-  /** Tells all nodes. It does nothing if this one is already leaving, or is no member. */
+  /**
+   * Tells all nodes. It does nothing if this one is already leaving, was replaced, or is no member.
+   */
   CompletableFuture<Void> announce(Availability availability);
 
   /**

@@ -56,7 +56,7 @@ public final class Metadata implements AutoCloseable {
     this.store = store;
     this.charter = charter;
     presence = new Presence(store, peers, config.self());
-    directory = new StoredDirectory(store, config.id());
+    directory = new StoredDirectory(store, config.id(), presence);
     // A window opens one ahead of its time, and after an outage may wait long past its end.
     ClusterSettings settings = config.settings();
     long windowLifeMs =

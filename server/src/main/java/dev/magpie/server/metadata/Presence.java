@@ -92,7 +92,7 @@ final class Presence {
           }
         }
       }
-      if (hasHeld() && isReplaced()) {
+      if (hasHeld() && isReplaced().get()) {
         throw new JoinRefused("another node has started with the id " + self.id() + " since");
       }
       store.occupy(path, Json.toBytes(ours), entry.version()).get();
@@ -125,9 +125,11 @@ final class Presence {
     signed = version + 1;
   }
 
-  private boolean isReplaced() throws ExecutionException, InterruptedException {
-    Document record = store.readLatest(recordPath()).get();
-    return record.version() > signed && record.bytes().length > 0;
+  /** Whether a later run has signed. It does so before it writes or serves anything. */
+  CompletableFuture<Boolean> isReplaced() {
+    return store
+        .readLatest(recordPath())
+        .thenApply(record -> record.version() > signed && record.bytes().length > 0);
   }
 
   private String recordPath() {

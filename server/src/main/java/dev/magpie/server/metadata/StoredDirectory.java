@@ -30,6 +30,7 @@ final class StoredDirectory implements Directory {
 
   private final Store store;
   private final String id;
+  private final Presence presence;
   private final SortedMap<String, Member> members = new TreeMap<>();
   private final Set<String> present = new HashSet<>();
   private final SortedMap<String, Ownership> owners = new TreeMap<>();
@@ -37,9 +38,10 @@ final class StoredDirectory implements Directory {
   private int guidanceVersion = Documents.ABSENT;
   private volatile ClusterView view = new ClusterView(members, present, owners, guidance);
 
-  StoredDirectory(Store store, String id) {
+  StoredDirectory(Store store, String id, Presence presence) {
     this.store = store;
     this.id = id;
+    this.presence = presence;
   }
 
   @Override
@@ -65,7 +67,11 @@ final class StoredDirectory implements Directory {
 
   @Override
   public CompletableFuture<Boolean> isCurrent(String log, long epoch) {
-    return store.readLatest(OWNERS + "/" + log).thenApply(entry -> entry.version() + 1L == epoch);
+    // An owner is named by its id, which a replaced run shares with its successor.
+    return store
+        .readLatest(OWNERS + "/" + log)
+        .thenCombine(
+            presence.isReplaced(), (entry, replaced) -> !replaced && entry.version() + 1L == epoch);
   }
 
   @Override
@@ -76,9 +82,18 @@ final class StoredDirectory implements Directory {
         .thenCompose(
             stored -> {
               Member self = stored.exists() ? Json.read(stored.bytes(), Member.class) : null;
-              return self == null || self.leaving() || self.availability() == availability
-                  ? completedFuture(true)
-                  : store.write(path, Json.toBytes(self.with(availability)), stored.version());
+              if (self == null || self.leaving() || self.availability() == availability) {
+                return completedFuture(true);
+              }
+              // A successor that signs after this check registers later still, over this write.
+              byte[] entry = Json.toBytes(self.with(availability));
+              return presence
+                  .isReplaced()
+                  .thenCompose(
+                      replaced ->
+                          replaced
+                              ? completedFuture(true)
+                              : store.write(path, entry, stored.version()));
             })
         .thenCompose(done -> done ? completedFuture(null) : announce(availability));
   }

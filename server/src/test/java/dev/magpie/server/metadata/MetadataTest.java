@@ -268,6 +268,30 @@ class MetadataTest {
     await("the first run gives up", old.evicted()::isDone);
   }
 
+  @Test
+  void aReplacedRunHoldsNoEpochThoughItsIdDoes() throws Exception {
+    Metadata old = unreachableRun("n");
+    assertThat(old.directory().claim("log", 0).get()).isTrue();
+    assertThat(old.directory().isCurrent("log", 1).get()).isTrue();
+    Metadata fresh = unreachableRun("n");
+
+    assertThat(old.directory().isCurrent("log", 1).get()).isFalse();
+    assertThat(fresh.directory().isCurrent("log", 1).get()).isTrue();
+  }
+
+  @Test
+  void aReplacedRunThatStopsDoesNotMarkItsSuccessorAsLeaving() throws Exception {
+    Metadata old = unreachableRun("n");
+    Metadata fresh = unreachableRun("n");
+    old.directory().announce(Availability.LEAVING).get();
+
+    // A node that is marked as leaving can announce nothing else.
+    fresh.directory().announce(Availability.LEADING).get();
+    assertThat(unreachableRun("m").directory().view().members().get("n"))
+        .extracting(Member::availability)
+        .isEqualTo(Availability.LEADING);
+  }
+
   /** It gives an address at which nobody listens. */
   private Metadata unreachableRun(String id) throws Exception {
     NodeConfig wrongAddress = rig.config(Rig.endpoint(id));
