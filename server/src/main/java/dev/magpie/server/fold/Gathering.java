@@ -74,6 +74,7 @@ public final class Gathering {
   private final FoldLimits limits;
   private final long waitMs;
   private final Consumer<List<Integer>> onArrival;
+  private final Consumer<List<Integer>> onProgress;
   private final Map<Integer, Search> missing = new TreeMap<>();
   private final List<WindowPart> parts = new ArrayList<>();
   private final Hedge hedge;
@@ -86,8 +87,18 @@ public final class Gathering {
   private boolean condensing;
   private ShardSet covered = ShardSet.of();
 
-  /** {@code onArrival} is told the groups that have delivered their part, or come nearer to it. */
-  public Gathering(Context context, Loop loop, long window, Consumer<List<Integer>> onArrival) {
+  /**
+   * Begins to ask at the first {@link #pursue}.
+   *
+   * @param onArrival is told the groups that have delivered their part, or whose turn has only come
+   * @param onProgress is told those that have come nearer to sealing the window
+   */
+  public Gathering(
+      Context context,
+      Loop loop,
+      long window,
+      Consumer<List<Integer>> onArrival,
+      Consumer<List<Integer>> onProgress) {
     this.context = context;
     this.loop = loop;
     this.window = window;
@@ -96,6 +107,7 @@ public final class Gathering {
     this.waitMs = relayed ? RELAYED_WAIT_MS : WAIT_MS;
     this.beganMs = loop.nowMs();
     this.onArrival = onArrival;
+    this.onProgress = onProgress;
     long dueInMs = untilGraceEndsMs();
     // An owner says only at the end of the first wait that a group is still advancing.
     long heldMs = relayed ? waitMs : Math.max(0, waitMs - dueInMs);
@@ -281,9 +293,9 @@ public final class Gathering {
   }
 
   private void noteAdvancing(List<Integer> groups) {
+    onProgress.accept(groups);
     if (!groups.isEmpty() && loop.nowMs() - beganMs < context.settings().maxWaitMs()) {
       hedge.postpone(groups, waitNowMs() + RETRY_PAUSE_MS * 2);
-      onArrival.accept(groups);
     }
   }
 

@@ -60,6 +60,8 @@ public final class Publisher {
   private final Deque<Gathering> gatherings = new ArrayDeque<>();
   // For each group, since when it could have been delivering the next window to publish.
   private final long[] awaitedSinceMs;
+  // For each group, when it last showed that it is at work, on that window or a later one.
+  private final long[] progressMs;
   private long nextToGather;
   private long gatheredMs;
   private long lastTickMs;
@@ -75,6 +77,7 @@ public final class Publisher {
     this.overflow = new Overflow(context, tenure);
     this.expiry = new ResultExpiry(tenure, feed, last);
     this.awaitedSinceMs = new long[layout.groups()];
+    this.progressMs = new long[layout.groups()];
   }
 
   public static void start(Context context, Tenure tenure, ResultFeed feed) {
@@ -91,6 +94,7 @@ public final class Publisher {
     feed.publishFrom(tenure, nextToGather - 1, expired);
     lastTickMs = loop.nowMs();
     Arrays.fill(awaitedSinceMs, lastTickMs);
+    Arrays.fill(progressMs, lastTickMs);
     tenure.beginServing();
     tenure.repeat(TICK_MS, this::tick);
     tenure.repeat(TRIM_PAUSE_MS, this::trim);
@@ -107,7 +111,8 @@ public final class Publisher {
   }
 
   private void tick() {
-    if (loop.nowMs() - lastTickMs > PAUSED_MS) {
+    // While no result can be stored, giving a group up would show nobody anything sooner.
+    if (loop.nowMs() - lastTickMs > PAUSED_MS || !tenure.reachesQuorum()) {
       Arrays.fill(awaitedSinceMs, loop.nowMs());
     }
     lastTickMs = loop.nowMs();
@@ -123,7 +128,9 @@ public final class Publisher {
       gatheredMs = loop.nowMs();
       long window = nextToGather++;
       awaitAfresh();
-      gatherings.addLast(new Gathering(context, loop, window, this::arrived));
+      gatherings.addLast(
+          new Gathering(
+              context, loop, window, groups -> arrived(window, groups), this::progressed));
     }
     Gathering next = gatherings.peekFirst();
     if (next != null && !folding) {
@@ -155,27 +162,41 @@ public final class Publisher {
   private void awaitAfresh() {
     long sinceMs = loop.nowMs();
     for (int group = 0; group < awaitedSinceMs.length; group++) {
-      if (!owesParts(group)) {
+      if (!owesPartBefore(nextToGather, group)) {
         awaitedSinceMs[group] = Math.max(awaitedSinceMs[group], sinceMs);
       }
     }
   }
 
-  private boolean owesParts(int group) {
-    return gatherings.stream().anyMatch(gathering -> gathering.missingGroups().contains(group));
+  private boolean owesPartBefore(long window, int group) {
+    return gatherings.stream()
+        .anyMatch(earlier -> earlier.window() < window && earlier.missingGroups().contains(group));
   }
 
-  private void arrived(List<Integer> groups) {
-    // A group that is working through a backlog, or waits for its senders, is reachable, and must
-    // not make a window partial.
-    groups.forEach(group -> awaitedSinceMs[group] = loop.nowMs());
+  /** A group that works through a backlog in order gets the whole wait for each window. */
+  private void arrived(long window, List<Integer> groups) {
+    progressed(groups);
+    groups.stream()
+        .filter(group -> !owesPartBefore(window, group))
+        .forEach(group -> awaitedSinceMs[group] = loop.nowMs());
     tenure.schedule(0, this::tick);
   }
 
+  private void progressed(List<Integer> groups) {
+    groups.forEach(group -> progressMs[group] = loop.nowMs());
+  }
+
+  /**
+   * A group that replays its log, or waits for its senders, is reachable. Its progress puts the
+   * deadline off, but by no more than the longest wait.
+   */
   private boolean isOverdue(int group, long window) {
     long partialAfterMs = context.settings().partialAfterMs();
-    return context.timeMs() - layout.endOf(window) >= partialAfterMs
-        && loop.nowMs() - awaitedSinceMs[group] >= partialAfterMs;
+    long waitedMs =
+        Math.min(context.timeMs() - layout.endOf(window), loop.nowMs() - awaitedSinceMs[group]);
+    return waitedMs >= partialAfterMs
+        && (loop.nowMs() - progressMs[group] >= partialAfterMs
+            || waitedMs - partialAfterMs >= context.settings().maxWaitMs());
   }
 
   private void publish(Gathering gathering) {

@@ -133,6 +133,10 @@ final class LedgerWriter {
     return count(Copy::isLive);
   }
 
+  boolean reachesQuorum() {
+    return liveMembers() >= quorum;
+  }
+
   int fitMembers() {
     return count(copy -> !copy.dropped && copy.health.isFit());
   }

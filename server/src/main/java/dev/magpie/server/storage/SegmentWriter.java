@@ -73,6 +73,7 @@ final class SegmentWriter implements LogWriter {
   private volatile boolean hasRoom;
   private volatile long fittingBytes;
   private volatile int copies;
+  private volatile boolean reachesQuorum = true;
   private volatile DurableMark mark;
 
   SegmentWriter(Shared shared, String log, long takenLedger, Segment segment, LedgerWriter ledger) {
@@ -138,6 +139,11 @@ final class SegmentWriter implements LogWriter {
   }
 
   @Override
+  public boolean reachesQuorum() {
+    return reachesQuorum;
+  }
+
+  @Override
   public void close() {
     shared.loop().execute(() -> fail("was closed"));
   }
@@ -192,6 +198,7 @@ final class SegmentWriter implements LogWriter {
     hasRoom = ledger.hasRoom();
     fittingBytes = ledger.fittingBytes();
     copies = ledger.reachedMembers();
+    reachesQuorum = ledger.reachesQuorum();
     if (!pending.isEmpty() && ++ticksWithoutProgress > STUCK_TICKS) {
       fail("is waiting for storage node " + String.join(" or ", ledger.laggards()));
     } else if (!rolling

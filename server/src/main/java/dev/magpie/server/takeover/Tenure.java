@@ -112,6 +112,11 @@ public final class Tenure {
     return writer().hasRoom();
   }
 
+  /** See {@link LogWriter#reachesQuorum}. */
+  public boolean reachesQuorum() {
+    return writer().reachesQuorum();
+  }
+
   public long fittingBytes() {
     return writer().fittingBytes();
   }

@@ -54,7 +54,8 @@ class GatheringTest {
           Runnable::run,
           new HeapShares(100 * MB));
 
-  private final Gathering gathering = new Gathering(context, new DirectLoop(), 0, groups -> {});
+  private final Gathering gathering =
+      new Gathering(context, new DirectLoop(), 0, groups -> {}, groups -> {});
   private long mostBytes;
 
   @Test

@@ -157,6 +157,11 @@ class FollowerTest {
     }
 
     @Override
+    public boolean reachesQuorum() {
+      return true;
+    }
+
+    @Override
     public int copies() {
       return 3;
     }

@@ -239,6 +239,11 @@ final class WatchedLogStore implements LogStore {
     }
 
     @Override
+    public boolean reachesQuorum() {
+      return writer.reachesQuorum();
+    }
+
+    @Override
     public int copies() {
       return writer.copies();
     }

@@ -1,0 +1,26 @@
+# A publisher that could store nothing gave up on every shard
+
+Status: fixed.
+
+## How it showed
+
+Two of three nodes were paused for 21 s, and the third was the publisher. Afterwards the overdue windows appeared with all 256 shards
+missing, and stayed so. Pausing all three for as long gave complete results.
+
+## Cause
+
+`Publisher` counted towards `partial_after` whether or not the results log could take an entry. The empty result waited in the writer, and
+became durable just as the groups came back.
+
+## Fix
+
+The wait starts afresh for as long as fewer than a quorum of the results log's storage nodes answer (`LogWriter.reachesQuorum`). No reader
+could have seen a result in that time anyway.
+
+## Cost
+
+After such an outage, a group that really is gone is given up `partial_after` later than before.
+
+## Test
+
+`PartialResultScenariosTest.noGroupIsGivenUpWhileTheResultsLogIsOutOfReach`.

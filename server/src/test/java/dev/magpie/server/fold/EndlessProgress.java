@@ -1,0 +1,35 @@
+package dev.magpie.server.fold;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.magpie.server.fold.NodeFold.Fetch;
+import dev.magpie.server.fold.NodeFold.Fetched;
+import dev.magpie.server.fold.NodeFold.StandIn;
+import dev.magpie.server.runtime.Peers;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Makes group 0 look like one whose replay fails and starts again for ever. */
+public final class EndlessProgress {
+  private EndlessProgress() {}
+
+  /** Changes a node's handlers, so that it reports the group's progress and never has its part. */
+  public static void plantIn(
+      Map<Class<?>, Function<Peers.Request<?>, CompletableFuture<?>>> handlers) {
+    var honest = requireNonNull(handlers.get(Fetch.class));
+    handlers.remove(StandIn.class);
+    handlers.put(
+        Fetch.class,
+        request -> {
+          Fetch asked = (Fetch) request;
+          List<Integer> others = asked.groups().stream().filter(group -> group != 0).toList();
+          Fetch rest =
+              new Fetch(asked.window(), others, asked.waitMs(), asked.maxBytes(), asked.large());
+          return others.equals(asked.groups())
+              ? honest.apply(asked)
+              : honest.apply(rest).thenApply(reply -> ((Fetched) reply).withAdvancing(List.of(0)));
+        });
+  }
+}

@@ -1,0 +1,56 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.Scenario.assertCompleteFor;
+import static dev.magpie.server.sim.Scenario.resultsWithin;
+import static dev.magpie.server.sim.Scenario.settled;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import dev.magpie.server.fold.EndlessProgress;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+
+/** Which time counts towards the deadline at which the publisher gives a group up. */
+class PartialResultScenariosTest {
+  private static final int SEEDS = 3;
+
+  private final int seed;
+
+  PartialResultScenariosTest(RepetitionInfo repetition) {
+    seed = repetition.getCurrentRepetition();
+  }
+
+  @RepeatedTest(SEEDS)
+  void noGroupIsGivenUpWhileTheResultsLogIsOutOfReach() {
+    Simulation world = settled(seed, Plan.onOwnMachines(3, 10_000), StoragePlan.ON_EVERY_NODE);
+    othersThanThePublisher(world).forEach(host -> host.paused.lastFor(21_000));
+    assertCompleteFor(world, 45_000, 30_000);
+  }
+
+  @RepeatedTest(SEEDS)
+  void progressThatNeverEndsDelaysEachResultByNoMoreThanTheLongestWait() {
+    long maxWaitMs = 10_000;
+    Layout layout = new Layout(List.of(500L, 2000L, 5000L).get(seed - 1), 8, 2, 4);
+    ClusterSettings settings =
+        new ClusterSettings(layout, "auto", "auto", false, true, 500, 8000, maxWaitMs, 60_000);
+    Simulation world = settled(seed, new Plan(3, 3, settings, 600_000));
+    world.hosts.forEach(host -> EndlessProgress.plantIn(requireNonNull(host.life).handlers));
+
+    assertThat(resultsWithin(world, 60_000))
+        .hasSizeGreaterThanOrEqualTo((int) (40_000 / layout.windowMs()))
+        .filteredOn(published -> !published.result().complete())
+        .isNotEmpty()
+        .allSatisfy(
+            published ->
+                assertThat(published.lateMs()).isBetween(7900 + maxWaitMs, 8300 + maxWaitMs));
+  }
+
+  private static List<Host> othersThanThePublisher(Simulation world) {
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+    return world.hosts.stream().filter(host -> !host.equals(publisher)).toList();
+  }
+}
