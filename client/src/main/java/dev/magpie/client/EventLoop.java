@@ -9,16 +9,35 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A daemon thread with sockets, timers and tasks. Only {@link #offer}, {@link #isCurrent} and
- * {@link #close} may be called from other threads.
+ * A daemon thread with sockets, timers and tasks. Only {@link #offer}, {@link #join}, {@link
+ * #leave}, {@link #isCurrent} and {@link #close} may be called from other threads.
+ *
+ * <p>No error ends the thread. It ends the turn, whose remaining tasks and timers are lost, and
+ * nothing more runs until every client has restarted. So a frame that was half written is never
+ * followed by another.
  */
 final class EventLoop {
+  /** Both methods are called again if they throw. */
+  interface Client {
+    /** Closes its connections, and sets its timer anew. */
+    void restart();
+
+    /** The loop is ending. */
+    void stop();
+  }
+
+  /** Gives the application time to free memory. */
+  private static final long RESTART_PAUSE_NANOS = 20_000_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
   private static final long ORIGIN_NANOS = System.nanoTime();
   private static final long NANOS_PER_MS = 1_000_000;
@@ -41,6 +60,7 @@ final class EventLoop {
   private final Selector selector;
   private final Thread thread;
   private final TreeMap<Long, List<Runnable>> timers = new TreeMap<>();
+  private final Set<Client> clients = ConcurrentHashMap.newKeySet();
   // Guarded by this.
   private List<Runnable> tasks = new ArrayList<>();
   private boolean closed;
@@ -70,7 +90,16 @@ final class EventLoop {
     return thread.equals(Thread.currentThread());
   }
 
-  /** The task will run, unless this returns false because the loop has been closed. */
+  /** False if the loop has been closed. */
+  synchronized boolean join(Client client) {
+    return !closed && clients.add(client);
+  }
+
+  void leave(Client client) {
+    clients.remove(client);
+  }
+
+  /** False if the loop has been closed. Otherwise the task runs, or all clients are restarted. */
   synchronized boolean offer(Runnable task) {
     if (closed) {
       return false;
@@ -91,7 +120,7 @@ final class EventLoop {
     return channel.register(selector, operations, whenReady);
   }
 
-  /** Tasks that were offered still run, and timers do not. */
+  /** Tasks that were offered still run, and timers do not. Then the clients are stopped. */
   synchronized void close() {
     if (!closed) {
       closed = true;
@@ -105,17 +134,16 @@ final class EventLoop {
   }
 
   private void run() {
-    for (boolean last = false; !last; ) {
-      runSafely(this::serveSockets);
-      List<Runnable> taken;
-      synchronized (this) {
-        taken = tasks;
-        tasks = new ArrayList<>();
-        last = closed;
-      }
-      taken.forEach(EventLoop::runSafely);
-      for (long nowMs = nowMs(); !timers.isEmpty() && timers.firstKey() <= nowMs; ) {
-        timers.pollFirstEntry().getValue().forEach(EventLoop::runSafely);
+    @Nullable Throwable failure = null;
+    for (boolean open = true; open; ) {
+      try {
+        if (failure != null) {
+          restartClients(failure);
+          failure = null;
+        }
+        open = turn();
+      } catch (Throwable thrown) {
+        failure = thrown;
       }
     }
     try (selector) {
@@ -127,33 +155,59 @@ final class EventLoop {
     }
   }
 
+  private void restartClients(Throwable failure) {
+    Thread.interrupted();
+    LockSupport.parkNanos(RESTART_PAUSE_NANOS);
+    for (Client client : clients) {
+      client.restart();
+    }
+    Warnings.RESTARTED.warn("{} failed, and its clients connect again", thread.getName(), failure);
+  }
+
+  /** Returns false after the last. */
+  private boolean turn() throws IOException {
+    if (isIdle()) {
+      serveSockets();
+    } else {
+      selector.selectNow(EventLoop::serve);
+    }
+    List<Runnable> taken;
+    boolean last;
+    synchronized (this) {
+      taken = tasks;
+      tasks = new ArrayList<>();
+      last = closed;
+    }
+    taken.forEach(Runnable::run);
+    if (last) {
+      clients.forEach(Client::stop);
+      return false;
+    }
+    for (long nowMs = nowMs(); !timers.isEmpty() && timers.firstKey() <= nowMs; ) {
+      timers.pollFirstEntry().getValue().forEach(Runnable::run);
+    }
+    return true;
+  }
+
+  /** A turn that failed may have used up the wake-up, and left its reason. */
+  private synchronized boolean isIdle() {
+    return tasks.isEmpty() && !closed;
+  }
+
   /** Returns when a socket has been served, a task has come, or a timer is due. */
-  private void serveSockets() {
+  private void serveSockets() throws IOException {
     // A listener may have set the flag, with which the thread could never sleep again.
     Thread.interrupted();
     long waitMs = timers.isEmpty() ? Integer.MAX_VALUE : timers.firstKey() - nowMs();
-    try {
-      if (waitMs > DOZE_MS) {
-        selector.select(EventLoop::serve, waitMs);
-      } else {
-        LockSupport.parkNanos(ORIGIN_NANOS + timers.firstKey() * NANOS_PER_MS - System.nanoTime());
-        selector.selectNow(EventLoop::serve);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    if (waitMs > DOZE_MS) {
+      selector.select(EventLoop::serve, waitMs);
+    } else {
+      LockSupport.parkNanos(ORIGIN_NANOS + timers.firstKey() * NANOS_PER_MS - System.nanoTime());
+      selector.selectNow(EventLoop::serve);
     }
   }
 
   private static void serve(SelectionKey key) {
-    runSafely((Runnable) key.attachment());
-  }
-
-  /** Other clients may depend on this thread, so not even an error may end it. */
-  private static void runSafely(Runnable task) {
-    try {
-      task.run();
-    } catch (RuntimeException | Error failure) {
-      LOG.warn("A task of the client failed", failure);
-    }
+    ((Runnable) key.attachment()).run();
   }
 }

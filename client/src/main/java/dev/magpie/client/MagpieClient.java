@@ -1,5 +1,7 @@
 package dev.magpie.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.magpie.protocol.Credentials;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Names;
@@ -12,7 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,9 @@ public final class MagpieClient implements AutoCloseable {
   public static final Duration DEFAULT_BATCH_INTERVAL = Duration.ofMillis(500);
 
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+  // The time that the client's thread has to stop, before close() or closeAsync() do without it.
+  private static final long CLOSE_MARGIN_MS = 250;
+  private static final long ASYNC_MARGIN_MS = 2_000;
   private static final SecureRandom SESSIONS = new SecureRandom();
 
   private final Settings settings;
@@ -38,11 +44,10 @@ public final class MagpieClient implements AutoCloseable {
   private final Outbox outbox;
   private final EventLoop loop;
   private final Sender sender;
-  private final AtomicBoolean closing = new AtomicBoolean();
-  private final CompletableFuture<ClientStats> closed = new CompletableFuture<>();
 
   private MagpieClient(
       Settings settings, long bufferBytes, EventLoop loop, Dialer dialer, InstantSource clock) {
+    Warnings.load();
     this.clock = clock;
     this.settings = settings;
     this.loop = loop;
@@ -67,37 +72,61 @@ public final class MagpieClient implements AutoCloseable {
 
   /** Records a request that ended just now. See {@link #record(long, String, String, long)}. */
   public boolean record(String merchant, String region, long latencyUs) {
-    return record(clock.millis(), merchant, region, latencyUs);
+    long timeMs;
+    try {
+      timeMs = clock.millis();
+    } catch (Throwable failure) {
+      outbox.countDropped();
+      warnOfDrop(failure);
+      return false;
+    }
+    return record(timeMs, merchant, region, latencyUs);
   }
 
-  public boolean record(Event event) {
-    return record(event.timeMs(), event.merchant(), event.region(), event.latencyUs());
+  public boolean record(@Nullable Event event) {
+    return event == null
+        ? add(0, null, null, 0)
+        : add(event.timeMs(), event.merchant(), event.region(), event.latencyUs());
   }
 
   /**
    * Buffers an event. It never waits for the network or for room, and never throws.
    *
-   * @return false if the event will not be sent: it is invalid, the buffer is full, or the client
-   *     is closed
+   * @return false if the event will not be sent: it is invalid, the buffer or the heap is full, or
+   *     the client is closed
    */
   public boolean record(long timeMs, String merchant, String region, long latencyUs) {
+    return add(timeMs, merchant, region, latencyUs);
+  }
+
+  private boolean add(
+      long timeMs, @Nullable String merchant, @Nullable String region, long latencyUs) {
     Outbox.Admission admission;
     try {
       admission = outbox.add(timeMs, merchant, region, latencyUs);
     } catch (Refusal bad) {
       Warnings.INVALID.warn("{} drops an event: {}", settings.source(), bad.detail());
       return false;
-    }
-    if (admission == Outbox.Admission.FILLED) {
-      loop.offer(sender::advance);
-    } else if (admission == Outbox.Admission.STRAGGLER) {
-      loop.offer(sender::straggled);
-    } else if (admission == Outbox.Admission.DROPPED) {
-      String reason = closing.get() ? "it is closed" : "its buffer is full";
-      Warnings.DROPPED.warn("{} drops events: {}", settings.source(), reason);
+    } catch (RuntimeException | Error failure) {
+      warnOfDrop(failure);
       return false;
     }
-    return true;
+    try {
+      if (admission == Outbox.Admission.FILLED) {
+        loop.offer(sender::advance);
+      } else if (admission == Outbox.Admission.STRAGGLER) {
+        loop.offer(sender::straggled);
+      } else if (admission == Outbox.Admission.DROPPED) {
+        warnOfDrop(outbox.isClosed() ? "it is closed" : "its buffer is full");
+      }
+    } catch (RuntimeException | Error failure) {
+      // The event is counted, and the sender's timer does what it was to be asked for.
+    }
+    return admission != Outbox.Admission.DROPPED;
+  }
+
+  private void warnOfDrop(Object reason) {
+    Warnings.DROPPED.warn("{} drops events: {}", settings.source(), reason);
   }
 
   /**
@@ -106,11 +135,8 @@ public final class MagpieClient implements AutoCloseable {
    * ClientStats#lost} has not risen.
    */
   public CompletableFuture<ClientStats> flush() {
-    CompletableFuture<ClientStats> done = new CompletableFuture<>();
-    long position = outbox.accepted();
-    if (!loop.offer(() -> sender.flush(position, done))) {
-      done.complete(stats());
-    }
+    CompletableFuture<ClientStats> done = sender.whenSettled();
+    loop.offer(sender::sendNow);
     return done;
   }
 
@@ -126,32 +152,57 @@ public final class MagpieClient implements AutoCloseable {
   /** Takes no more events, waits up to ten seconds for receipts, and disconnects. */
   @Override
   public void close() {
-    CompletableFuture<ClientStats> done = closeAsync(CLOSE_TIMEOUT);
-    if (!loop.isCurrent()) {
-      done.join();
+    long deadlineMs = EventLoop.nowMs() + CLOSE_TIMEOUT.toMillis();
+    stopBy(deadlineMs - CLOSE_MARGIN_MS);
+    if (!loop.isCurrent() && !awaitStop(deadlineMs)) {
+      sender.abandon();
     }
   }
 
-  /** As {@link #close}, with another time limit. The future gives the final counts. */
+  /**
+   * As {@link #close}, with another time limit. The future gives the final counts. It is up to two
+   * seconds late if the client's thread is held up, as by a name server.
+   */
   public CompletableFuture<ClientStats> closeAsync(Duration timeout) {
-    if (closing.compareAndSet(false, true)) {
-      outbox.close();
-      if (!loop.offer(() -> stopOnceFlushed(timeout))) {
-        closed.complete(stats());
+    long timeoutMs =
+        timeout.getSeconds() > Integer.MAX_VALUE ? Integer.MAX_VALUE * 1000L : timeout.toMillis();
+    stopBy(EventLoop.nowMs() + timeoutMs);
+    sender
+        .whenStopped()
+        .copy()
+        .orTimeout(timeoutMs + ASYNC_MARGIN_MS, MILLISECONDS)
+        .whenComplete((stats, late) -> sender.abandon());
+    return sender.whenStopped().copy();
+  }
+
+  private void stopBy(long timeMs) {
+    sender.stopBy(timeMs);
+    try {
+      loop.offer(sender::sendNow);
+    } catch (OutOfMemoryError failure) {
+      // The sender's timer will find the deadline.
+    }
+  }
+
+  /** An interrupt does not cut the wait short, and is kept for the caller. */
+  private boolean awaitStop(long deadlineMs) {
+    boolean interrupted = false;
+    try {
+      while (true) {
+        try {
+          sender.whenStopped().get(deadlineMs - EventLoop.nowMs(), MILLISECONDS);
+          return true;
+        } catch (InterruptedException e) {
+          interrupted = true;
+        } catch (TimeoutException | ExecutionException e) {
+          return false;
+        }
+      }
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
       }
     }
-    return closed.copy();
-  }
-
-  private void stopOnceFlushed(Duration timeout) {
-    Runnable stop =
-        () -> {
-          sender.stop();
-          closed.complete(stats());
-        };
-    loop.runAt(EventLoop.nowMs() + Math.min(timeout.toMillis(), Integer.MAX_VALUE), stop);
-    // In a task of its own, since the sender may be in the middle of settling a batch.
-    flush().thenRun(() -> loop.offer(stop));
   }
 
   /** A client's settings. Each method throws {@link IllegalArgumentException} for a bad value. */
@@ -239,12 +290,12 @@ public final class MagpieClient implements AutoCloseable {
       Dialer dialer = new Dialer(urls, credentials);
       ClientThreads used = threads == null ? new ClientThreads(1) : threads;
       MagpieClient client = new MagpieClient(settings, bufferBytes, used.next(), dialer, clock);
-      if (threads == null) {
-        client.closed.thenRun(used::close);
-      }
-      if (!client.loop.offer(client.sender::advance)) {
+      Runnable release = threads == null ? used::close : () -> client.loop.leave(client.sender);
+      client.sender.whenStopped().thenRun(release);
+      if (!client.loop.join(client.sender)) {
         throw new IllegalStateException("the client's threads have been closed");
       }
+      client.loop.offer(client.sender::advance);
       return client;
     }
 

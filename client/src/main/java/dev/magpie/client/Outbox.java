@@ -8,15 +8,19 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds events from the threads that record them until the sender takes them, and accounts for each
  * until it is settled. The lock is held for one event's encoding at most, and never over I/O.
+ *
+ * <p>The heap is the application's, so any allocation may fail. Each method therefore allocates all
+ * that it needs before it changes a count. The queue is an {@code ArrayList} because an {@code
+ * ArrayDeque} that fails to grow loses its elements.
  */
 final class Outbox {
   enum Admission {
@@ -38,6 +42,9 @@ final class Outbox {
 
   private static final int FULL_EVENTS = 10_000;
   private static final int FULL_BYTES = 256 << 10;
+
+  /** Half of what a draft needs for a region beside its name, as the heap may hold twice that. */
+  private static final int REGION_BYTES = 64;
 
   /** Events that will form one batch. */
   private static final class Draft {
@@ -61,7 +68,7 @@ final class Outbox {
       earliestMs = Math.min(earliestMs, timeMs);
       int added = events.eventBytes() - eventBytes;
       if (events.regionCount() > regions) {
-        added += region.length() + 1;
+        added += region.length() + REGION_BYTES;
       }
       bytes += added;
       return added;
@@ -70,13 +77,15 @@ final class Outbox {
 
   private final long limitBytes;
   private final byte[] asciiName = new byte[Names.MAX_BYTES];
-  private final Deque<Draft> ready = new ArrayDeque<>();
+  // In the order of sending. All are ready but the open one, which is the last.
+  private final List<Draft> drafts = new ArrayList<>();
   private @Nullable Draft open;
   private @Nullable Draft spare;
   private long stragglersBeforeMs = Long.MIN_VALUE;
   private long earliestSinceCutMs = Long.MAX_VALUE;
   private long latestMs;
   private boolean closed;
+  private boolean abandoned;
 
   private long accepted;
   // The drafts' bytes, plus those of the batches that were taken and are not settled.
@@ -91,42 +100,36 @@ final class Outbox {
 
   Outbox(long limitBytes) {
     this.limitBytes = limitBytes;
+    // Initialized now, since a class whose initializer runs out of memory is unusable for good.
+    Objects.requireNonNull(Admission.ACCEPTED);
   }
 
-  /** Throws a {@link Refusal} for a bad field, after counting the event as invalid. */
+  /**
+   * Counts the event, whatever happens: as invalid if this throws a {@link Refusal} for a bad
+   * field, and as dropped if it throws anything else.
+   */
   synchronized Admission add(
       long timeMs, @Nullable String merchant, @Nullable String region, long latencyUs) {
-    byte[] name = asciiName;
-    int length;
+    Draft draft;
     try {
-      if (merchant == null || region == null) {
-        throw Refusal.invalid(merchant == null ? "merchant" : "region", "must not be null");
-      }
-      Event.checkNumbers(timeMs, latencyUs);
-      Names.check("region", region);
-      length = merchant.length();
-      if (!copyAscii(merchant)) {
-        name = Names.check("merchant", merchant).getBytes(UTF_8);
-        length = name.length;
-      }
+      draft = append(timeMs, merchant, region, latencyUs);
     } catch (Refusal bad) {
       invalid++;
       throw bad;
+    } catch (RuntimeException | Error failure) {
+      dropped++;
+      throw failure;
     }
-    if (closed || bufferedBytes >= limitBytes) {
+    if (draft == null) {
       dropped++;
       return Admission.DROPPED;
     }
-    if (open == null) {
-      open = (spare == null ? new Draft() : spare).start(accepted);
-      spare = null;
-    }
-    bufferedBytes += open.add(timeMs, name, 0, length, region, latencyUs);
     latestMs = timeMs;
     accepted++;
     pending++;
-    if (open.events.size() >= FULL_EVENTS || open.bytes >= FULL_BYTES) {
+    if (draft.events.size() >= FULL_EVENTS || draft.bytes >= FULL_BYTES) {
       cut();
+      trim(draft);
       return Admission.FILLED;
     }
     if (timeMs < stragglersBeforeMs) {
@@ -134,6 +137,48 @@ final class Outbox {
       return Admission.STRAGGLER;
     }
     return Admission.ACCEPTED;
+  }
+
+  /** Returns the draft that took the event, or null if there is no room. */
+  private @Nullable Draft append(
+      long timeMs, @Nullable String merchant, @Nullable String region, long latencyUs) {
+    if (merchant == null || region == null) {
+      throw Refusal.invalid(merchant == null ? "merchant" : "region", "must not be null");
+    }
+    Event.checkNumbers(timeMs, latencyUs);
+    Names.check("region", region);
+    byte[] name = asciiName;
+    int length = merchant.length();
+    if (!copyAscii(merchant)) {
+      name = Names.check("merchant", merchant).getBytes(UTF_8);
+      length = name.length;
+    }
+    if (closed || bufferedBytes >= limitBytes) {
+      return null;
+    }
+    Draft draft = open != null ? open : (spare == null ? new Draft() : spare).start(accepted);
+    spare = open == null ? null : spare;
+    int added = draft.add(timeMs, name, 0, length, region, latencyUs);
+    if (open == null) {
+      drafts.add(draft);
+      open = draft;
+    }
+    bufferedBytes += added;
+    return draft;
+  }
+
+  /** A full draft may wait out an outage, and its array has just doubled. */
+  private static void trim(Draft draft) {
+    try {
+      draft.events.trim();
+    } catch (OutOfMemoryError noRoomForTheCopy) {
+      // The draft is as good as before.
+    }
+  }
+
+  /** Counts an event that was lost before it could be added. */
+  synchronized void countDropped() {
+    dropped++;
   }
 
   /** The usual name needs no allocation. False if this one is not valid ASCII. */
@@ -166,48 +211,70 @@ final class Outbox {
   private void cut() {
     if (open != null) {
       earliestSinceCutMs = Math.min(earliestSinceCutMs, open.earliestMs);
-      ready.add(open);
       open = null;
     }
   }
 
   synchronized boolean hasReady() {
-    return !ready.isEmpty();
+    return drafts.size() > (open == null ? 0 : 1);
   }
 
   /** The watermark, held back by the events that have not been taken yet. */
   synchronized long limit(long watermarkMs) {
-    long limitMs = open == null ? watermarkMs : Math.min(watermarkMs, open.earliestMs);
-    for (Draft draft : ready) {
-      limitMs = Math.min(limitMs, draft.earliestMs);
+    return limit(watermarkMs, 0);
+  }
+
+  private long limit(long watermarkMs, int firstDraft) {
+    long limitMs = watermarkMs;
+    for (int i = firstDraft; i < drafts.size(); i++) {
+      limitMs = Math.min(limitMs, drafts.get(i).earliestMs);
     }
     return limitMs;
   }
 
-  /** Numbers and encodes the next batch that is ready, or else one without events. */
-  SentBatch take(BatchId id, long settledBelow, long stampMs, long watermarkMs) {
+  /**
+   * Numbers and encodes the next batch that is ready, or else one without events. The events stay
+   * here until {@link #take}.
+   */
+  SentBatch encodeNext(BatchId id, long settledBelow, long stampMs, long watermarkMs) {
     Draft draft;
     long markMs;
     synchronized (this) {
       // No flush waits for an empty batch.
-      draft = ready.isEmpty() ? new Draft().start(Long.MAX_VALUE) : ready.remove();
-      markMs = limit(watermarkMs);
+      draft = hasReady() ? drafts.get(0) : new Draft().start(Long.MAX_VALUE);
+      markMs = limit(watermarkMs, hasReady() ? 1 : 0);
     }
     byte[] bytes = draft.events.toBytes(id, settledBelow, stampMs, markMs);
-    SentBatch batch =
-        new SentBatch(id, bytes, draft.events.size(), draft.earliestMs, draft.position, markMs);
-    draft.events.clear();
-    synchronized (this) {
-      bufferedBytes += bytesOf(batch) - draft.bytes;
-      spare = draft;
-    }
-    return batch;
+    return new SentBatch(id, bytes, draft.events.size(), draft.earliestMs, draft.position, markMs);
   }
 
+  /**
+   * Hands over the batch that was just encoded, and allocates nothing. False if its events have
+   * been counted as dropped meanwhile, so that it must not be sent.
+   */
+  synchronized boolean take(SentBatch batch) {
+    if (!abandoned && batch.size() > 0) {
+      Draft draft = drafts.remove(0);
+      bufferedBytes += bytesOf(batch) - draft.bytes;
+      draft.events.clear();
+      spare = draft;
+    }
+    return !abandoned;
+  }
+
+  /** If it throws, the batch is still pending. */
   void settle(SentBatch batch, Outcome outcome) {
     List<Draft> parts =
         outcome instanceof Outcome.Split why ? split(batch, why.refusal()) : List.of();
     synchronized (this) {
+      if (abandoned) {
+        return;
+      }
+      drafts.addAll(0, parts);
+      for (int i = 0; i < parts.size(); i++) {
+        bufferedBytes += parts.get(i).bytes;
+        pending += parts.get(i).events.size();
+      }
       bufferedBytes -= bytesOf(batch);
       pending -= batch.size();
       if (outcome instanceof Outcome.Saved answer) {
@@ -217,11 +284,6 @@ final class Outbox {
         refused += batch.size();
       } else if (outcome instanceof Outcome.Unknown) {
         unknown += batch.size();
-      }
-      for (Draft part : parts) {
-        ready.addFirst(part);
-        bufferedBytes += part.bytes;
-        pending += part.events.size();
       }
     }
   }
@@ -259,8 +321,8 @@ final class Outbox {
 
   /** Every event before this position has been taken. */
   synchronized long takenBelow() {
-    long position = open == null ? accepted : open.position;
-    for (Draft draft : ready) {
+    long position = accepted;
+    for (Draft draft : drafts) {
       position = Math.min(position, draft.position);
     }
     return position;
@@ -275,18 +337,32 @@ final class Outbox {
     closed = true;
   }
 
-  /** Drops what was never taken, and returns how many events that is. */
-  synchronized long dropRest() {
-    cut();
-    long events = 0;
-    for (Draft draft : ready) {
-      events += draft.events.size();
-      bufferedBytes -= draft.bytes;
+  synchronized boolean hasPending() {
+    return pending > 0;
+  }
+
+  synchronized boolean isAbandoned() {
+    return abandoned;
+  }
+
+  /**
+   * Closes the accounts: what was never taken is dropped, and what is not settled is unknown.
+   * Returns how many events it dropped, and allocates nothing.
+   */
+  synchronized long abandon() {
+    long unsent = 0;
+    for (int i = 0; i < drafts.size(); i++) {
+      unsent += drafts.get(i).events.size();
     }
-    ready.clear();
-    pending -= events;
-    dropped += events;
-    return events;
+    drafts.clear();
+    open = null;
+    dropped += unsent;
+    unknown += pending - unsent;
+    pending = 0;
+    bufferedBytes = 0;
+    closed = true;
+    abandoned = true;
+    return unsent;
   }
 
   synchronized ClientStats stats(long retries, long moves) {

@@ -114,6 +114,7 @@ final class Route {
       hintsFromMs = nowMs + random.nextLong(HINT_GAP_MS);
     }
     current = link;
+    candidates.remove(link);
     endSearch();
     return true;
   }
@@ -172,7 +173,10 @@ final class Route {
     }
   }
 
+  /** Closes every link. The next {@link #advance} would search afresh. */
   void close() {
+    searching = true;
+    connectAtMs = 0;
     closePrevious();
     if (current != null) {
       current.close();

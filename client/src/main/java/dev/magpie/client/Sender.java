@@ -7,15 +7,18 @@ import dev.magpie.protocol.Frames;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Reply;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one session's batches until each is settled. It runs on its {@link Host}'s thread, and has
@@ -28,8 +31,12 @@ import java.util.random.RandomGenerator;
  * stamp in every try. A group that may have forgotten a batch with such a stamp refuses it, so no
  * delay, here or on the way, can have a batch counted twice. A wrong stamp can only cause a
  * refusal.
+ *
+ * <p>Any call may be cut short by an error, such as a full heap. What must survive that is in the
+ * outbox, in {@code unsettled}, in {@code flushes} and in {@code stopAtMs}, and moves between them
+ * in steps that allocate nothing. {@link #restart} makes all else anew.
  */
-final class Sender implements Host.Guest {
+final class Sender implements Host.Guest, EventLoop.Client {
   /** A node repeats receipts for this many of a session's sequences. */
   static final int MAX_UNSETTLED = 1024;
 
@@ -54,7 +61,9 @@ final class Sender implements Host.Guest {
   private final TreeMap<Long, SentBatch> unsettled = new TreeMap<>();
   // The unsettled batches for which the current link owes no reply.
   private final Deque<SentBatch> waiting = new ArrayDeque<>();
-  private final List<Flush> flushes = new ArrayList<>();
+  private final Queue<Flush> flushes = new ConcurrentLinkedQueue<>();
+  private final AtomicLong stopAtMs = new AtomicLong(NEVER);
+  private final CompletableFuture<ClientStats> finalStats = new CompletableFuture<>();
   private final AtomicLong retries = new AtomicLong();
   private final AtomicLong links = new AtomicLong();
 
@@ -93,12 +102,42 @@ final class Sender implements Host.Guest {
     return Optional.ofNullable(route.current()).map(Link::url);
   }
 
-  /** Completes the future once every event before this position is settled. */
-  void flush(long position, CompletableFuture<ClientStats> done) {
-    flushes.add(new Flush(position, done));
+  /** Completes once every event so far is settled. Safe from any thread. */
+  CompletableFuture<ClientStats> whenSettled() {
+    CompletableFuture<ClientStats> done = new CompletableFuture<>();
+    flushes.add(new Flush(outbox.accepted(), done));
+    if (outbox.isAbandoned()) {
+      done.complete(stats());
+    }
+    return done;
+  }
+
+  /** Completes when the accounts are closed. Safe from any thread. */
+  CompletableFuture<ClientStats> whenStopped() {
+    return finalStats;
+  }
+
+  /** Takes no more events, and stops when all are settled or at that time. Safe from any thread. */
+  void stopBy(long timeMs) {
+    outbox.close();
+    stopAtMs.compareAndSet(NEVER, timeMs);
+  }
+
+  /** Sends what is buffered without waiting for the next cut. */
+  void sendNow() {
     cutDue = true;
     advance();
-    completeFlushes();
+  }
+
+  @Override
+  public void restart() {
+    if (stopped) {
+      stop();
+    } else {
+      route.close();
+      wakeAtMs = NEVER;
+      sendNow();
+    }
   }
 
   /** An event of a window that has ended is in the outbox. */
@@ -108,17 +147,24 @@ final class Sender implements Host.Guest {
   }
 
   /** Gives up on whatever is not settled. */
-  void stop() {
+  @Override
+  public void stop() {
     stopped = true;
     route.close();
     for (SentBatch batch : List.copyOf(unsettled.values())) {
       settle(batch, new Outcome.Unknown("the client closed before an answer came"));
     }
-    long unsent = outbox.dropRest();
+    abandon();
+  }
+
+  /** Closes the accounts, even if the host's thread is stuck. Safe from any thread. */
+  void abandon() {
+    long unsent = outbox.abandon();
     if (unsent > 0) {
       Warnings.DROPPED.warn("{} closed with {} events unsent", settings.source(), unsent);
     }
-    completeFlushes();
+    completeFlushesBelow(Long.MAX_VALUE);
+    finalStats.complete(stats());
   }
 
   @Override
@@ -164,6 +210,7 @@ final class Sender implements Host.Guest {
     if (stopped || nowMs - wakeAtMs > LATE_MS) {
       return;
     }
+    long deadlineMs = stopAtMs.get();
     if (nowMs >= cutAtMs) {
       cutDue |= rhythm.shouldCut(nowMs, host.wallClockMs(), waitedMs(nowMs));
       cutAtMs = rhythm.nextCutMs(nowMs, host.wallClockMs());
@@ -173,16 +220,22 @@ final class Sender implements Host.Guest {
       retry(1, nowMs);
     }
     sendNew(nowMs);
+    if (nowMs >= deadlineMs || (deadlineMs != NEVER && !outbox.hasPending())) {
+      stop();
+      return;
+    }
     if (nowMs >= stallAtMs()) {
       warnIfDelayed(node().orElse("the node") + " gave no receipt", nowMs);
       route.stalled(nowMs);
     }
     long dueMs =
         Math.min(Math.min(cutAtMs, retryAtMs), Math.min(stallAtMs(), route.advance(nowMs)));
+    dueMs = Math.min(dueMs, deadlineMs);
     if (dueMs < wakeAtMs) {
       wakeAtMs = dueMs;
       host.wakeAt(dueMs, this);
     }
+    completeFlushes();
   }
 
   /** For a receipt. A batch that others have overtaken says nothing about the cluster's pace. */
@@ -300,14 +353,20 @@ final class Sender implements Host.Guest {
         return;
       }
       BatchId id = new BatchId(settings.source(), settings.session(), nextSequence);
-      SentBatch batch = outbox.take(id, settledBelow(), stampAt(nowMs), watermarkMs());
-      sentMarkMs = batch.watermarkMs;
+      SentBatch batch = outbox.encodeNext(id, settledBelow(), stampAt(nowMs), watermarkMs());
       if (unsettled.isEmpty()) {
         progressAtMs = nowMs;
       }
-      unsettled.put(nextSequence++, batch);
+      Long sequence = nextSequence;
+      unsettled.put(sequence, batch);
+      if (!outbox.take(batch)) {
+        unsettled.remove(sequence);
+        return;
+      }
+      nextSequence++;
+      sentMarkMs = batch.watermarkMs;
       batch.firstSentMs = nowMs;
-      tell(batch, () -> settings.listener().sending(batch));
+      tell(batch, null);
       send(link, batch, nowMs);
     }
   }
@@ -366,17 +425,18 @@ final class Sender implements Host.Guest {
   }
 
   private void settle(SentBatch batch, Outcome outcome) {
-    unsettled.remove(batch.id().sequence());
+    // Boxed first, so that nothing can fail between the two removals.
+    Long sequence = batch.id().sequence();
+    outbox.settle(batch, outcome);
+    unsettled.remove(sequence);
     batch.settledMs = host.nowMs();
     waiting.remove(batch);
     overloaded &= !waiting.isEmpty();
-    outbox.settle(batch, outcome);
+    tell(batch, outcome);
     if (batch.size() > 0
         && (outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown)) {
-      Warnings.UNSAVED.warn("{} events of {}: {}", batch.size(), settings.source(), outcome);
+      Warnings.UNSAVED.warn("{}: {}", batch.size() + " events of " + settings.source(), outcome);
     }
-    tell(batch, () -> settings.listener().settled(batch, outcome));
-    completeFlushes();
   }
 
   private void completeFlushes() {
@@ -387,10 +447,15 @@ final class Sender implements Host.Guest {
     for (SentBatch batch : unsettled.values()) {
       settledBelow = Math.min(settledBelow, batch.position);
     }
-    for (Flush flush : List.copyOf(flushes)) {
-      if (flush.position <= settledBelow) {
-        flushes.remove(flush);
+    completeFlushesBelow(settledBelow);
+  }
+
+  private void completeFlushesBelow(long position) {
+    for (Iterator<Flush> all = flushes.iterator(); all.hasNext(); ) {
+      Flush flush = all.next();
+      if (flush.position <= position) {
         flush.done.complete(stats());
+        all.remove();
       }
     }
   }
@@ -402,15 +467,22 @@ final class Sender implements Host.Guest {
     }
   }
 
-  /** A batch that only carries a watermark is none of the listener's business. */
-  private void tell(SentBatch batch, Runnable listener) {
+  /**
+   * Without an outcome, tells that the batch is about to be sent. A batch that only carries a
+   * watermark is none of the listener's business.
+   */
+  private void tell(SentBatch batch, @Nullable Outcome outcome) {
     if (batch.size() == 0) {
       return;
     }
     try {
-      listener.run();
-    } catch (RuntimeException failure) {
-      Warnings.LISTENER.warn("the batch listener of {} failed", settings.source(), failure);
+      if (outcome == null) {
+        settings.listener().sending(batch);
+      } else {
+        settings.listener().settled(batch, outcome);
+      }
+    } catch (Throwable failure) {
+      Warnings.CALLBACK.warn("the batch listener of {} failed", settings.source(), failure);
     }
   }
 }

@@ -22,7 +22,13 @@ final class SocketHost implements Host {
 
   @Override
   public long wallClockMs() {
-    return clock.millis();
+    try {
+      return clock.millis();
+    } catch (Throwable failure) {
+      // It only times cuts and watermarks, which are hints.
+      Warnings.CALLBACK.warn("the clock {} failed", clock, failure);
+      return System.currentTimeMillis();
+    }
   }
 
   @Override

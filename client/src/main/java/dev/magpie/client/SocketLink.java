@@ -14,6 +14,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.security.cert.CertificateException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import javax.net.ssl.SSLEngine;
@@ -30,8 +31,9 @@ final class SocketLink implements Host.Link {
   private @Nullable SocketChannel channel;
   private @Nullable SelectionKey key;
   private @Nullable Tls tls;
-  // What was sent before the link was established, and null from then on.
-  private @Nullable Queue<byte[]> early = new ArrayDeque<>();
+  // Not copied until the socket takes them, or a silent node would double the client's heap.
+  private final Queue<byte[]> queued = new ArrayDeque<>();
+  private boolean established;
   private byte[] opening = {};
   // What the socket has not taken yet, ready for the wire, or null if there is none.
   private @Nullable Queue<ByteBuffer> unwritten;
@@ -62,8 +64,12 @@ final class SocketLink implements Host.Link {
       if (channel.connect(new InetSocketAddress(node.getHostString(), node.getPort()))) {
         connected();
       }
-    } catch (IOException | RuntimeException failure) {
+    } catch (IOException | RuntimeException | LinkageError failure) {
       fail(failure);
+    } catch (Error failure) {
+      // Nobody else knows of this link yet.
+      release();
+      throw failure;
     }
   }
 
@@ -74,11 +80,10 @@ final class SocketLink implements Host.Link {
 
   @Override
   public void send(byte[] batch) {
-    if (early != null) {
-      early.add(batch);
-    } else if (!broken) {
+    if (!broken) {
       try {
-        write(loop.plainOut.clear().putInt(batch.length), batch);
+        queued.add(batch);
+        writeQueued();
       } catch (IOException | RuntimeException failure) {
         fail(failure);
       }
@@ -99,6 +104,7 @@ final class SocketLink implements Host.Link {
         }
       } else if (!broken) {
         writeRest();
+        writeQueued();
         read();
       }
     } catch (IOException | RuntimeException failure) {
@@ -117,10 +123,16 @@ final class SocketLink implements Host.Link {
 
   /** With TLS, the node has now proved that it has its name, and so may see the token. */
   private void established() throws IOException {
-    Queue<byte[]> batches = requireNonNull(early);
-    early = null;
+    established = true;
     write(loop.plainOut.clear(), opening);
-    batches.forEach(this::send);
+    writeQueued();
+  }
+
+  private void writeQueued() throws IOException {
+    while (established && unwritten == null && !queued.isEmpty()) {
+      byte[] batch = queued.remove();
+      write(loop.plainOut.clear().putInt(batch.length), batch);
+    }
   }
 
   /** Writes what the buffer holds, and then these bytes. */
@@ -178,7 +190,7 @@ final class SocketLink implements Host.Link {
       return;
     }
     tls.decrypt(wire);
-    if (!broken && early != null && tls.isEstablished()) {
+    if (!broken && !established && tls.isEstablished()) {
       established();
     }
   }
@@ -212,17 +224,30 @@ final class SocketLink implements Host.Link {
   }
 
   /** The guest hears in a task of its own, since a failure can surface within a call from it. */
-  private void fail(Exception failure) {
+  private void fail(Throwable failure) {
     if (!broken) {
       release();
-      String reason = failure instanceof EOFException ? failure.getMessage() : null;
+      String reason = reasonFor(failure);
       loop.offer(
           () -> {
             if (!closed) {
-              guest.broke(this, reason == null ? failure.toString() : reason);
+              guest.broke(this, reason);
             }
           });
     }
+  }
+
+  /** BoringSSL names a bad certificate only in the cause of its exception. */
+  static String reasonFor(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        return "its certificate is not trusted; check the client's authority, and the host name in its URL (%s: %s)"
+            .formatted(failure.getClass().getSimpleName(), cause.getMessage());
+      }
+    }
+    return failure instanceof EOFException
+        ? String.valueOf(failure.getMessage())
+        : failure.toString();
   }
 
   private void release() {
@@ -230,7 +255,7 @@ final class SocketLink implements Host.Link {
       return;
     }
     broken = true;
-    early = null;
+    queued.clear();
     unwritten = null;
     if (tls != null) {
       tls.release();

@@ -12,7 +12,8 @@ final class Warnings {
   static final Warnings UNSAVED = new Warnings();
   static final Warnings DELAYED = new Warnings();
   static final Warnings OTHER_CLUSTER = new Warnings();
-  static final Warnings LISTENER = new Warnings();
+  static final Warnings CALLBACK = new Warnings();
+  static final Warnings RESTARTED = new Warnings();
 
   private static final Logger LOG = LoggerFactory.getLogger(MagpieClient.class);
   private static final long GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -21,11 +22,21 @@ final class Warnings {
 
   private Warnings() {}
 
-  void warn(String format, Object... arguments) {
+  /** A class whose initializer runs out of memory is unusable for good, so do it at the start. */
+  static void load() {}
+
+  /**
+   * Never throws, since it is called while the heap is full, and the logger is the application's.
+   */
+  void warn(String format, Object subject, Object detail) {
     long now = System.nanoTime();
     long until = quietUntilNanos.get();
     if (now - until >= 0 && quietUntilNanos.compareAndSet(until, now + GAP_NANOS)) {
-      LOG.warn(format, arguments);
+      try {
+        LOG.warn(format, subject, detail);
+      } catch (Throwable unlogged) {
+        // The counts still tell.
+      }
     }
   }
 }

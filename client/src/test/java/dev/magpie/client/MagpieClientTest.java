@@ -1,5 +1,6 @@
 package dev.magpie.client;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -10,16 +11,23 @@ import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Reply;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client on real sockets and threads. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -144,6 +152,111 @@ class MagpieClientTest {
       client.record("m", "r", 1);
       assertThat(client.flush().join().saved()).isEqualTo(1);
     }
+  }
+
+  /** Each call to the listener or the clock throws in turn, and nobody flushes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallbackThatThrowsAnErrorOrACheckedExceptionStopsNothing(boolean checked) throws Exception {
+    for (int failing = 1; failing <= 16; failing++) {
+      AtomicInteger callsLeft = new AtomicInteger();
+      Runnable callback =
+          () -> {
+            if (callsLeft.decrementAndGet() == 0) {
+              throwAny(checked ? new IOException("on purpose") : new StackOverflowError());
+            }
+          };
+      Semaphore settled = new Semaphore(0);
+      BatchListener listener =
+          new BatchListener() {
+            @Override
+            public void sending(SentBatch batch) {
+              callback.run();
+            }
+
+            @Override
+            public void settled(SentBatch batch, Outcome outcome) {
+              settled.release();
+              callback.run();
+            }
+          };
+      try (ScriptedNode node = new ScriptedNode(batch -> save(batch, null))) {
+        MagpieClient client =
+            MagpieClient.builder("s", node.url())
+                .batchInterval(Duration.ofMillis(10))
+                .listener(listener)
+                .clock(
+                    () -> {
+                      callback.run();
+                      return Instant.now();
+                    })
+                .build();
+        callsLeft.set(failing);
+        int accepted = 0;
+        for (int i = 0; i < 5; i++) {
+          if (client.record("m", "r", 1)) {
+            accepted++;
+            assertThat(settled.tryAcquire(30, SECONDS)).as("call %s", failing).isTrue();
+          }
+        }
+        client.close();
+        assertThat(client.stats().saved()).isEqualTo(accepted).isGreaterThanOrEqualTo(4);
+        assertThat(client.stats().dropped()).isEqualTo(5 - accepted);
+      }
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> void throwAny(Throwable failure) throws T {
+    throw (T) failure;
+  }
+
+  @Test
+  void aNullEventIsInvalid() {
+    try (MagpieClient client = MagpieClient.builder("s", "http://127.0.0.1:1").build()) {
+      assertThat(client.record(null)).isFalse();
+      assertThat(client.stats().invalid()).isOne();
+    }
+  }
+
+  /** The listener stands in for a name server that does not answer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Tag("slow")
+  void closingEndsWhileTheClientsThreadIsStuck(boolean async) throws Exception {
+    CountDownLatch stuck = new CountDownLatch(1);
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    BatchListener blocking =
+        (batch, outcome) -> {
+          stuck.countDown();
+          released.join();
+        };
+    try (ScriptedNode node = new ScriptedNode(batch -> save(batch, null))) {
+      MagpieClient client = MagpieClient.builder("s", node.url()).listener(blocking).build();
+      client.record("m", "r", 1);
+      stuck.await();
+      client.record("m", "r", 2);
+      CompletableFuture<ClientStats> flushed = client.flush();
+
+      CompletableFuture<?> closed =
+          async ? client.closeAsync(Duration.ZERO) : CompletableFuture.runAsync(client::close);
+      assertThat(closed).succeedsWithin(40, SECONDS);
+      assertThat(flushed).isCompletedWithValue(new ClientStats(1, 0, 0, 1, 0, 0, 0, 0, 0, 0));
+    } finally {
+      released.complete(null);
+    }
+  }
+
+  @Test
+  void closingSharedThreadsSettlesTheirClientsAccounts() {
+    ClientThreads threads = new ClientThreads(1);
+    MagpieClient client = MagpieClient.builder("s", "http://127.0.0.1:1").threads(threads).build();
+    client.record("m", "r", 1);
+    CompletableFuture<ClientStats> closed = client.closeAsync(Duration.ofHours(1));
+    threads.close();
+
+    assertThat(client.flush().join().dropped()).isOne();
+    assertThat(closed).succeedsWithin(30, SECONDS).extracting(ClientStats::pending).isEqualTo(0L);
   }
 
   @Test

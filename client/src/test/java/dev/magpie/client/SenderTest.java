@@ -274,7 +274,7 @@ class SenderTest {
     world.load(1_000);
     world.host.run(1_000);
     world.outbox.close();
-    world.sender.flush(world.outbox.accepted(), new CompletableFuture<>());
+    world.sender.sendNow();
     assertThat(world.doneAtMs(Long.MAX_VALUE)).isEqualTo(2_001);
   }
 
@@ -444,8 +444,8 @@ class SenderTest {
     World world = new World();
     world.a.refuse = b -> b.regions().contains("bad") ? Refusal.invalid("region", "is new") : null;
     List.of("r", "bad", "q", "r", "bad").forEach(world::record);
-    CompletableFuture<ClientStats> flushed = new CompletableFuture<>();
-    world.sender.flush(world.outbox.accepted(), flushed);
+    CompletableFuture<ClientStats> flushed = world.sender.whenSettled();
+    world.sender.sendNow();
     world.host.run(1_000);
     assertThat(flushed).isCompletedWithValue(new ClientStats(3, 0, 0, 0, 0, 2, 0, 0, 0, 0));
     assertThat(world.storedEvents())

@@ -23,17 +23,28 @@ public final class BatchBuilder {
     add(event.timeMs(), merchant, 0, merchant.length, event.region(), event.latencyUs());
   }
 
-  /** Adds an event whose fields the caller has checked. */
+  /** Adds an event whose fields the caller has checked. If it throws, nothing is added. */
   public void add(
       long timeMs, byte[] merchant, int offset, int length, String region, long latencyUs) {
     int regionIndex = indexOf(region);
-    events.unsigned(length).raw(merchant, offset, length);
-    events.unsigned(regionIndex).signed(timeMs - previousTimeMs).unsigned(latencyUs);
+    int bytesBefore = events.size();
+    try {
+      events.event(merchant, offset, length, regionIndex, timeMs - previousTimeMs, latencyUs);
+      if (regionIndex == regions.size()) {
+        list(region);
+      }
+    } catch (RuntimeException | Error failure) {
+      events.truncate(bytesBefore);
+      if (regionIndex == regions.size()) {
+        furtherRegions.remove(region);
+      }
+      throw failure;
+    }
     previousTimeMs = timeMs;
     size++;
   }
 
-  /** Lists the region if it is new. */
+  /** For a new region, the index that it will get. */
   private int indexOf(String region) {
     int count = regions.size();
     for (int i = 0; i < Math.min(count, SCANNED_REGIONS); i++) {
@@ -41,12 +52,20 @@ public final class BatchBuilder {
         return i;
       }
     }
-    Integer known = count < SCANNED_REGIONS ? null : furtherRegions.putIfAbsent(region, count);
-    if (known != null) {
-      return known;
+    Integer known = count <= SCANNED_REGIONS ? null : furtherRegions.get(region);
+    return known == null ? count : known;
+  }
+
+  private void list(String region) {
+    if (regions.size() >= SCANNED_REGIONS) {
+      furtherRegions.put(region, regions.size());
     }
     regions.add(region);
-    return count;
+  }
+
+  /** Gives back the memory that was reserved for further events. */
+  public void trim() {
+    events.trim();
   }
 
   public int size() {

@@ -97,6 +97,11 @@ public final class ByteSink {
     size = kept;
   }
 
+  /** Moves to an array without room to spare. */
+  void trim() {
+    bytes = toBytes();
+  }
+
   public byte[] toBytes() {
     return Arrays.copyOf(bytes, size);
   }

@@ -1,0 +1,49 @@
+package dev.magpie.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The default buffer of 32 MiB fills in a process whose heap has twice that, and 16 MiB more. */
+@Tag("slow")
+class BufferHeapTest {
+  @ParameterizedTest
+  @CsvSource({"false, 4", "true, 4", "false, 1000000"})
+  void aFullBufferTakesAtMostTwiceItsSize(boolean greeted, int regions) throws Exception {
+    CompletableFuture<byte[]> never = new CompletableFuture<>();
+    try (ScriptedNode paused = new ScriptedNode(batch -> never.join())) {
+      Process application =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-XX:+UseG1GC",
+                  "-Xmx80m",
+                  "-XX:+ExitOnOutOfMemoryError",
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  BufferHeapTest.class.getName(),
+                  greeted ? paused.url() : "http://127.0.0.1:1",
+                  String.valueOf(regions))
+              .redirectErrorStream(true)
+              .start();
+      String output = new String(application.getInputStream().readAllBytes(), UTF_8);
+      assertThat(application.waitFor()).as(output).isZero();
+    } finally {
+      never.complete(new byte[0]);
+    }
+  }
+
+  public static void main(String[] arguments) {
+    MagpieClient client = MagpieClient.builder("s", arguments[0]).build();
+    int regions = Integer.parseInt(arguments[1]);
+    int accepted = 0;
+    while (client.record("acct_0123456789abcdef0123", "region-" + accepted % regions, 8265)) {
+      accepted++;
+    }
+    System.exit(client.stats().bufferedBytes() > 31 << 20 ? 0 : 1);
+  }
+}

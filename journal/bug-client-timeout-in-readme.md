@@ -1,0 +1,23 @@
+# The client's README gave its timeout as 600 ms
+
+Status: fixed.
+
+## How it showed
+
+It said 600 ms in two places, while the client leaves a node after 400 ms.
+
+## Cause
+
+The default was changed, and the README was not.
+
+## Fix
+
+The README says 400 ms.
+
+## Cost
+
+None.
+
+## Test
+
+None, since only a document changed.

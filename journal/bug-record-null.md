@@ -1,0 +1,23 @@
+# record(null) threw
+
+Status: fixed.
+
+## How it showed
+
+`record((Event) null)` threw a `NullPointerException`.
+
+## Cause
+
+It read the event's fields without a check.
+
+## Fix
+
+A null event counts as `invalid`.
+
+## Cost
+
+None.
+
+## Test
+
+`MagpieClientTest.aNullEventIsInvalid`.
