@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** How a client reaches nodes: all in the clear, or all by TLS and with its token. */
@@ -27,15 +28,18 @@ final class Dialer {
 
   private final String scheme;
   private final Credentials credentials;
-  private final @Nullable SslContext tls;
+  private final boolean secured;
 
   /** Throws {@link IllegalArgumentException} if the URLs or the credentials cannot be used. */
   Dialer(List<String> urls, Credentials credentials) {
     scheme = parse(urls.get(0)).getScheme();
+    secured = scheme.equals("https");
     this.credentials = credentials;
     urls.forEach(this::addressOf);
     try {
-      tls = scheme.equals("https") ? contextFor(credentials.ca()) : null;
+      if (secured) {
+        contextFor(credentials.ca());
+      }
       opening();
     } catch (IOException e) {
       throw new IllegalArgumentException("the credentials cannot be read: " + e, e);
@@ -61,11 +65,19 @@ final class Dialer {
   }
 
   /** One that demands the node's name of its certificate, or none for a link in the clear. */
-  @Nullable SSLEngine engineFor(InetSocketAddress node) {
+  @Nullable SSLEngine engineFor(InetSocketAddress node) throws IOException {
+    if (!secured) {
+      return null;
+    }
     String host = node.getHostString().replaceAll("[\\[\\]]", "");
-    return tls == null
-        ? null
-        : tls.newEngine(UnpooledByteBufAllocator.DEFAULT, host, node.getPort());
+    SSLEngine engine =
+        contextFor(credentials.ca())
+            .newEngine(UnpooledByteBufAllocator.DEFAULT, host, node.getPort());
+    // Not on Netty's builder, which lacks this setting in the versions that many applications have.
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    engine.setSSLParameters(parameters);
+    return engine;
   }
 
   /** BoringSSL's engines hold memory outside the heap. */
@@ -74,20 +86,16 @@ final class Dialer {
   }
 
   byte[] opening() throws IOException {
-    String token = tls == null ? null : credentials.currentToken();
+    String token = secured ? credentials.currentToken() : null;
     return token == null ? Frames.opening() : Frames.opening(token);
   }
 
   private static SslContext contextFor(@Nullable Path ca) throws IOException {
-    List<X509Certificate> authorities = ca == null ? List.of() : Pem.certificates(ca);
+    List<X509Certificate> authorities = Pem.currentAuthorities(ca);
     SslContext context = CONTEXTS.get(authorities);
     if (context == null) {
       // Netty takes BoringSSL if it is on the class path, and else the JDK's engine.
-      context =
-          SslContextBuilder.forClient()
-              .trustManager(Pem.trust(ca))
-              .endpointIdentificationAlgorithm("HTTPS")
-              .build();
+      context = SslContextBuilder.forClient().trustManager(Pem.trusting(authorities)).build();
       CONTEXTS.put(authorities, context);
     }
     return context;

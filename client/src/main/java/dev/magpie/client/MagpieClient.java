@@ -165,7 +165,7 @@ public final class MagpieClient implements AutoCloseable {
    */
   public CompletableFuture<ClientStats> closeAsync(Duration timeout) {
     long timeoutMs =
-        timeout.getSeconds() > Integer.MAX_VALUE ? Integer.MAX_VALUE * 1000L : timeout.toMillis();
+        timeout.toSeconds() > Integer.MAX_VALUE ? Integer.MAX_VALUE * 1000L : timeout.toMillis();
     stopBy(EventLoop.nowMs() + timeoutMs);
     sender
         .whenStopped()

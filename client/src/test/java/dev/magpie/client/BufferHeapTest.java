@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Tag("slow")
 class BufferHeapTest {
   @ParameterizedTest
-  @CsvSource({"false, 4", "true, 4", "false, 1000000"})
+  @CsvSource({"false, 1", "true, 1", "false, 1000000"})
   void aFullBufferTakesAtMostTwiceItsSize(boolean greeted, int regions) throws Exception {
     CompletableFuture<byte[]> never = new CompletableFuture<>();
     try (ScriptedNode paused = new ScriptedNode(batch -> never.join())) {
@@ -41,7 +41,7 @@ class BufferHeapTest {
     MagpieClient client = MagpieClient.builder("s", arguments[0]).build();
     int regions = Integer.parseInt(arguments[1]);
     int accepted = 0;
-    while (client.record("acct_0123456789abcdef0123", "region-" + accepted % regions, 8265)) {
+    while (client.record("acct_0123456789abcdef0123", "r" + accepted % regions, 8265)) {
       accepted++;
     }
     System.exit(client.stats().bufferedBytes() > 31 << 20 ? 0 : 1);

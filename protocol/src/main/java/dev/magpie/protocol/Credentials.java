@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * What a caller needs for a secured cluster. It is used for {@code https} URLs only, so a token is
  * never sent in the clear.
  *
- * @param ca a PEM file of the authorities to trust; without it, those of the JDK
+ * @param ca a PEM file of the authorities to trust, read at each connection; without it, those of
+ *     the JDK
  * @param tokenFile read at each use, so that the token can be replaced without a restart
  */
 public record Credentials(@Nullable Path ca, @Nullable String token, @Nullable Path tokenFile) {

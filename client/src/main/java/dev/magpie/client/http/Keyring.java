@@ -8,9 +8,9 @@ import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.HttpsURLConnection;
@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class Keyring {
   private static final Map<String, Credentials> BY_ADDRESS = new ConcurrentHashMap<>();
   // One factory for each set of authorities, or neither connections nor sessions would be reused.
-  private static final Map<Optional<Path>, SSLSocketFactory> SOCKETS = new ConcurrentHashMap<>();
+  private static final Map<List<X509Certificate>, SSLSocketFactory> SOCKETS =
+      new ConcurrentHashMap<>();
   private static Credentials usual = Credentials.fromEnvironment();
 
   private Keyring() {}
@@ -66,12 +67,13 @@ public final class Keyring {
 
   private static SSLSocketFactory socketsTrusting(@Nullable Path ca)
       throws IOException, GeneralSecurityException {
-    SSLSocketFactory sockets = SOCKETS.get(Optional.ofNullable(ca));
+    List<X509Certificate> authorities = Pem.currentAuthorities(ca);
+    SSLSocketFactory sockets = SOCKETS.get(authorities);
     if (sockets == null) {
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, Pem.trust(ca).getTrustManagers(), null);
+      context.init(null, Pem.trusting(authorities).getTrustManagers(), null);
       sockets = context.getSocketFactory();
-      SOCKETS.put(Optional.ofNullable(ca), sockets);
+      SOCKETS.put(authorities, sockets);
     }
     return sockets;
   }

@@ -25,6 +25,7 @@ import java.security.cert.CertificateException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
   private static final int CONNECT_MS = 2_000;
+
+  /** With these a proxy says that it got no answer, so the node may have acted or not. */
+  private static final Set<Integer> PROXY_FAILURES = Set.of(408, 500, 502, 504);
 
   public NodeApi {
     if (url.getHost() == null
@@ -155,6 +159,9 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
         try (OutputStream out = connection.getOutputStream()) {
           out.write(json);
         }
+      }
+      if (PROXY_FAILURES.contains(connection.getResponseCode())) {
+        throw new IOException(refusalOf(connection).detail());
       }
       if (connection.getResponseCode() / 100 != 2) {
         throw refusalOf(connection);

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Answers that a healthy node never gives. */
 class ClusterApiTest {
@@ -85,6 +87,18 @@ class ClusterApiTest {
     URI named = serve(200, status.formatted(reader, taker).getBytes(UTF_8));
     ClusterApi cluster = ClusterApi.discover(List.of(named), "ingest");
     assertThat(cluster.urls()).containsExactly(named, taker);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {408, 500, 502, 504})
+  void aProxyThatGotNoAnswerCountsAsNoAnswer(int status) throws IOException {
+    URI proxy = serve(status, "{}".getBytes(UTF_8));
+    assertThatThrownBy(() -> new ClusterApi(List.of(proxy)).readOnce(node -> node.get("/")))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("HTTP " + status);
+    ClusterApi cluster = new ClusterApi(List.of(proxy, serve(200, replayOfOneBatch())));
+    List<SavedBatch> batches = cluster.readOnce(ClusterApiTest::replay);
+    assertThat(batches).hasSize(1);
   }
 
   @Test
