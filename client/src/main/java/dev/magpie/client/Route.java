@@ -101,7 +101,6 @@ final class Route {
       return false;
     }
     clusterId = greeting.clusterId();
-    candidates.remove(link);
     if (discover) {
       nodes.learn(greeting.nodes());
     }
