@@ -123,7 +123,7 @@ class FullHeapTest {
         try {
           return call.call();
         } catch (OutOfMemoryError passing) {
-          Thread.yield();
+          // The next try gets further.
         }
       }
     }
