@@ -18,7 +18,8 @@ record Charter(
     Layout layout,
     String counterShape,
     String latencyTree,
-    boolean histogramOnly) {
+    boolean histogramOnly,
+    StorageKind storage) {
 
   /** All that the charters of every format have in common. Magpie 0.1 wrote none. */
   record Head(int format) {}
@@ -29,7 +30,7 @@ record Charter(
     return Json.read(json, Charter.class);
   }
 
-  static Charter found(ClusterSettings settings, long firstWindow) {
+  static Charter found(ClusterSettings settings, StorageKind storage, long firstWindow) {
     return new Charter(
         Version.FORMAT,
         UUID.randomUUID().toString(),
@@ -37,7 +38,8 @@ record Charter(
         settings.layout(),
         settings.counterTree(),
         settings.latencyTree(),
-        settings.histogramOnly());
+        settings.histogramOnly(),
+        storage);
   }
 
   /** Magpie 0.1 knows no formats, but it refuses to join, and prints this, if its tree differs. */
@@ -46,7 +48,7 @@ record Charter(
     return "in format " + format + ", which this version of Magpie cannot read,";
   }
 
-  void admit(ClusterSettings node) throws JoinRefused {
+  void admit(ClusterSettings node, StorageKind itsStorage) throws JoinRefused {
     Layout its = node.layout();
     List<String> faults = new ArrayList<>();
     compare(
@@ -57,6 +59,7 @@ record Charter(
     compare(faults, "counter_tree", node.counterTree(), counterShape);
     compare(faults, "latency_tree", node.latencyTree(), latencyTree);
     compare(faults, "histogram_only", node.histogramOnly(), histogramOnly);
+    faults.addAll(itsStorage.differencesFrom(storage));
     if (!faults.isEmpty()) {
       throw new JoinRefused(String.join("; ", faults));
     }

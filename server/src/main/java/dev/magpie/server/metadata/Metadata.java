@@ -90,7 +90,7 @@ public final class Metadata implements AutoCloseable {
     Store store = new Store(new StoreSession(config, voters));
     try {
       Charter charter = persist(() -> charter(store, config, identity, firstWindow));
-      charter.admit(config.settings());
+      charter.admit(config.settings(), StorageKind.of(config));
       Metadata metadata = new Metadata(config, peers, store, charter);
       metadata.stamped = identity.isPresent();
       metadata.enter();
@@ -162,7 +162,8 @@ public final class Metadata implements AutoCloseable {
               StoredDocuments.FOLDER)) {
         store.makeFolder(folder).get();
       }
-      Charter proposal = Charter.found(config.settings(), firstWindow.getAsLong());
+      Charter proposal =
+          Charter.found(config.settings(), StorageKind.of(config), firstWindow.getAsLong());
       store.write(CHARTER, Json.toBytes(proposal), Documents.ABSENT).get();
       stored = store.read(CHARTER).get();
     }

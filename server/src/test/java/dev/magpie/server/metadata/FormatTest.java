@@ -62,7 +62,10 @@ class FormatTest {
   void whatTheFirstReleaseComparesNeverMatches(@TempDir Path dir) throws Exception {
     new Identity("c", "n1", Version.FORMAT).writeTo(dir);
     Charter charter =
-        Charter.found(new ClusterSettings(Layout.of(1000, 16, 16), "auto", "auto", 1, 2, 1000), 7);
+        Charter.found(
+            new ClusterSettings(Layout.of(1000, 16, 16), "auto", "auto", 1, 2, 1000),
+            new StorageKind(3, null),
+            7);
     byte[] json = Json.toBytes(charter);
 
     assertThat(Files.readString(dir.resolve("identity")).split(" ", -1))

@@ -183,6 +183,25 @@ class MetadataTest {
   }
 
   @Test
+  void aNodeThatWouldStoreLogsOtherwiseIsRefused() throws Exception {
+    String toml = rig.config(Rig.endpoint("n")).toToml();
+    try (TestNode single = start(toml.replace("copies = 3", "copies = 1"))) {
+      assertThatThrownBy(single::join)
+          .isInstanceOf(JoinRefused.class)
+          .hasMessage("storage.copies is 1 here, but 3 in the cluster");
+    }
+    String elsewhere =
+        toml.replace("copies = 3", "bookkeeper = \"zk://a:1;b:2/ledgers\"")
+            .replace("\"storage\", ", "");
+    try (TestNode external = start(elsewhere)) {
+      assertThatThrownBy(external::join)
+          .isInstanceOf(JoinRefused.class)
+          .hasMessage("storage.bookkeeper is at /ledgers here, but not set in the cluster");
+    }
+    assertThat(first.directory().view().members()).containsOnlyKeys("v0");
+  }
+
+  @Test
   void aDataDirectoryStaysWithItsClusterAndItsNode() throws Exception {
     Rig other = rig.closeLater(new Rig(rig.dir.resolve("other"), 1));
     other.startVoter(0).join();
