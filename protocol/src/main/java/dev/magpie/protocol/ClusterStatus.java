@@ -50,7 +50,8 @@ public record ClusterStatus(
    *     negative if its machine has more room than others
    * @param cpuMs the CPU time of the node's process so far
    * @param storedBytes what its storage holds on disk
-   * @param shortSegments closed log segments of which it should hold a whole copy and does not yet
+   * @param shortSegments its log segments of which it has no whole copy yet, or which too few
+   *     machines serve
    */
   public record Node(
       String id,

@@ -227,7 +227,7 @@ final class NodeBackend implements Backend {
         parts.storage().storedBytes(),
         new ClusterStatus.Traffic(
             peers.connections(), peers.requests(), parts.metadata().requests()),
-        parts.storage().shortSegments(),
+        parts.storage().underReplicatedSegments(),
         waitingFor,
         parts.core().ownedLogs());
   }

@@ -156,8 +156,8 @@ final class NodeMetrics {
           copies.roomBytes());
       page.gauge(
           "storage_short_segments",
-          "Closed segments of which it should hold a whole copy, and does not yet.",
-          copies.shortSegments());
+          "Its segments of which it has no whole copy yet, or which too few machines serve.",
+          copies.underReplicatedSegments());
       page.gauge(
           "storage_scrub_age_seconds",
           "Every whole copy has been written, or read and checked, within this time.",

@@ -78,6 +78,10 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
     return copies == null ? 0 : copies.shortSegments();
   }
 
+  int underReplicatedSegments() {
+    return copies == null ? 0 : copies.underReplicatedSegments();
+  }
+
   List<String> waitingFor() {
     List<String> reasons = new ArrayList<>(logs.waitingFor());
     if (copies != null) {

@@ -257,6 +257,11 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     return fleet;
   }
 
+  /** How many copies each segment should have. */
+  public int copies() {
+    return shared.settings().copies();
+  }
+
   public Health health() {
     return health;
   }

@@ -33,6 +33,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
@@ -92,8 +93,10 @@ public final class StorageCluster implements AutoCloseable {
 
     @Override
     public ClusterView view() {
+      SortedMap<String, Member> current = new TreeMap<>(members);
+      current.replaceAll((id, member) -> changes.getOrDefault(id, same -> same).apply(member));
       return new ClusterView(
-          members,
+          current,
           members.keySet(),
           new TreeMap<String, Ownership>(),
           Objects.requireNonNullElse(stale, guidance));
@@ -217,6 +220,8 @@ public final class StorageCluster implements AutoCloseable {
   private final List<Client> clients = new CopyOnWriteArrayList<>();
   LogSettings settings = new LogSettings(3, LogSettings.SEGMENT_BYTES, log -> Duration.ofHours(1));
   final Map<String, String> zones = new HashMap<>();
+  // By node, what it now says of itself, which every client hears at once.
+  final Map<String, UnaryOperator<Member>> changes = new ConcurrentHashMap<>();
   volatile Guidance guidance = Guidance.NONE;
   // Members without storage.
   int bystanders;

@@ -36,6 +36,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,6 +115,7 @@ public final class Repair {
   private long roundBeganMs;
 
   private volatile int shortSegments = 1;
+  private volatile int underReplicated;
   private volatile List<String> problems = List.of();
 
   /** Begins at once. */
@@ -137,8 +139,14 @@ public final class Repair {
     loop.execute(this::round);
   }
 
+  /** The segments of which this node should hold a whole copy, and has not made sure of it. */
   public int shortSegments() {
     return shortSegments;
+  }
+
+  /** The other segments of this node that too few machines serve. */
+  int underReplicated() {
+    return underReplicated;
   }
 
   long uncheckedMs() {
@@ -235,12 +243,29 @@ public final class Repair {
                   : 0);
     }
     // Said before the copying as well: an operator who sees 0 may touch the next disk.
+    Replicas replicas =
+        new Replicas(fleet, store.health(), store.copies(), node -> isGone(node, writeOffs));
+    underReplicated = Math.max(underReplicated, countUnderReplicated(manifests, mine, replicas));
     shortSegments = Math.max(shortSegments, notWhole(mine).size());
 
     return then(
-        then(complete(mine), completed -> adopt(closed, writeOffs)),
+        then(complete(mine), completed -> adopt(closed, replicas)),
         orphans ->
-            then(scrub(mine), scrubbed -> report(manifests, notWhole(mine).size() + orphans)));
+            then(
+                scrub(mine),
+                scrubbed -> {
+                  underReplicated = countUnderReplicated(manifests, mine, replicas);
+                  return report(manifests, notWhole(mine).size() + orphans);
+                }));
+  }
+
+  private int countUnderReplicated(List<Manifest> manifests, List<Closed> mine, Replicas replicas) {
+    Stream<Segment> open =
+        manifests.stream()
+            .map(Manifest::open)
+            .filter(segment -> segment != null && isMine(segment) && !isOpenAndDoubtful(segment));
+    Stream<Segment> closed = mine.stream().filter(this::isWhole).map(Closed::segment);
+    return (int) Stream.concat(open, closed).filter(replicas::isShort).count();
   }
 
   private CompletableFuture<Void> report(List<Manifest> manifests, int closedAndShort) {
@@ -472,28 +497,21 @@ public final class Repair {
   }
 
   /**
-   * Takes the place of members that are gone or draining: copy first, manifest second. Says how
-   * many such segments are left.
+   * Joins the segments that need another member: copy first, manifest second. Says how many such
+   * segments are left.
    */
-  private CompletableFuture<Integer> adopt(List<Closed> closed, WriteOffs.Listing writeOffs) {
+  private CompletableFuture<Integer> adopt(List<Closed> closed, Replicas replicas) {
     Map<Closed, List<String>> newMembers = new LinkedHashMap<>();
     for (Closed orphan : closed) {
       if (isMine(orphan.segment())) {
         continue;
       }
-      List<String> members = new ArrayList<>(orphan.segment().members());
-      Optional<String> leaver =
-          members.stream()
-              .filter(node -> isGone(node, writeOffs))
-              .findFirst()
-              .or(
-                  () ->
-                      members.stream()
-                          .filter(node -> store.health().of(node).isDraining())
-                          .findFirst());
-      leaver.ifPresent(members::remove);
-      if (leaver.isPresent()
-          && store.health().heirOf(orphan.ledger(), members).filter(Site::local).isPresent()) {
+      Optional<List<String>> staying = replicas.toBeJoined(orphan.segment());
+      if (staying
+          .flatMap(nodes -> store.health().heirOf(orphan.ledger(), nodes))
+          .filter(Site::local)
+          .isPresent()) {
+        List<String> members = new ArrayList<>(staying.orElseThrow());
         members.add(fleet.self());
         newMembers.put(orphan, members);
       } else {

@@ -75,6 +75,12 @@ public final class StorageNode implements AutoCloseable {
     return running == null ? 1 : running.shortSegments();
   }
 
+  /** The same, and also its segments that are not served by as many machines as they should be. */
+  public int underReplicatedSegments() {
+    Repair running = repair;
+    return running == null ? 1 : running.shortSegments() + running.underReplicated();
+  }
+
   /** Every whole copy here has been written, or read and checked, within this time. */
   public long uncheckedMs() {
     Repair running = repair;

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +50,7 @@ public final class Health {
   /** One bookie's state. */
   public final class State {
     private volatile @Nullable Report report;
+    private volatile @Nullable String machine;
     private volatile boolean probing;
     private volatile boolean leaving;
     private volatile boolean draining;
@@ -130,6 +132,7 @@ public final class Health {
   private volatile List<Site> sites = List.of();
   private volatile boolean zoned;
   private volatile String local = "";
+  private final Set<String> formerSites = new HashSet<>();
   private int turn;
   private long rounds;
 
@@ -219,8 +222,11 @@ public final class Health {
                     site -> new SplittableRandom(31 * ledger + site.node().hashCode()).nextLong()));
   }
 
-  /** Whether a fit node could take these copies to one more zone. */
+  /** Whether a fit node could take these copies to one more machine or zone. */
   public boolean canSpread(List<String> members) {
+    if (members.stream().map(node -> of(node).machine).distinct().count() < members.size()) {
+      return choose(members.size()).size() == members.size();
+    }
     if (!zoned) {
       return false;
     }
@@ -269,6 +275,12 @@ public final class Health {
   private void probe() {
     try {
       List<Site> all = fleet.sites();
+      if (!all.equals(sites)) {
+        formerSites.addAll(sites.stream().map(Site::node).toList());
+        all.forEach(site -> formerSites.remove(site.node()));
+      }
+      // They are probed no more, so their last answer would stand for ever.
+      formerSites.forEach(node -> of(node).report = null);
       sites = all;
       zoned = all.stream().anyMatch(site -> site.zone() != null);
       Optional<Set<String>> crowd = fleet.presentInCrowd();
@@ -276,6 +288,7 @@ public final class Health {
       List<String> idle = new ArrayList<>();
       for (Site site : all) {
         State node = of(site.node());
+        node.machine = site.machine();
         node.leaving = site.leaving();
         node.draining = site.draining();
         if (site.local()) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.manifest.LedgerIds;
@@ -89,6 +90,12 @@ public final class OwnFleet implements Fleet {
       lastSites = known;
     }
     return known.sites();
+  }
+
+  /** Whether the node is a member that runs without the role storage, and so serves no copies. */
+  public boolean hasLeftStorage(String node) {
+    Member member = views.get().members().get(node);
+    return member != null && !member.has(Role.STORAGE);
   }
 
   private List<Site> sitesIn(ClusterView view) {
