@@ -5,6 +5,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.runtime.Peers;
@@ -71,6 +72,18 @@ public record Context(
 
   public Layout layout() {
     return settings.layout();
+  }
+
+  /** For how long events are kept: the longest that any member has been told. */
+  public long retentionMs() {
+    return SharedSettings.longest(
+        directory.view(), SharedSettings::retentionMs, settings.retentionMs());
+  }
+
+  /** For how long a window waits for shards: the longest that any member has been told. */
+  public long partialAfterMs() {
+    return SharedSettings.longest(
+        directory.view(), SharedSettings::partialAfterMs, settings.partialAfterMs());
   }
 
   public long timeMs() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param url where clients reach it
  * @param peerAddress the {@code host:port} at which other nodes do
  * @param storageAddress the {@code host:port} of its storage; meaningless without that role
+ * @param settings absent if it leaves them to the other members
  */
 public record Member(
     String id,
@@ -20,9 +21,22 @@ public record Member(
     String url,
     String peerAddress,
     String storageAddress,
-    Availability availability) {
+    Availability availability,
+    @Nullable SharedSettings settings) {
   public Member {
     roles = Set.copyOf(roles);
+  }
+
+  public Member(
+      String id,
+      String machine,
+      @Nullable String zone,
+      Set<Role> roles,
+      String url,
+      String peerAddress,
+      String storageAddress,
+      Availability availability) {
+    this(id, machine, zone, roles, url, peerAddress, storageAddress, availability, null);
   }
 
   public boolean has(Role role) {
@@ -34,6 +48,6 @@ public record Member(
   }
 
   public Member with(Availability news) {
-    return new Member(id, machine, zone, roles, url, peerAddress, storageAddress, news);
+    return new Member(id, machine, zone, roles, url, peerAddress, storageAddress, news, settings);
   }
 }

@@ -5,6 +5,7 @@ import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.otlp.SpanAttributes;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -190,7 +191,15 @@ public record NodeConfig(
         url(),
         self.peerAddress(),
         self.storageAddress(),
-        Availability.READY);
+        Availability.READY,
+        new SharedSettings(
+            settings.graceMs(),
+            settings.partialAfterMs(),
+            settings.maxWaitMs(),
+            settings.retentionMs(),
+            resultsRetentionMs,
+            regionLimit,
+            List.of(otlp.merchant(), otlp.region(), otlp.source())));
   }
 
   static Set<Role> possibleRoles(

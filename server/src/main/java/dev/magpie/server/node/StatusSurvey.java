@@ -1,5 +1,6 @@
 package dev.magpie.server.node;
 
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
@@ -8,6 +9,7 @@ import dev.magpie.server.cluster.Canvass;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.publish.Publisher;
 import dev.magpie.server.runtime.Peers;
@@ -109,6 +111,7 @@ final class StatusSurvey {
     if (clock.disagreement() != null) {
       waitingFor.add(clock.disagreement());
     }
+    waitingFor.addAll(SharedSettings.differences(view));
     long backlog = context.currentWindow() - 1 - latest;
     if (backlog > Publisher.LONG_BACKLOG) {
       waitingFor.add(backlog + " windows are overdue, and must be published in order.");
@@ -132,13 +135,27 @@ final class StatusSurvey {
         context.self(),
         selfReady && troubledLogs.isEmpty(),
         waitingFor,
-        context.settings(),
+        settingsInForce(),
         publisher == null ? null : publisher.id(),
         latest < context.firstWindow() ? null : latest,
         Math.max(0, context.timeMs() - layout.endOf(latest + 1)),
         clock,
         view.members().values().stream().map(this::describe).toList(),
         groups);
+  }
+
+  private ClusterSettings settingsInForce() {
+    ClusterSettings own = context.settings();
+    return new ClusterSettings(
+        own.layout(),
+        own.counterTree(),
+        own.latencyTree(),
+        own.histogramOnly(),
+        own.secondRound(),
+        own.graceMs(),
+        context.partialAfterMs(),
+        own.maxWaitMs(),
+        context.retentionMs());
   }
 
   /** Notes the log's trouble, if it has one, and returns what its owner says of it. */

@@ -191,7 +191,7 @@ public final class Publisher {
    * deadline off, but by no more than the longest wait.
    */
   private boolean isOverdue(int group, long window) {
-    long partialAfterMs = context.settings().partialAfterMs();
+    long partialAfterMs = context.partialAfterMs();
     long waitedMs =
         Math.min(context.timeMs() - layout.endOf(window), loop.nowMs() - awaitedSinceMs[group]);
     return waitedMs >= partialAfterMs

@@ -5,6 +5,7 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
@@ -140,9 +141,10 @@ public final class ResultFeed {
     return Objects.requireNonNull(logged.get()).summariesBelow();
   }
 
-  /** For results. The publisher's setting is the one that counts. */
+  /** For results: the longest that any member has been told. */
   long retentionMs() {
-    return retentionMs;
+    return SharedSettings.longest(
+        context.directory().view(), SharedSettings::resultsRetentionMs, retentionMs);
   }
 
   private Expired expired() {

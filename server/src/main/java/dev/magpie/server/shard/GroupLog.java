@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Finds and reads the entries of one group's log. Every {@code end} must be known to be durable.
@@ -21,14 +22,14 @@ final class GroupLog {
   private final String name;
   private final Executor compute;
   private final long firstWindow;
-  private final long retentionMs;
+  private final LongSupplier retentionMs;
 
   GroupLog(Context context, int group) {
     this.logs = context.logs();
     this.name = Context.groupLog(group);
     this.compute = context.compute();
     this.firstWindow = context.firstWindow();
-    this.retentionMs = context.settings().retentionMs();
+    this.retentionMs = context::retentionMs;
   }
 
   /** The entry at this index, without its items. */
@@ -69,7 +70,7 @@ final class GroupLog {
         .thenCompose(
             first ->
                 stamp.expiredBelow(
-                    retentionMs,
+                    retentionMs.getAsLong(),
                     first,
                     checkpoint,
                     index -> entryAt(index).thenApply(GroupEntry::stamp)))

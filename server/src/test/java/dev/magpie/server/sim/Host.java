@@ -1,10 +1,13 @@
 package dev.magpie.server.sim;
 
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.runtime.HeapShares;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class Host {
   final int index;
   final String id;
-  final Member member;
+  Member member;
+  // What its own file says, if it was given one.
+  @Nullable Plan told;
   final Spell paused;
   final Spell slowCpu;
   final Spell cold;
@@ -71,6 +76,24 @@ final class Host {
     noLogs = new Spell(scheduler);
     noDirectory = new Spell(scheduler);
     wrongClock = new Spell(scheduler);
+  }
+
+  /** Gives it a file of its own, which it reads at its next start. */
+  void tell(Plan plan) {
+    told = plan;
+    ClusterSettings its = plan.settings();
+    SharedSettings shared =
+        new SharedSettings(
+            its.graceMs(),
+            its.partialAfterMs(),
+            its.maxWaitMs(),
+            its.retentionMs(),
+            plan.resultsRetentionMs(),
+            1024,
+            List.of());
+    member =
+        new Member(
+            id, member.machine(), null, member.roles(), id, id, id, Availability.READY, shared);
   }
 
   long wallMs() {

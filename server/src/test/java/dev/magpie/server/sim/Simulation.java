@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -191,10 +192,11 @@ final class Simulation {
       return;
     }
     Directory directory = metadata.join(life);
+    Plan told = Objects.requireNonNullElse(life.host.told, plan);
     Context context =
         new Context(
             life.host.id,
-            plan.settings(),
+            told.settings(),
             model.firstWindow,
             directory,
             logs.storeOf(life, directory),
@@ -211,7 +213,7 @@ final class Simulation {
             regions,
             life.host.member.has(Role.SHARD),
             new FailoverSettings(FailoverSettings.DEFAULT.timeoutMs(), plan.readiness()),
-            plan.resultsRetentionMs(),
+            told.resultsRetentionMs(),
             processorsOf(life),
             () -> life.host.equals(metadata.leader));
   }
