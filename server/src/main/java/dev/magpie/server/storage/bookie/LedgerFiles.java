@@ -159,7 +159,8 @@ record LedgerFiles(Path folder, long ledger) {
         ByteBuffer bytes = entry.nioBuffer(0, size);
         fill(entries, bytes, slot.offset());
         entry.writerIndex(bytes.position());
-        if (LedgerEntry.isIntact(entry)
+        if (!bytes.hasRemaining()
+            && LedgerEntry.isIntact(entry)
             && LedgerEntry.ledgerOf(entry) == ledger
             && LedgerEntry.idOf(entry) == entryId) {
           return entry.retain();

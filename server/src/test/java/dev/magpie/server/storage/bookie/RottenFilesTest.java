@@ -57,6 +57,15 @@ class RottenFilesTest {
         .containsExactly(Knows.HAS_IT, Knows.HAS_IT, Knows.DAMAGED);
   }
 
+  /** It would read well only for as long as it is the last in its file. */
+  @Test
+  void anEntryWhoseSlotHasGrownBeyondTheFileIsKnown() throws Exception {
+    byte[] index = write(".index", SIZE);
+
+    assertThat(answersAfter(".index", SIZE, flip(index.length - 2)))
+        .containsExactly(Knows.HAS_IT, Knows.HAS_IT, Knows.DAMAGED);
+  }
+
   @Test
   void aLostBlockInTheJournalIsKnownAndHidesNothingAfterIt() throws Exception {
     int at = startOf(1, write(".txn", 2000), 2000) / 512 * 512;
