@@ -38,7 +38,9 @@ public final class FaultyDisk {
   private static final int CALLS = 16;
   private static final int FAILURES = 24;
   private static final int ONE_IN = 32;
-  private static final int PATTERN = 40;
+  private static final int BAD_INODE = 40;
+  private static final int BAD_BLOCK = 48;
+  private static final int PATTERN = 56;
   private static final int PAGE_BYTES = 4096;
   private static final VarHandle LONGS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -140,6 +142,20 @@ public final class FaultyDisk {
       throw new IllegalArgumentException("calls count from 1: " + call);
     }
     order(fault, pattern, call, 1);
+  }
+
+  /**
+   * Makes the 4 KB block at this offset unreadable, in the place of any earlier one. As on a file
+   * system with checksums, {@code pread} and writes that begin in it fail until the file is
+   * replaced.
+   */
+  public void spoil(Path file, long offset) throws IOException {
+    // The link keeps the inode's number from passing to a new file.
+    Path link = state.resolve("spoilt");
+    Files.deleteIfExists(link);
+    Files.createLink(link, file);
+    LONGS.setVolatile(orders, BAD_BLOCK, offset / PAGE_BYTES);
+    LONGS.setVolatile(orders, BAD_INODE, (long) Files.getAttribute(file, "unix:ino"));
   }
 
   public void heal() {

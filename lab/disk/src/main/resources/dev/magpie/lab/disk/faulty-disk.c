@@ -23,7 +23,7 @@
 
 /* The codes of FaultyDisk.Fault. */
 enum { NONE, WRITE_EIO, WRITE_ENOSPC, SHORT_WRITE, TORN_WRITE, SYNC_EIO, SYNC_LOSES_WRITES, SYNC_SKIPS_WRITES };
-enum { AT_POSITION = -1, LOCKS = 64 };
+enum { AT_POSITION = -1, LOCKS = 64, BLOCK = 4096 };
 
 static struct {
   _Atomic int64_t fault;
@@ -31,6 +31,8 @@ static struct {
   _Atomic int64_t calls;     /* that the fault and the pattern matched */
   _Atomic int64_t failures;
   _Atomic int64_t one_in;    /* the chance that each of those calls fails */
+  _Atomic int64_t bad_inode; /* 0 for none */
+  _Atomic int64_t bad_block;
   char pattern[];
 } *orders;
 
@@ -180,6 +182,15 @@ static void sync_shadow(const struct file *file) {
   close(log);
 }
 
+/* Whether these bytes reach into the block that FaultyDisk.spoil has made unreadable. */
+static int meets_bad_block(int fd, off_t offset, size_t length) {
+  struct stat status;
+  if (!orders || !orders->bad_inode || fstat(fd, &status) != 0) return 0;
+  if ((int64_t)status.st_ino != orders->bad_inode || status.st_size <= orders->bad_block * BLOCK) return 0;
+  if (offset == AT_POSITION) offset = lseek(fd, 0, SEEK_CUR);
+  return length > 0 && offset / BLOCK <= orders->bad_block && (offset + (off_t)length - 1) / BLOCK >= orders->bad_block;
+}
+
 static ssize_t really_write(int fd, const struct iovec *parts, int count, off_t offset) {
   return offset == AT_POSITION ? syscall(SYS_writev, fd, parts, count)
                                : syscall(SYS_pwritev, fd, parts, count, offset, 0L);
@@ -189,6 +200,7 @@ static ssize_t write_parts(int fd, const struct iovec *parts, int count, off_t o
   struct file file;
   if (count < 1 || !is_on_the_disk(fd, &file)) return really_write(fd, parts, count, offset);
   int fault = torn == file.status.st_ino ? WRITE_ENOSPC : fault_for(&file, WRITE_EIO, TORN_WRITE);
+  if (meets_bad_block(fd, offset, parts[0].iov_len)) fault = WRITE_EIO;
   if (fault == TORN_WRITE && parts[0].iov_len < 2) fault = WRITE_ENOSPC;
   torn = fault == TORN_WRITE ? file.status.st_ino : 0;
   if (fault == WRITE_EIO || fault == WRITE_ENOSPC) {
@@ -234,6 +246,11 @@ ssize_t pwrite64(int fd, const void *bytes, size_t n, off64_t at) { return write
 ssize_t writev(int fd, const struct iovec *parts, int n) { return write_parts(fd, parts, n, AT_POSITION); }
 ssize_t pwritev(int fd, const struct iovec *parts, int n, off_t at) { return write_parts(fd, parts, n, at); }
 ssize_t pwritev64(int fd, const struct iovec *parts, int n, off64_t at) { return write_parts(fd, parts, n, at); }
+ssize_t pread64(int fd, void *bytes, size_t n, off64_t at) {
+  if (!meets_bad_block(fd, at, n)) return syscall(SYS_pread64, fd, bytes, n, at);
+  errno = EIO;
+  return -1;
+}
 int fsync(int fd) { return sync_file(fd, SYS_fsync); }
 int fdatasync(int fd) { return sync_file(fd, SYS_fdatasync); }
 

@@ -50,6 +50,7 @@ final class JournalReplay implements Closeable {
 
   private final long tag;
   private final Path ledgers;
+  private final boolean givesUpReading;
   // By ledger, the bytes that its roll-back dropped, less those of its entries in the journal.
   private final Map<Long, Long> owed = new HashMap<>();
   private final Map<Long, LedgerFiles.Appender> appenders = new HashMap<>();
@@ -63,14 +64,20 @@ final class JournalReplay implements Closeable {
   private boolean unreadable;
   private boolean keeping;
 
-  private JournalReplay(long tag, Path ledgers) {
+  private JournalReplay(long tag, Path ledgers, boolean givesUpReading) {
+    this.givesUpReading = givesUpReading;
     this.tag = tag;
     this.ledgers = ledgers;
   }
 
-  /** Returns once the entries are synced. */
-  static Outcome replay(Path journal, long tag, Path ledgers) throws IOException {
-    try (JournalReplay replay = new JournalReplay(tag, ledgers);
+  /**
+   * Returns once the entries are synced.
+   *
+   * @param givesUpReading what cannot be read is taken for damage, and not for a passing failure
+   */
+  static Outcome replay(Path journal, long tag, Path ledgers, boolean givesUpReading)
+      throws IOException {
+    try (JournalReplay replay = new JournalReplay(tag, ledgers, givesUpReading);
         Stream<Path> files = Files.list(journal)) {
       List<Path> inOrder = files.sorted().toList();
       replay.scan(inOrder);
@@ -190,6 +197,12 @@ final class JournalReplay implements Closeable {
   private void keep(JournalRecord record, ByteBuf entry) throws IOException {
     LedgerFiles files = new LedgerFiles(ledgers, record.ledger());
     Long before = owed.get(record.ledger());
+    if (before == null && files.isBlockedByDamage()) {
+      if (!givesUpReading) {
+        throw new LedgerFiles.DamagedException(record.ledger(), null);
+      }
+      files.salvage();
+    }
     owed.put(record.ledger(), (before == null ? files.rollBack() : before) - record.entryBytes());
     if (holds(files, record.entryId())) {
       return;

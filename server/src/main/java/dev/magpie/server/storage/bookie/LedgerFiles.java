@@ -1,7 +1,9 @@
 package dev.magpie.server.storage.bookie;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.magpie.server.storage.fleet.BookieConnections;
@@ -35,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 record LedgerFiles(Path folder, long ledger) {
   private static final int SLOTS_AT_ONCE = 4096;
+  // A disk or a file system loses this much at a time, or a multiple.
+  private static final int BLOCK_BYTES = 4096;
 
   /** Where an entry is. */
   record Slot(long offset, long size) {
@@ -202,6 +206,62 @@ record LedgerFiles(Path folder, long ledger) {
       index.truncate(extent.slots() * Slot.BYTES);
       rewrite(index, 0, extent.slots(), (id, old) -> old);
       return bytes - extent.bytes();
+    }
+  }
+
+  /**
+   * Whether a block cannot be read without which no entry can be added: any of the index, or the
+   * last of the indexed entries, which the file system must read in order to write behind it.
+   */
+  boolean isBlockedByDamage() throws IOException {
+    try (FileChannel entries = FileChannel.open(entriesFile(), CREATE, READ, WRITE);
+        FileChannel index = FileChannel.open(indexFile(), CREATE, READ, WRITE)) {
+      long end = extentOf(index, entries.size()).bytes();
+      fill(entries, ByteBuffer.allocate(1), Math.max(0, end - 1));
+      return false;
+    } catch (DamagedException e) {
+      return true;
+    }
+  }
+
+  /**
+   * Ends that state, by means of new files that have all that can still be read at its old offset.
+   * What cannot be read goes on looking damaged, so repair fetches it. The caller syncs the folder.
+   */
+  void salvage() throws IOException {
+    ByteBuffer lostSlots = ByteBuffer.allocate(BLOCK_BYTES);
+    while (lostSlots.hasRemaining()) {
+      lostSlots.putLong(Slot.LOST.offset()).putLong(Slot.LOST.size());
+    }
+    salvage(indexFile(), lostSlots.array());
+    if (isBlockedByDamage()) {
+      salvage(entriesFile(), new byte[BLOCK_BYTES]);
+    }
+  }
+
+  private void salvage(Path file, byte[] inPlaceOfBadBlock) throws IOException {
+    // One name for all, so that crashes leave one such file at most.
+    Path copy = folder.resolve("salvaged");
+    try {
+      try (FileChannel from = FileChannel.open(file, READ);
+          FileChannel to = FileChannel.open(copy, CREATE, WRITE, TRUNCATE_EXISTING)) {
+        ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
+        for (long at = 0, size = from.size(); at < size; at += BLOCK_BYTES) {
+          int length = (int) Math.min(BLOCK_BYTES, size - at);
+          try {
+            fill(from, block.clear().limit(length), at);
+          } catch (DamagedException e) {
+            block.clear().put(inPlaceOfBadBlock, 0, length);
+          }
+          for (block.flip(); block.hasRemaining(); ) {
+            to.write(block);
+          }
+        }
+        to.force(false);
+      }
+      Files.move(copy, file, ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(copy);
     }
   }
 

@@ -256,10 +256,7 @@ final class LedgerStore implements AutoCloseable {
       for (Path old : journals) {
         String name = old.getFileName().toString();
         long itsTag = HexFormat.fromHexDigitsToLong(name);
-        JournalReplay.Outcome outcome = JournalReplay.replay(old, itsTag, folder);
-        if (outcome == JournalReplay.Outcome.UNREADABLE && !disk.keepsFailingReads()) {
-          throw new IOException("its journal cannot be read");
-        }
+        JournalReplay.Outcome outcome = replay(old, itsTag);
         // It is moved first, since a journal that was half deleted would look damaged.
         if (outcome == JournalReplay.Outcome.WHOLE) {
           Files.move(old, replayed);
@@ -274,6 +271,23 @@ final class LedgerStore implements AutoCloseable {
         disk.syncFolders();
         Disk.delete(replayed);
       }
+    }
+  }
+
+  /** A read that fails may work at a later start. After several such starts, it is damage. */
+  private JournalReplay.Outcome replay(Path journal, long itsTag) throws IOException {
+    try {
+      JournalReplay.Outcome outcome = JournalReplay.replay(journal, itsTag, folder, false);
+      if (outcome == JournalReplay.Outcome.UNREADABLE && !disk.keepsFailingReads()) {
+        throw new IOException("its journal cannot be read");
+      }
+      return outcome;
+    } catch (DamagedException e) {
+      if (!disk.keepsFailingReads()) {
+        throw e;
+      }
+      LOG.error("A ledger's file cannot be read; what is lost will be fetched from other nodes");
+      return JournalReplay.replay(journal, itsTag, folder, true);
     }
   }
 

@@ -24,13 +24,30 @@ final class TestBookie implements AutoCloseable {
   final BookieRun run;
 
   TestBookie(Path folder) throws IOException {
+    this(folder, 1);
+  }
+
+  /** Tries so many times to open the store, as a node goes on doing. */
+  TestBookie(Path folder, int starts) throws IOException {
     StorageSettings settings = new StorageSettings(folder, "127.0.0.1", 1, 64 << 20, Duration.ZERO);
     disk = new Disk(folder, StorageCluster.ID, settings.maxStoredBytes());
     try {
-      run = new BookieRun(settings, disk, SELF);
+      run = open(settings, disk, starts);
     } catch (IOException e) {
       disk.close();
       throw e;
+    }
+  }
+
+  private static BookieRun open(StorageSettings settings, Disk disk, int starts)
+      throws IOException {
+    try {
+      return new BookieRun(settings, disk, SELF);
+    } catch (IOException e) {
+      if (starts == 1) {
+        throw e;
+      }
+      return open(settings, disk, starts - 1);
     }
   }
 

@@ -1,0 +1,94 @@
+package dev.magpie.server.storage.bookie;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.lab.disk.FaultyDisk;
+import dev.magpie.server.storage.fleet.Bookies.Knows;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A bad block lies where a journal's entries must be added. It costs only what was in it. */
+@Tag("slow")
+@Timeout(120)
+class UnreadableBlockTest {
+  private static final long LEDGER = 100_000;
+  // Their slots fill three blocks.
+  private static final int ENTRIES = 600;
+  private static final int SIZE = 1000;
+  private static final int STARTS = 10;
+
+  @ParameterizedTest
+  @CsvSource({".index, 0, 256", ".index, 9000, 88", ".entries, 621599, 3"})
+  void theStoreOpensAndSaysWhatItHasLost(String ending, long offset, int lost, @TempDir Path folder)
+      throws Exception {
+    Path data = folder.resolve("disk");
+    try (TestBookie bookie = new TestBookie(data)) {
+      add(bookie, IntStream.range(0, ENTRIES).boxed().toList());
+    }
+    // The start indexes those. This one stays in the journal.
+    try (TestBookie bookie = new TestBookie(data)) {
+      add(bookie, List.of(ENTRIES));
+    }
+    FaultyDisk disk = FaultyDisk.under(data, folder.resolve("faults"));
+    disk.spoil(data.resolve("cluster-test/store/ledgers/" + LEDGER + ending), offset);
+
+    Process process = FailingWritesTest.start(UnreadableBlockTest.class, disk);
+    try (PrintWriter orders = new PrintWriter(process.outputWriter(UTF_8), true);
+        BufferedReader answers = process.inputReader(UTF_8)) {
+      orders.println(data);
+
+      assertThat(FailingWritesTest.awaitAnswer(answers, new StringBuilder()))
+          .as("damaged entries after the start, and after repair and another start")
+          .endsWith(String.valueOf(lost), "0");
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  /** Opens the store that it is told, and gives it again what it calls damaged, as repair does. */
+  public static void main(String[] args) throws Exception {
+    Path data = Path.of(new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine());
+    List<Integer> damaged;
+    try (TestBookie bookie = new TestBookie(data, STARTS)) {
+      damaged = damagedIn(bookie);
+      add(bookie, damaged);
+    }
+    try (TestBookie bookie = new TestBookie(data)) {
+      System.out.println(
+          FailingWritesTest.DONE + List.of(damaged.size(), damagedIn(bookie).size()));
+    }
+  }
+
+  private static List<Integer> damagedIn(TestBookie bookie) throws IOException {
+    List<Integer> damaged = new ArrayList<>();
+    for (int id = 0; id <= ENTRIES; id++) {
+      Knows knows = bookie.ask(LEDGER, id, SIZE);
+      assertThat(knows).isIn(Knows.HAS_IT, Knows.DAMAGED);
+      if (knows == Knows.DAMAGED) {
+        damaged.add(id);
+      }
+    }
+    return damaged;
+  }
+
+  private static void add(TestBookie bookie, List<Integer> ids) throws Exception {
+    List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+    for (int id : ids) {
+      answers.add(bookie.add(LEDGER, id, SIZE));
+    }
+    assertThat(answers).allMatch(CompletableFuture::join);
+  }
+}
