@@ -37,6 +37,9 @@ public interface Documents {
    */
   CompletableFuture<Boolean> write(String name, byte[] bytes, int version);
 
+  /** Does nothing if it does not exist. A name that was deleted begins its versions anew. */
+  CompletableFuture<Void> delete(String name);
+
   /** The last parts of the names in a folder. May be stale. */
   CompletableFuture<List<String>> list(String folder);
 }

@@ -41,6 +41,11 @@ final class StoredDocuments implements Documents {
   }
 
   @Override
+  public CompletableFuture<Void> delete(String name) {
+    return store.delete(pathOf(name)).thenAccept(wasThere -> {});
+  }
+
+  @Override
   public CompletableFuture<List<String>> list(String folder) {
     String prefix = folder.endsWith("/") ? folder : folder + "/";
     return store

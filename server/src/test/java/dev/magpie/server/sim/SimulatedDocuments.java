@@ -90,6 +90,11 @@ final class SimulatedDocuments {
     }
 
     @Override
+    public CompletableFuture<Void> delete(String name) {
+      throw new UnsupportedOperationException("no manifest grows long enough to have pages");
+    }
+
+    @Override
     public CompletableFuture<List<String>> list(String folder) {
       throw new UnsupportedOperationException("the logs list no folder");
     }

@@ -53,6 +53,11 @@ final class FaultyDocuments implements Documents {
   }
 
   @Override
+  public CompletableFuture<Void> delete(String name) {
+    return out ? noAnswer() : real.delete(name);
+  }
+
+  @Override
   public CompletableFuture<List<String>> list(String folder) {
     return out ? noAnswer() : real.list(folder);
   }

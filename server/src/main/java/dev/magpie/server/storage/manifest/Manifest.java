@@ -32,23 +32,9 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
     segments = List.copyOf(segments);
   }
 
-  static Manifest parse(byte[] bytes) {
-    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
-      return Json.read(in.readAllBytes(), Manifest.class);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Compressed, since a long retention makes thousands of segments. */
-  byte[] toBytes() {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (OutputStream out = new GZIPOutputStream(bytes)) {
-      out.write(Json.toBytes(this));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes.toByteArray();
+  /** The same with another list, for putting it together from its {@link Pages} and back. */
+  Manifest withSegments(List<Segment> list) {
+    return new Manifest(epoch, list, drainsHeeded, ledgersFrom);
   }
 
   public @Nullable Segment open() {

@@ -1,5 +1,13 @@
 package dev.magpie.server.storage.manifest;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Objects;
+import dev.magpie.protocol.Json;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.magpie.server.log.LogException;
+import dev.magpie.server.storage.manifest.Pages.Page;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.server.cluster.Documents;
@@ -13,11 +21,38 @@ import java.util.function.UnaryOperator;
 
 /** The logs' manifests in the metadata store, and the newest seen of each. Thread-safe. */
 public final class Manifests {
-  public record Versioned(Manifest manifest, int version) {}
+  /** A whole manifest as it is stored. */
+  public static final class Versioned {
+    private final Manifest manifest;
+    private final int version;
+    private final List<Page> pages;
 
-  private static final Versioned ABSENT = new Versioned(Manifest.EMPTY, Documents.ABSENT);
+    private Versioned(Manifest manifest, int version, List<Page> pages) {
+      this.manifest = manifest;
+      this.version = version;
+      this.pages = pages;
+    }
+
+    public Manifest manifest() {
+      return manifest;
+    }
+
+    public int version() {
+      return version;
+    }
+  }
+
+  /**
+   * What a manifest's document holds beside the manifest's own fields.
+   *
+   * @param pages the names of those whose segments come before the ones in the document
+   */
+  record Paging(@Nullable List<String> pages) {}
+
+  private static final Versioned ABSENT = new Versioned(Manifest.EMPTY, Documents.ABSENT, List.of());
 
   private final Documents documents;
+  private final Pages pages;
   private final Map<String, Versioned> newest = new ConcurrentHashMap<>();
   // Invariant: the newest manifest seen is right about where each index below this one lives.
   private final Map<String, Long> settledBelow = new ConcurrentHashMap<>();
@@ -25,6 +60,7 @@ public final class Manifests {
 
   public Manifests(Documents documents) {
     this.documents = documents;
+    this.pages = new Pages(documents);
   }
 
   /** The newest that was seen here, however long ago. */
@@ -34,11 +70,11 @@ public final class Manifests {
 
   /** May be stale. */
   public CompletableFuture<Versioned> read(String log) {
-    return documents.read(nameOf(log)).thenApply(document -> learn(log, document));
+    return documents.read(nameOf(log)).thenCompose(document -> learn(log, document));
   }
 
   public CompletableFuture<Versioned> readLatest(String log) {
-    return documents.readLatest(nameOf(log)).thenApply(document -> learn(log, document));
+    return documents.readLatest(nameOf(log)).thenCompose(document -> learn(log, document));
   }
 
   /**
@@ -79,15 +115,33 @@ public final class Manifests {
 
   /** Compare-and-set. After a failure it may have taken effect. */
   private CompletableFuture<Boolean> replace(String log, Versioned old, Manifest next) {
+    int version = old.version + 1;
+    return pages
+        .write(log, version, next.segments(), old.pages)
+        .thenCompose(paged -> replace(log, old, new Versioned(next, version, paged)));
+  }
+
+  private CompletableFuture<Boolean> replace(String log, Versioned old, Versioned next) {
     return documents
-        .write(nameOf(log), next.toBytes(), old.version())
+        .write(nameOf(log), documentOf(next), old.version)
         .thenApply(
             written -> {
               if (written) {
-                remember(log, new Versioned(next, old.version() + 1));
+                remember(log, next);
+                if (!next.pages.equals(old.pages)) {
+                  // What a failed sweep leaves is part of the next one.
+                  pages.sweep(log, next.version, next.pages).exceptionally(failure -> null);
+                }
               }
               return written;
             });
+  }
+
+  private static byte[] documentOf(Versioned stored) {
+    List<Segment> all = stored.manifest.segments();
+    int paged = stored.pages.stream().mapToInt(page -> page.segments().size()).sum();
+    ObjectNode fields = Json.MAPPER.valueToTree(stored.manifest.withSegments(all.subList(paged, all.size())));
+    return Packed.toBytes(fields.putPOJO("pages", stored.pages.stream().map(Page::name).toList()));
   }
 
   /** Applies the change until it wins or changes nothing, and gives the manifest as it then was. */
@@ -104,11 +158,38 @@ public final class Manifests {
             });
   }
 
-  private Versioned learn(String log, Document document) {
+  private CompletableFuture<Versioned> learn(String log, Document document) {
     Versioned known = newest.getOrDefault(log, ABSENT);
-    return document.version() <= known.version()
-        ? known
-        : remember(log, new Versioned(Manifest.parse(document.bytes()), document.version()));
+    if (document.version() <= known.version) {
+      return completedFuture(known);
+    }
+    List<String> names = Objects.requireNonNullElse(Packed.read(document.bytes(), Paging.class).pages(), List.of());
+    return pages
+        .read(log, names, known.pages)
+        .thenCompose(
+            found ->
+                found.isPresent()
+                    ? completedFuture(remember(log, wholeOf(document, found.get())))
+                    : learnLater(log, document.version()));
+  }
+
+  /** A page of this version has been deleted, so there must be a later one. */
+  private CompletableFuture<Versioned> learnLater(String log, int version) {
+    return documents
+        .readLatest(nameOf(log))
+        .thenCompose(
+            latest ->
+                latest.version() > version
+                    ? learn(log, latest)
+                    : LogException.failed("a page of the manifest of " + log + " is missing"));
+  }
+
+  private static Versioned wholeOf(Document document, List<Page> itsPages) {
+    Manifest rest = Packed.read(document.bytes(), Manifest.class);
+    List<Segment> all = new ArrayList<>();
+    itsPages.forEach(page -> all.addAll(page.segments()));
+    all.addAll(rest.segments());
+    return new Versioned(rest.withSegments(all), document.version(), itsPages);
   }
 
   private Versioned remember(String log, Versioned seen) {

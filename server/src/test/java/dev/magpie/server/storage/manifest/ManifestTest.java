@@ -59,8 +59,8 @@ class ManifestTest {
       segments.add(segment((20 * i + random.nextInt(20)) * 100_000 + 7, first));
     }
     Manifest manifest = new Manifest(1, segments, 0, 0);
-    assertThat(manifest.toBytes().length).isLessThan(500_000);
-    assertThat(Manifest.parse(manifest.toBytes())).isEqualTo(manifest);
+    assertThat(Packed.toBytes(manifest).length).isLessThan(500_000);
+    assertThat(Packed.read(Packed.toBytes(manifest), Manifest.class)).isEqualTo(manifest);
   }
 
   private static Segment segment(long ledger, long first) {
