@@ -1,6 +1,5 @@
 package dev.magpie.server.storage;
 
-import java.math.BigInteger;
 import static dev.magpie.server.storage.StorageCluster.await;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +8,7 @@ import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
-import java.util.ArrayList;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +41,8 @@ class LongManifestTest extends StorageFixture {
       Manifest written = writer.update(LOG, change).join();
 
       assertThat(written.equals(reader.readLatest(LOG).join().manifest())).isTrue();
-      assertThat(written.equals(new Manifests(documents).readLatest(LOG).join().manifest())).isTrue();
+      assertThat(written.equals(new Manifests(documents).readLatest(LOG).join().manifest()))
+          .isTrue();
     }
     await(() -> documents.list("pages/" + LOG).join().isEmpty());
   }

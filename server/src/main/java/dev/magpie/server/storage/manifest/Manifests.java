@@ -1,23 +1,23 @@
 package dev.magpie.server.storage.manifest;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Objects;
-import dev.magpie.protocol.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.magpie.server.log.LogException;
-import dev.magpie.server.storage.manifest.Pages.Page;
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
 import dev.magpie.server.log.DurableMark;
+import dev.magpie.server.log.LogException;
+import dev.magpie.server.storage.manifest.Pages.Page;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The logs' manifests in the metadata store, and the newest seen of each. Thread-safe. */
 public final class Manifests {
@@ -49,7 +49,8 @@ public final class Manifests {
    */
   record Paging(@Nullable List<String> pages) {}
 
-  private static final Versioned ABSENT = new Versioned(Manifest.EMPTY, Documents.ABSENT, List.of());
+  private static final Versioned ABSENT =
+      new Versioned(Manifest.EMPTY, Documents.ABSENT, List.of());
 
   private final Documents documents;
   private final Pages pages;
@@ -140,7 +141,8 @@ public final class Manifests {
   private static byte[] documentOf(Versioned stored) {
     List<Segment> all = stored.manifest.segments();
     int paged = stored.pages.stream().mapToInt(page -> page.segments().size()).sum();
-    ObjectNode fields = Json.MAPPER.valueToTree(stored.manifest.withSegments(all.subList(paged, all.size())));
+    ObjectNode fields =
+        Json.MAPPER.valueToTree(stored.manifest.withSegments(all.subList(paged, all.size())));
     return Packed.toBytes(fields.putPOJO("pages", stored.pages.stream().map(Page::name).toList()));
   }
 
@@ -163,7 +165,8 @@ public final class Manifests {
     if (document.version() <= known.version) {
       return completedFuture(known);
     }
-    List<String> names = Objects.requireNonNullElse(Packed.read(document.bytes(), Paging.class).pages(), List.of());
+    List<String> names =
+        Objects.requireNonNullElse(Packed.read(document.bytes(), Paging.class).pages(), List.of());
     return pages
         .read(log, names, known.pages)
         .thenCompose(

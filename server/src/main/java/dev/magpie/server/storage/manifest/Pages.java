@@ -15,9 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
- * Keeps the older segments of long manifests in documents of their own, since one document holds
- * a megabyte at most. A manifest's own document names its pages and holds the newest segments, so
- * one compare-and-set still makes each change.
+ * Keeps the older segments of long manifests in documents of their own, since one document holds a
+ * megabyte at most. A manifest's own document names its pages and holds the newest segments, so one
+ * compare-and-set still makes each change.
  *
  * <p>A page never changes. It is written before the manifest that first names it, and its name
  * begins with the version which that manifest will have. A manifest names only such new pages, and
@@ -66,7 +66,8 @@ final class Pages {
    *
    * @param old those of the version before, which are kept where nothing has changed
    */
-  CompletableFuture<List<Page>> write(String log, int version, List<Segment> segments, List<Page> old) {
+  CompletableFuture<List<Page>> write(
+      String log, int version, List<Segment> segments, List<Page> old) {
     List<CompletableFuture<Page>> pages = new ArrayList<>();
     int from = 0;
     for (Page page : old) {
@@ -123,7 +124,10 @@ final class Pages {
   private static List<Segment> parse(byte[] bytes) {
     Map<List<String>, List<String>> lists = new HashMap<>();
     return Packed.read(bytes, Content.class).segments().stream()
-        .map(s -> new Segment(s.ledger(), s.first(), lists.computeIfAbsent(s.members(), same -> same)))
+        .map(
+            s ->
+                new Segment(
+                    s.ledger(), s.first(), lists.computeIfAbsent(s.members(), same -> same)))
         .toList();
   }
 
