@@ -30,6 +30,7 @@ class FormatShapesTest {
           "Charter",
           "Fleet$Report",
           "Guidance",
+          "History",
           "LedgerIds$Counter",
           "Manifest",
           "Manifests$Paging",

@@ -93,6 +93,7 @@ public final class Metadata implements AutoCloseable {
       charter.admit(config.settings(), StorageKind.of(config));
       Metadata metadata = new Metadata(config, peers, store, charter);
       metadata.stamped = identity.isPresent();
+      store.admitSessionsBy(CHARTER, metadata::isOurCharter);
       metadata.enter();
       return metadata;
     } catch (JoinRefused | InterruptedException | RuntimeException e) {
@@ -132,8 +133,8 @@ public final class Metadata implements AutoCloseable {
   }
 
   /**
-   * Completes if this node was replaced or removed while it was paused or cut off. It must then
-   * stop.
+   * Completes if this node was replaced or removed while it was paused or cut off, or if the store
+   * no longer holds its cluster. It must then stop.
    */
   public CompletableFuture<JoinRefused> evicted() {
     return evicted;
@@ -167,16 +168,34 @@ public final class Metadata implements AutoCloseable {
       store.write(CHARTER, Json.toBytes(proposal), Documents.ABSENT).get();
       stored = store.read(CHARTER).get();
     }
-    String ours =
-        config.dataDir() + " belongs to cluster " + identity.map(Identity::clusterId).orElse("");
+    if (identity.isPresent()) {
+      requireCluster(config, identity.get().clusterId(), stored);
+    } else if (!stored.exists()) {
+      throw new JoinRefused("the metadata store took no charter");
+    }
+    return Charter.read(stored.bytes());
+  }
+
+  private boolean isOurCharter(Document stored) {
+    try {
+      requireCluster(config, clusterId(), stored);
+      return true;
+    } catch (JoinRefused another) {
+      evicted.complete(another);
+      return false;
+    }
+  }
+
+  private static void requireCluster(NodeConfig config, String clusterId, Document stored)
+      throws JoinRefused {
+    String ours = config.dataDir() + " belongs to cluster " + clusterId;
     if (!stored.exists()) {
       throw new JoinRefused(ours + ", but the metadata store holds no cluster");
     }
-    Charter charter = Charter.read(stored.bytes());
-    if (identity.isPresent() && !identity.get().clusterId().equals(charter.clusterId())) {
-      throw new JoinRefused(ours + ", but this is cluster " + charter.clusterId());
+    String found = Charter.read(stored.bytes()).clusterId();
+    if (!found.equals(clusterId)) {
+      throw new JoinRefused(ours + ", but this is cluster " + found);
     }
-    return charter;
   }
 
   private void enter() throws JoinRefused, InterruptedException {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
@@ -18,6 +19,7 @@ import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,19 +119,30 @@ final class Store {
   }
 
   CompletableFuture<Document> read(String path) {
-    return session.call(
-        (zk, result) ->
-            zk.getData(
-                absolute(path),
-                false,
-                (code, p, context, bytes, stat) ->
-                    settle(
-                        result,
-                        code,
-                        Code.NONODE,
-                        () ->
-                            stat == null ? Document.NONE : new Document(bytes, stat.getVersion())),
-                null));
+    return session.call((zk, result) -> read(zk, path, result));
+  }
+
+  /** A new session is used only once this entry, as that session reads it, has passed the test. */
+  void admitSessionsBy(String path, Predicate<Document> test) {
+    session.admitBy(
+        zk -> {
+          CompletableFuture<Document> entry = new CompletableFuture<>();
+          read(zk, path, entry);
+          return entry.thenApply(test::test);
+        });
+  }
+
+  private void read(ZooKeeper zk, String path, CompletableFuture<Document> result) {
+    zk.getData(
+        absolute(path),
+        false,
+        (code, p, context, bytes, stat) ->
+            settle(
+                result,
+                code,
+                Code.NONODE,
+                () -> stat == null ? Document.NONE : new Document(bytes, stat.getVersion())),
+        null);
   }
 
   /**

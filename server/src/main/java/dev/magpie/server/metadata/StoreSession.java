@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
@@ -56,7 +57,7 @@ final class StoreSession implements AutoCloseable {
   private static final double DELAY_FADING = 0.986;
 
   /** One of ZooKeeper's handles, which lives as long as its session. */
-  private record Handle(ZooKeeper zk, ServerPicker picker) {}
+  private record Handle(ZooKeeper zk, ServerPicker picker, SessionGate gate) {}
 
   private final Supplier<List<InetSocketAddress>> servers;
   private final @Nullable NodeTls tls;
@@ -68,6 +69,7 @@ final class StoreSession implements AutoCloseable {
   private final AtomicInteger unanswered = new AtomicInteger();
   private volatile IntSupplier stretch;
   private volatile BooleanSupplier urgent = () -> false;
+  private volatile @Nullable Function<ZooKeeper, CompletableFuture<Boolean>> admission;
   private long beats;
   // The longest that an answer took lately.
   private double delayMs;
@@ -121,9 +123,14 @@ final class StoreSession implements AutoCloseable {
     return root;
   }
 
+  /** Every later session carries no request until this test of its server has passed. */
+  void admitBy(Function<ZooKeeper, CompletableFuture<Boolean>> test) {
+    admission = test;
+  }
+
   boolean connected() {
     Handle now = handle();
-    return now.picker().connected() && now.zk().getState().isConnected();
+    return now.gate().isOpen() && now.picker().connected() && now.zk().getState().isConnected();
   }
 
   long sessionId() {
@@ -175,7 +182,8 @@ final class StoreSession implements AutoCloseable {
 
   <T> CompletableFuture<T> call(BiConsumer<ZooKeeper, CompletableFuture<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    operation.accept(handle().zk(), result);
+    Handle now = handle();
+    now.gate().pass(result, () -> operation.accept(now.zk(), result));
     requests.incrementAndGet();
     unanswered.incrementAndGet();
     long beganNanos = System.nanoTime();
@@ -231,7 +239,8 @@ final class StoreSession implements AutoCloseable {
       settings.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
     }
     ZooKeeper zk = new ZooKeeper(names, SESSION_MS, watcher, false, picker, settings);
-    handle = new Handle(zk, picker);
+    Function<ZooKeeper, CompletableFuture<Boolean>> test = admission;
+    handle = new Handle(zk, picker, new SessionGate(test == null ? null : () -> test.apply(zk)));
     return zk;
   }
 
@@ -241,6 +250,7 @@ final class StoreSession implements AutoCloseable {
    */
   private void leaveSilentServer() {
     Handle now = handle();
+    now.gate().tryToOpen();
     int lateMs = lateMs();
     boolean eager = lateMs == LATE_MS && (unanswered.get() > 0 || urgent.getAsBoolean());
     boolean due = ++beats % stretch.getAsInt() == 0 || eager;

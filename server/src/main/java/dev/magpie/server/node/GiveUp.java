@@ -88,7 +88,8 @@ record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
         .thenCompose(
             present -> {
               if (!present) {
-                return Voter.overrule(seating.holders(), peers).thenAccept(reached -> {});
+                return Voter.goOnWithout(voter.id(), seating.holders(), peers)
+                    .thenAccept(reached -> {});
               }
               if (!joined.isDone() || !joined.join().metadata().connected()) {
                 throw Refusal.conflict(

@@ -134,6 +134,10 @@ public final class Node implements AutoCloseable {
     peers.belongTo(member.clusterId());
     metadata = member;
     seatKeeper.joined(member);
+    // The rest of the disk then belongs to that history too, and must not be served or tidied up.
+    while (seatKeeper.hasAnotherHistory()) {
+      Thread.sleep(1000);
+    }
     Storage storage = own(Storage.open(config, member));
     backend.waitFor("the voters to agree on the time");
     clock.whenAgreed().get();

@@ -15,17 +15,23 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.Adler32;
 import org.apache.jute.InputArchive;
+import org.apache.jute.Record;
+import org.apache.zookeeper.server.DataTree.ProcessTxnResult;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.SnapshotInfo;
 import org.apache.zookeeper.server.persistence.TxnLog.TxnIterator;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.apache.zookeeper.txn.TxnDigest;
+import org.apache.zookeeper.txn.TxnHeader;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +39,7 @@ import org.slf4j.LoggerFactory;
 final class Database extends ZKDatabase {
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
   private static final Pattern NUMBERED =
-      Pattern.compile("(?:(?:new\\.|damaged\\.)?snapshot|log|before)\\.([0-9a-f]+)");
+      Pattern.compile("(?:(?:new\\.|damaged\\.)?snapshot|log)\\.([0-9a-f]+)");
   // A snapshot ends with the checksum of all that precedes it, and the string "/".
   private static final int SEAL_BYTES = Long.BYTES + Integer.BYTES + 1;
   private static final int KEPT_SNAPSHOTS = 3;
@@ -50,14 +56,75 @@ final class Database extends ZKDatabase {
   private volatile long lastLogged;
   // The files must reach this far whenever they are read again.
   private volatile long syncedZxid = NOT_READ;
+  private volatile boolean serving;
+  private volatile long lastApplied;
+  private final Path historyFile;
+  // Its chain is always on disk. What it knows to be committed gets there a little later.
+  private final AtomicReference<History> history;
+  private final Object historyFileLock = new Object();
+  private History savedHistory;
 
   Database(Path dir, Consumer<IOException> writeFailed) throws IOException {
-    this(new FailStopFiles(dir, writeFailed));
+    this(new FailStopFiles(dir, writeFailed), historyFileIn(dir));
   }
 
-  private Database(FailStopFiles files) {
+  private Database(FailStopFiles files, Path historyFile) throws IOException {
     super(files);
     this.files = files;
+    this.historyFile = historyFile;
+    savedHistory = History.read(historyFile);
+    history = new AtomicReference<>(savedHistory);
+  }
+
+  static Path historyFileIn(Path dir) {
+    return dir.resolve("version-2/history");
+  }
+
+  History history() {
+    return Objects.requireNonNull(history.get());
+  }
+
+  /** Call once the files hold all that the last of these epochs began with. */
+  void enter(int seats, List<History.Epoch> chain) throws IOException {
+    synchronized (historyFileLock) {
+      History next = new History(seats, chain, history().committed());
+      if (!next.equals(savedHistory)) {
+        files.write(() -> ListFile.write(historyFile, List.of(next)));
+        savedHistory = next;
+      }
+      history.updateAndGet(now -> new History(seats, chain, now.committed()));
+    }
+  }
+
+  /** A quorum has entered this epoch, so no later leader may lack it. */
+  void serveIn(long epoch) {
+    history.updateAndGet(now -> now.committedUpTo(ZxidUtils.makeZxid(epoch, 0)));
+    serving = true;
+  }
+
+  /** What a leader sends before it has a quorum may yet be dropped. */
+  void stopServing() {
+    serving = false;
+  }
+
+  /** Nothing waits for this, and a failure leaves the earlier file, which is still true. */
+  void saveCommitted() {
+    synchronized (historyFileLock) {
+      History now = history();
+      try {
+        if (!now.equals(savedHistory) && files.takesWrites()) {
+          DurableFiles.replaceLazily(historyFile, ListFile.contentOf(List.of(now)));
+          savedHistory = now;
+        }
+      } catch (IOException e) {
+        LOG.debug("Cannot note how much is committed yet", e);
+      }
+    }
+  }
+
+  private void noteCommitted() {
+    long zxid = Math.min(lastApplied, syncedZxid);
+    history.updateAndGet(now -> now.committedUpTo(zxid));
   }
 
   /** Throws unless the disk takes a write, so that a full one is not mistaken for a damaged one. */
@@ -156,41 +223,19 @@ final class Database extends ZKDatabase {
    * end and goes on with the next, so the voter would have a late position without the data.
    */
   boolean hasHoles() throws IOException {
+    History chain = history();
     SnapshotInfo loaded = snapLog.getLastSnapshotInfo();
     long previous = loaded == null ? 0 : loaded.zxid;
     try (TxnIterator log = snapLog.readTxnLog(previous + 1)) {
       for (boolean more = log.getHeader() != null; more; more = log.next()) {
         long zxid = log.getHeader().getZxid();
-        if (opensEpoch(zxid) ? previous < recordedEndBefore(zxid) : zxid > previous + 1) {
+        if (zxid > previous && !chain.isNext(previous, zxid)) {
           return true;
         }
         previous = Math.max(previous, zxid);
       }
     }
-    return false;
-  }
-
-  private static boolean opensEpoch(long zxid) {
-    return ZxidUtils.getCounterFromZxid(zxid) == 1;
-  }
-
-  /** Writes are numbered anew in each epoch, so an empty file's name says where the last ended. */
-  private void recordEndBefore(long zxid) throws IOException {
-    files.mark(endPrefix(zxid) + Long.toHexString(lastLogged));
-  }
-
-  private long recordedEndBefore(long zxid) {
-    String prefix = endPrefix(zxid);
-    return Stream.of(allFiles())
-        .map(File::getName)
-        .filter(name -> name.startsWith(prefix))
-        .mapToLong(name -> Long.parseLong(name.substring(prefix.length()), 16))
-        .min()
-        .orElse(0);
-  }
-
-  private static String endPrefix(long zxid) {
-    return "before." + Long.toHexString(zxid) + ".";
+    return previous < chain.leastEnd();
   }
 
   private File[] allFiles() {
@@ -252,6 +297,10 @@ final class Database extends ZKDatabase {
 
   @Override
   public boolean truncateLog(long zxid) throws IOException {
+    if (zxid < history().lastCommittedWrite()) {
+      throw new IOException("the leader lacks writes that this voter knows to be committed");
+    }
+    enter(history().seats(), history().cutBackTo(zxid).epochs());
     // The start of an epoch is a position, but no write.
     syncedZxid = ZxidUtils.getCounterFromZxid(zxid) == 0 ? 0 : Math.min(zxid, syncedZxid);
     if (!super.truncateLog(zxid)) {
@@ -318,11 +367,7 @@ final class Database extends ZKDatabase {
   public boolean append(Request request) throws IOException {
     // Reads pass through here too, and have no header.
     if (request.getHdr() != null) {
-      long zxid = request.getHdr().getZxid();
-      if (opensEpoch(zxid) && lastLogged < zxid) {
-        recordEndBefore(zxid);
-      }
-      lastLogged = zxid;
+      lastLogged = request.getHdr().getZxid();
     }
     return super.append(request);
   }
@@ -332,10 +377,25 @@ final class Database extends ZKDatabase {
     long zxid = lastLogged;
     super.commit();
     syncedZxid = Math.max(syncedZxid, zxid);
+    noteCommitted();
+  }
+
+  /** While it serves, the server applies a write here once it is committed. */
+  @Override
+  public ProcessTxnResult processTxn(TxnHeader header, Record write, @Nullable TxnDigest digest) {
+    ProcessTxnResult result = super.processTxn(header, write, digest);
+    if (serving) {
+      lastApplied = header.getZxid();
+      noteCommitted();
+    }
+    return result;
   }
 
   @Override
   public void close() throws IOException {
-    files.retire();
+    synchronized (historyFileLock) {
+      saveCommitted();
+      files.retire();
+    }
   }
 }

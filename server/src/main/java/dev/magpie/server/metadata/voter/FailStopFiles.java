@@ -3,7 +3,6 @@ package dev.magpie.server.metadata.voter;
 import dev.magpie.server.metadata.DurableFiles;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -40,7 +39,7 @@ final class FailStopFiles extends FileTxnSnapLog {
 
   /** Every change to the voter's folder goes through here. */
   void write(Write write) throws IOException {
-    if (hasFailed() || retired) {
+    if (!takesWrites()) {
       throw new IOException("the voter's files take no more writes", failure.get());
     }
     try {
@@ -57,18 +56,16 @@ final class FailStopFiles extends FileTxnSnapLog {
     return cause;
   }
 
+  boolean takesWrites() {
+    return !hasFailed() && !retired;
+  }
+
   boolean hasFailed() {
     return failure.get() != null;
   }
 
   Path folder() {
     return getSnapDir().toPath();
-  }
-
-  /** Makes an empty file, which is on disk after the next commit. */
-  void mark(String name) throws IOException {
-    write(() -> Files.write(folder().resolve(name), new byte[0]));
-    namesUnsynced = true;
   }
 
   @Override

@@ -72,13 +72,13 @@ final class Guard {
   }
 
   /**
-   * Returns the leader's run, once this one may follow it. We are connected by now, so from its
+   * Returns the leader's answer, once this run may follow it. We are connected by now, so from its
    * answer on, the leader hangs up on us when it hears of our replacement.
    *
    * <p>An unproven voter may have forgotten helping to depose this very leader, so a quorum of the
    * others must also say that they have not.
    */
-  VoterRun awaitCompany(VoterRun own, long leader, long epoch)
+  Standing awaitCompany(VoterRun own, long leader, long epoch)
       throws IOException, InterruptedException {
     Map<String, Standing> heard =
         otherVoters.hear(
@@ -89,14 +89,14 @@ final class Guard {
         .orElseThrow(() -> new IOException("too few voters follow this leader"));
   }
 
-  private Optional<VoterRun> company(Map<String, Standing> heard, long leader, long epoch) {
+  private Optional<Standing> company(Map<String, Standing> heard, long leader, long epoch) {
     VoterRun run = otherVoters.roster().latest(leader);
     List<Standing> bound =
         heard.values().stream()
             .filter(other -> run != null && isLatest(other) && other.isIn(run, epoch))
             .toList();
     return proven || bound.size() >= otherVoters.quorum()
-        ? bound.stream().map(Standing::run).filter(its -> Objects.equals(its, run)).findAny()
+        ? bound.stream().filter(other -> Objects.equals(other.run(), run)).findAny()
         : Optional.empty();
   }
 
@@ -113,7 +113,7 @@ final class Guard {
   /** Whether these and this voter are a quorum even if any unproven one of them is left out. */
   private boolean isSound(Map<String, Standing> others) {
     long provenOnes = others.values().stream().filter(Standing::proven).count() + (proven ? 1 : 0);
-    return provenOnes >= otherVoters.quorum() || others.size() >= otherVoters.quorum();
+    return provenOnes >= otherVoters.quorum() || otherVoters.count(others) >= otherVoters.quorum();
   }
 
   private static boolean isOpposed(Map<String, Standing> heard, Term term) {

@@ -52,8 +52,8 @@ final class GuardedPeer extends QuorumPeer {
   private volatile @Nullable VoterRun run;
   private volatile @Nullable Term term;
   private volatile long promisedEpoch;
-  private volatile boolean hasHistory;
-  private @Nullable VoterRun followed;
+  // What our leader said when we began to follow it.
+  private @Nullable Standing followed;
   private boolean standAside;
   private Map<Long, Endpoint> addressed;
 
@@ -96,7 +96,20 @@ final class GuardedPeer extends QuorumPeer {
     // The one public way to make the server load and check them without starting.
     getLastLoggedZxid();
     promisedEpoch = getAcceptedEpoch();
-    hasHistory = getCurrentEpoch() > 0;
+    // The chain is written first, and has a checksum, which ZooKeeper's files of epochs lack.
+    long epoch = database.history().lastEpoch();
+    if (epoch > getCurrentEpoch() && epoch <= promisedEpoch) {
+      writeEpoch(() -> super.setCurrentEpoch(epoch));
+    }
+  }
+
+  /** Whether the epoch with which this voter would stand for election is that of its data. */
+  boolean epochFitsHistory() throws IOException {
+    return getCurrentEpoch() == database().history().lastEpoch();
+  }
+
+  private Database database() {
+    return (Database) getZkDb();
   }
 
   /** Call once enough others have been heard, and tell them before {@link #open}. */
@@ -166,15 +179,15 @@ final class GuardedPeer extends QuorumPeer {
     }
   }
 
-  Standing standing(@Nullable String clusterId) {
+  Standing standing() {
     return new Standing(
         getMyId(),
         otherVoters.seating().seats(),
-        clusterId,
+        otherVoters.clusterId(),
         run,
         otherVoters.roster().runs(),
         true,
-        hasHistory,
+        database().history(),
         guard.proven(),
         promisedEpoch,
         term);
@@ -194,14 +207,24 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
+    // ZooKeeper also calls this as it loads, to finish a write that a crash interrupted.
+    if (run != null) {
+      Standing leading =
+          getPeerState() == ServerState.LEADING ? standing() : Objects.requireNonNull(followed);
+      database()
+          .enter(
+              getView().size(),
+              leading.history().chainThrough(Objects.requireNonNull(leading.term())));
+    }
     writeEpoch(() -> super.setCurrentEpoch(epoch));
-    hasHistory = true;
   }
 
   @Override
   public void setZabState(ZabState state) {
     try {
-      if (state == ZabState.SYNCHRONIZATION && getPeerState() == ServerState.FOLLOWING) {
+      if (state == ZabState.DISCOVERY) {
+        database().stopServing();
+      } else if (state == ZabState.SYNCHRONIZATION && getPeerState() == ServerState.FOLLOWING) {
         followed =
             guard.awaitCompany(
                 Objects.requireNonNull(run), getCurrentVote().getId(), promisedEpoch);
@@ -217,9 +240,10 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   private void caughtUp() throws IOException {
+    database().serveIn(promisedEpoch);
     guard.prove();
     if (getPeerState() == ServerState.FOLLOWING) {
-      VoterRun leaderRun = Objects.requireNonNull(followed);
+      VoterRun leaderRun = Objects.requireNonNull(Objects.requireNonNull(followed).run());
       Term promised = term;
       if (promised == null
           || !promised.leader().equals(leaderRun)

@@ -18,14 +18,14 @@ final class Handover {
    * The guidance in which the heir has the leaver's seat.
    *
    * @param seats at least as new as those in the guidance
-   * @param proven whether a seat's holder has just said that it has caught up
+   * @param current whether a seat's holder has logged a write since the handover was asked for
    * @throws Refusal if that would be unwise, or is too early
    */
   static Guidance of(
       String leaver,
       NodeConfig heir,
       List<Seat> seats,
-      Predicate<Seat> proven,
+      Predicate<Seat> current,
       ClusterView view,
       Guidance guidance) {
     int index = Seating.indexOf(leaver, seats);
@@ -47,12 +47,12 @@ final class Handover {
 
     // The heir's empty disk is the one bad disk that the guard allows, so the last must be mended.
     long last = Seating.lastHandover(seats);
-    List<Seat> unproven = others.stream().filter(proven.negate()).toList();
-    if (others.size() - unproven.size() <= seats.size() / 2
-        || unproven.stream().anyMatch(seat -> last > 0 && seat.handover() == last)) {
+    List<Seat> lagging = others.stream().filter(current.negate()).toList();
+    if (others.size() - lagging.size() <= seats.size() / 2
+        || lagging.stream().anyMatch(seat -> last > 0 && seat.handover() == last)) {
       throw Refusal.unavailable(
           "first these voters must be up and have caught up: "
-              + unproven.stream().map(Seat::node).collect(Collectors.joining(", ")));
+              + lagging.stream().map(Seat::node).collect(Collectors.joining(", ")));
     }
     return guidance.withSeats(Seating.with(seats, index, heir.self().inSeat(last + 1, 0)));
   }

@@ -1,8 +1,8 @@
 package dev.magpie.server.metadata.voter;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Threads;
 import java.util.List;
@@ -45,12 +45,10 @@ final class LeaderFitness implements AutoCloseable {
       lateTicks = (lateTicks << 1 | (answered ? 0 : 1)) & LAST_TWENTY_TICKS;
       ticksSinceEcho = answered ? 0 : ticksSinceEcho + 1;
       fit = answered ? probe.join().fit() : fit && ticksSinceEcho < TICKS_THAT_AN_ECHO_COUNTS;
-      if (done) {
-        probe =
-            peers.ask(
-                requireNonNull(otherVoters.bySeat().get(seat)).peerAddress(),
-                new Probe(),
-                OtherVoters.ASK_MS);
+      // The seat is gone if the configuration listed too many. This voter then starts again.
+      Endpoint holder = otherVoters.bySeat().get(seat);
+      if (done && holder != null) {
+        probe = peers.ask(holder.peerAddress(), new Probe(), OtherVoters.ASK_MS);
       }
     }
   }

@@ -16,9 +16,13 @@ final class ListFile {
   private ListFile() {}
 
   static void write(Path file, List<?> items) throws IOException {
+    DurableFiles.replace(file, contentOf(items));
+  }
+
+  static DurableFiles.Content contentOf(List<?> items) {
     byte[] json = Json.toBytes(items);
     byte[] bytes = ByteBuffer.allocate(4 + json.length).putInt(checksum(json)).put(json).array();
-    DurableFiles.replace(file, draft -> Files.write(draft, bytes));
+    return draft -> Files.write(draft, bytes);
   }
 
   static <T> List<T> read(Path file, Class<T[]> type) throws IOException {

@@ -15,7 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The other voters, as one voter hears them. */
@@ -27,16 +29,26 @@ final class OtherVoters {
   private final Peers peers;
   private final Seating seating;
   private final long number;
-  private final @Nullable String clusterId;
+  private final Supplier<History> history;
   private final Roster roster;
   private final AtomicLong highestEpoch = new AtomicLong();
+  // By id: those whose last answer was of another cluster, or of another branch of this one.
+  private final Map<String, Standing> conflicting = new ConcurrentHashMap<>();
+  private volatile @Nullable String clusterId;
 
-  OtherVoters(
-      Seating seating, long number, Peers peers, @Nullable String clusterId, Roster roster) {
+  OtherVoters(Seating seating, long number, Peers peers, Supplier<History> history, Roster roster) {
     this.seating = seating;
     this.number = number;
     this.peers = peers;
     this.roster = roster;
+    this.history = history;
+  }
+
+  @Nullable String clusterId() {
+    return clusterId;
+  }
+
+  void belongTo(String clusterId) {
     this.clusterId = clusterId;
   }
 
@@ -74,6 +86,25 @@ final class OtherVoters {
     return highestEpoch.accumulateAndGet(accepted, Math::max);
   }
 
+  /**
+   * How many of these count towards a quorum plus one. That allows for one bad disk, so once the
+   * cluster has served, only one empty database counts, ours included.
+   */
+  int count(Map<String, Standing> heard) {
+    List<History> all =
+        Stream.concat(Stream.of(history.get()), heard.values().stream().map(Standing::history))
+            .toList();
+    int empty = (int) all.stream().filter(its -> its.lastEpoch() == 0).count();
+    return heard.size() - (all.stream().anyMatch(History::hasServed) ? Math.max(0, empty - 1) : 0);
+  }
+
+  /** By id, the last answers that were ignored because their history is not ours. */
+  Map<String, Standing> conflicting() {
+    Map<String, Standing> seated = new TreeMap<>(conflicting);
+    seated.keySet().removeIf(id -> !seating.isVoter(id));
+    return seated;
+  }
+
   /** The ids of those that are not among these. */
   String missingFrom(Map<String, Standing> heard) {
     return bySeat().values().stream()
@@ -84,7 +115,7 @@ final class OtherVoters {
 
   /**
    * Keeps asking until the answers are enough or the time is up, and returns the last of each
-   * voter, by id. All were given during this call, by voters of our cluster with an open database.
+   * voter, by id. All were given during this call, by voters of our history with an open database.
    * Each had learnt our roster first, and we theirs. A silent voter delays nothing.
    */
   Map<String, Standing> hear(long limitMs, Predicate<Map<String, Standing>> enough)
@@ -111,12 +142,31 @@ final class OtherVoters {
     }
   }
 
-  /** Takes in what another node knows, and says whether it is of our cluster and our seats. */
-  CompletableFuture<Boolean> learn(
-      @Nullable String itsClusterId, List<Seat> seats, boolean inForce, List<VoterRun> runs) {
-    return !isStranger(clusterId, itsClusterId) && seating.learn(seats, inForce)
+  /** Takes in what a node that asks us knows, unless it is of another history. */
+  CompletableFuture<Boolean> learn(Standing.Ask ask) {
+    return isOurs(ask.clusterId(), ask.history())
+        ? learn(ask.seats(), false, ask.roster())
+        : CompletableFuture.completedFuture(false);
+  }
+
+  private CompletableFuture<Boolean> learn(String voter, Standing its) {
+    if (!isOurs(its.clusterId(), its.history())) {
+      conflicting.put(voter, its);
+      return CompletableFuture.completedFuture(false);
+    }
+    conflicting.remove(voter);
+    return learn(its.seats(), its.proven(), its.roster());
+  }
+
+  /** Says whether the two of us mean the same seats. */
+  private CompletableFuture<Boolean> learn(List<Seat> seats, boolean inForce, List<VoterRun> runs) {
+    return seating.learn(seats, inForce)
         ? roster.learn(runs).thenApply(done -> true)
         : CompletableFuture.completedFuture(false);
+  }
+
+  private boolean isOurs(@Nullable String itsClusterId, History its) {
+    return !isStranger(clusterId, itsClusterId) && !history.get().conflictsWith(its);
   }
 
   private CompletableFuture<Void> ask(
@@ -124,12 +174,9 @@ final class OtherVoters {
     return peers
         .ask(
             voter.peerAddress(),
-            new Standing.Ask(clusterId, seating.seats(), roster.runs(), false),
+            new Standing.Ask(clusterId, seating.seats(), roster.runs(), history.get(), false),
             ASK_MS)
-        .thenCompose(
-            its ->
-                learn(its.clusterId(), its.seats(), its.proven(), its.roster())
-                    .thenApply(ours -> ours ? its : null))
+        .thenCompose(its -> learn(voter.id(), its).thenApply(ours -> ours ? its : null))
         .thenAccept(
             standing -> {
               if (standing != null && standing.loaded() && standing.number() == seat) {

@@ -1,10 +1,14 @@
 package dev.magpie.server.metadata.voter;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.Role;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
@@ -19,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,11 +43,14 @@ public final class SeatKeeper implements AutoCloseable {
   private static final long TICK_MS = 100;
   private static final int TICKS_BETWEEN_SEARCHES = 10;
   private static final long ASK_MS = 1000;
+  private static final long CATCH_UP_PAUSE_MS = 50;
+  private static final int CATCH_UP_TRIES = 20;
 
   private final NodeConfig config;
   private final Peers peers;
   private final Seating seating;
   private final Thread thread = Threads.daemon("seats", this::keep);
+  private final Map<String, CompletableFuture<?>> reminders = new HashMap<>();
   private volatile @Nullable Voter voter;
   private volatile @Nullable Metadata metadata;
   private volatile @Nullable String clusterId;
@@ -71,6 +77,12 @@ public final class SeatKeeper implements AutoCloseable {
   public void joined(Metadata member) {
     clusterId = member.clusterId();
     metadata = member;
+  }
+
+  /** Whether this node's voter has a history that conflicts with the cluster's. Blocks to ask. */
+  public boolean hasAnotherHistory() throws InterruptedException {
+    Voter now = voter;
+    return now != null && now.isContradicted();
   }
 
   public Seating seating() {
@@ -115,9 +127,11 @@ public final class SeatKeeper implements AutoCloseable {
         Metadata member = metadata;
         if (member != null && member.connected()) {
           exchangeWith(member.directory());
+          remindFormerVoters(member.directory().view());
         } else if (tick % TICKS_BETWEEN_SEARCHES == 0) {
           // The configuration is how an operator points a node that was long away to the cluster.
           Stream.concat(seating.holders().stream(), config.voters().stream())
+              .map(Endpoint::peerAddress)
               .distinct()
               .forEach(this::ask);
         }
@@ -160,6 +174,20 @@ public final class SeatKeeper implements AutoCloseable {
     }
   }
 
+  /**
+   * A member whose configuration makes it a voter takes its first seat again if it returns with an
+   * empty or old disk. It would ask only the other founders, so we tell it who votes now.
+   */
+  private void remindFormerVoters(ClusterView view) {
+    if (leads()) {
+      reminders.values().removeIf(CompletableFuture::isDone);
+      view.members().values().stream()
+          .filter(member -> member.has(Role.VOTER) && !seating.isVoter(member.id()))
+          .filter(member -> !view.present().contains(member.id()))
+          .forEach(member -> reminders.computeIfAbsent(member.peerAddress(), this::ask));
+    }
+  }
+
   private boolean serves() {
     Voter now = voter;
     return now != null && now.isSeated() && now.waitingFor().isEmpty();
@@ -171,11 +199,11 @@ public final class SeatKeeper implements AutoCloseable {
   }
 
   /** Empty if the node is silent, has no seat, or is of another cluster. */
-  private CompletableFuture<Optional<Standing>> ask(Endpoint node) {
+  private CompletableFuture<Optional<Standing>> ask(String address) {
     return peers
         .ask(
-            node.peerAddress(),
-            new Standing.Ask(clusterId, seating.seats(), List.of(), false),
+            address,
+            new Standing.Ask(clusterId, seating.seats(), List.of(), History.EMPTY, false),
             ASK_MS)
         .thenApply(Optional::of)
         .exceptionally(silence -> Optional.empty())
@@ -194,22 +222,58 @@ public final class SeatKeeper implements AutoCloseable {
       return CompletableFuture.failedFuture(
           Refusal.unavailable(config.id() + " has not joined yet"));
     }
-    Map<Seat, CompletableFuture<Optional<Standing>>> answers = new HashMap<>();
-    seating.seats().forEach(seat -> answers.put(seat, ask(Endpoint.of(seat))));
-    Predicate<Seat> proven =
-        seat ->
-            answers
-                .getOrDefault(seat, completedFuture(Optional.empty()))
-                .join()
-                .filter(Standing::proven)
-                .isPresent();
     Directory directory = member.directory();
-    return Futures.all(answers.values())
+    return currentSeats(member)
         .thenCompose(
-            heard ->
+            current ->
                 directory.amend(
                     old ->
-                        Handover.of(leaver, config, seatsWith(old), proven, directory.view(), old)))
+                        Handover.of(
+                            leaver,
+                            config,
+                            seatsWith(old),
+                            current::contains,
+                            directory.view(),
+                            old)))
         .thenApply(now -> new Voters(seatsWith(now).stream().map(Seat::node).toList(), serves()));
+  }
+
+  /** Those whose holders log a write that we make now. A proven voter may lag by any amount. */
+  private CompletableFuture<List<Seat>> currentSeats(Metadata member) {
+    List<Seat> seats = seating.seats();
+    List<CompletableFuture<Long>> positions = seats.stream().map(this::committedBy).toList();
+    return Futures.all(positions)
+        // A read of the latest value begins with a write. If that fails, nobody seems current.
+        .thenCompose(asked -> member.documents().readLatest("handover").handle((ok, no) -> true))
+        .thenCompose(
+            written -> {
+              long before = positions.stream().mapToLong(CompletableFuture::join).max().orElse(0);
+              Map<Seat, CompletableFuture<Boolean>> passed = new HashMap<>();
+              seats.forEach(seat -> passed.put(seat, passes(seat, before, CATCH_UP_TRIES)));
+              return Futures.all(passed.values())
+                  .thenApply(
+                      all ->
+                          seats.stream()
+                              .filter(seat -> requireNonNull(passed.get(seat)).join())
+                              .toList());
+            });
+  }
+
+  private CompletableFuture<Boolean> passes(Seat seat, long position, int tries) {
+    return committedBy(seat)
+        .thenComposeAsync(
+            reached ->
+                reached > position || reached == 0 || tries == 1
+                    ? completedFuture(reached > position)
+                    : passes(seat, position, tries - 1),
+            CompletableFuture.delayedExecutor(CATCH_UP_PAUSE_MS, MILLISECONDS));
+  }
+
+  /** 0 unless the holder answers and is proven. */
+  private CompletableFuture<Long> committedBy(Seat seat) {
+    return ask(Endpoint.of(seat).peerAddress())
+        .thenApply(
+            answer ->
+                answer.filter(Standing::proven).map(its -> its.history().committed()).orElse(0L));
   }
 }

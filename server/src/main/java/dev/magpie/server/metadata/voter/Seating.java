@@ -21,8 +21,11 @@ import org.slf4j.LoggerFactory;
  * that voter, with an empty disk.
  */
 public final class Seating {
-  /** This node's vote: ZooKeeper's number for it, and the handover that began its database. */
-  record Place(long number, long handover) {}
+  /**
+   * This node's vote: ZooKeeper's number for it, among how many seats, and the handover that began
+   * its database.
+   */
+  record Place(long number, int seats, long handover) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Seating.class);
   private static final Comparator<Seat> AGE =
@@ -33,8 +36,12 @@ public final class Seating {
 
   private final Endpoint self;
   private final Path file;
+  // Empty if the disk knew the seats.
+  private final List<Seat> configured;
   private volatile List<Seat> seats;
   private List<Seat> saved;
+  // How many seats this node's voter has served among; 0 if it never has. That never changes.
+  private volatile int fixedCount;
 
   public Seating(NodeConfig config) throws IOException {
     self = config.self();
@@ -42,9 +49,16 @@ public final class Seating {
     seats = config.voters().stream().map(voter -> voter.inSeat(0, 0)).toList();
     List<Seat> kept = ListFile.read(file, Seat[].class);
     if (!seats.isEmpty() && !kept.isEmpty()) {
+      if (seats.size() != kept.size()) {
+        LOG.warn(
+            "The configuration lists {} voters, but the cluster has {}, and that cannot change",
+            seats.size(),
+            kept.size());
+      }
       seats = agree(seats, kept) ? newest(seats, kept) : kept;
     }
-    saved = seats;
+    saved = kept;
+    configured = kept.isEmpty() ? seats : List.of();
     claimAddress(seats);
   }
 
@@ -64,7 +78,12 @@ public final class Seating {
   @Nullable Place place() {
     List<Seat> now = seats;
     int index = indexOf(self.id(), now);
-    return index < 0 ? null : new Place(index + 1L, now.get(index).handover());
+    return index < 0 ? null : new Place(index + 1L, now.size(), now.get(index).handover());
+  }
+
+  /** From now on no list of another length is believed, and one of this length is kept on disk. */
+  void fixCount(int count) {
+    fixedCount = count;
   }
 
   /**
@@ -75,6 +94,9 @@ public final class Seating {
   synchronized boolean learn(List<Seat> heard, boolean inForce) {
     if (heard.isEmpty() || seats.isEmpty()) {
       return true;
+    }
+    if (fixedCount > 0 && heard.size() != fixedCount) {
+      return false;
     }
     List<Seat> before = seats;
     if (agree(seats, heard)) {
@@ -106,10 +128,10 @@ public final class Seating {
     }
   }
 
-  /** For one thread only. */
+  /** For one thread only. A configuration that nothing has confirmed may yet be corrected. */
   void save() throws IOException {
     List<Seat> now = seats;
-    if (!now.equals(saved)) {
+    if (!now.equals(saved) && (!now.equals(configured) || now.size() == fixedCount)) {
       ListFile.write(file, now);
       saved = now;
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param run null until it has heard enough others to choose one
  * @param roster the latest runs that it knows
  * @param loaded its database is open; without one it backs nobody
- * @param hasHistory that database has caught up with a leader at some time, so it is not empty
+ * @param history that of its database, open or not
  * @param proven it has caught up since it opened its database, or an operator vouches for it
  * @param acceptedEpoch it has promised, on disk, to follow no leader of a lower one
  * @param term the last that it entered; kept in memory, so that a restart withdraws it
@@ -26,7 +26,7 @@ record Standing(
     @Nullable VoterRun run,
     List<VoterRun> roster,
     boolean loaded,
-    boolean hasHistory,
+    History history,
     boolean proven,
     long acceptedEpoch,
     @Nullable Term term) {
@@ -44,12 +44,22 @@ record Standing(
   /**
    * Tells a voter what we know and asks for its standing. {@code vouch}: it is to trust its disk.
    */
-  record Ask(@Nullable String clusterId, List<Seat> seats, List<VoterRun> roster, boolean vouch)
+  record Ask(
+      @Nullable String clusterId,
+      List<Seat> seats,
+      List<VoterRun> roster,
+      History history,
+      boolean vouch)
       implements Peers.Request<Standing> {
     @Override
     public boolean crossesClusters() {
       return clusterId != null;
     }
+  }
+
+  /** Its database has caught up with a leader at some time, so it is not empty. */
+  boolean hasHistory() {
+    return history.lastEpoch() > 0;
   }
 
   /** Whether it is bound to this leader, and has promised nothing later. */

@@ -15,12 +15,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.zookeeper.server.ExitCode;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
@@ -80,13 +82,13 @@ public final class Voter implements AutoCloseable {
   private final NodeConfig config;
   private final Seating.Place place;
   private final Path dir;
-  private final @Nullable String clusterId;
   private final ExecutorService disk =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("voter-roster", true));
   private final OtherVoters otherVoters;
   private final LeaderFitness fitness;
   private final Thread thread = Threads.daemon("voter", this::keep);
   private volatile @Nullable GuardedPeer peer;
+  private volatile Supplier<History> history;
   private volatile boolean vouchedFor;
   private volatile String obstacle = "is starting";
   private volatile boolean closed;
@@ -100,10 +102,12 @@ public final class Voter implements AutoCloseable {
     this.place = place;
     // A database from an earlier seat is not an earlier state of this one's.
     dir = config.dataDir().resolve(place.handover() == 0 ? "voter" : "voter-" + place.handover());
-    clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
+    History stored = History.read(Database.historyFileIn(dir));
+    history = () -> stored;
     Roster roster = new Roster(config.dataDir(), disk, this::hangUpOn);
-    otherVoters = new OtherVoters(seating, place.number(), peers, clusterId, roster);
+    otherVoters = new OtherVoters(seating, place.number(), peers, this::history, roster);
     fitness = new LeaderFitness(otherVoters, peers, this::isProven, this::resign);
+    noteMembership();
   }
 
   /** Takes the seat that the configuration or the disk gives this node. Returns at once. */
@@ -117,14 +121,21 @@ public final class Voter implements AutoCloseable {
     Voter voter = new Voter(config, peers, seating, place);
     peers.serve(
         Standing.Ask.class,
-        ask ->
-            voter
-                .otherVoters
-                .learn(ask.clusterId(), ask.seats(), false, ask.roster())
-                .thenApply(done -> voter.answer(ask)));
+        ask -> voter.otherVoters.learn(ask).thenApply(done -> voter.answer(ask)));
     voter.thread.start();
     voter.fitness.start();
     return voter;
+  }
+
+  /**
+   * Overrules the wait for one voter. Its own disk is never trusted, since it may be running, and
+   * is the one that is known to be bad. A single voter has no other disk to go by.
+   */
+  public static CompletableFuture<List<String>> goOnWithout(
+      String missing, List<Endpoint> voters, Peers peers) {
+    return overrule(
+        voters.stream().filter(voter -> voters.size() == 1 || !voter.id().equals(missing)).toList(),
+        peers);
   }
 
   /**
@@ -141,7 +152,7 @@ public final class Voter implements AutoCloseable {
                     peers
                         .ask(
                             voter.peerAddress(),
-                            new Standing.Ask(null, List.of(), List.of(), true),
+                            new Standing.Ask(null, List.of(), List.of(), History.EMPTY, true),
                             OtherVoters.ASK_MS)
                         .<@Nullable String>handle((its, silent) -> its == null ? null : voter.id()))
             .toList();
@@ -155,7 +166,7 @@ public final class Voter implements AutoCloseable {
     return peers
         .ask(
             voter.peerAddress(),
-            new Standing.Ask(null, List.of(), List.of(), false),
+            new Standing.Ask(null, List.of(), List.of(), History.EMPTY, false),
             OtherVoters.ASK_MS)
         .handle((its, silent) -> its != null && its.loaded());
   }
@@ -192,6 +203,33 @@ public final class Voter implements AutoCloseable {
     return place.equals(otherVoters.seating().place());
   }
 
+  /** Whether voters that have caught up hold a history that conflicts with ours. Blocks. */
+  boolean isContradicted() throws InterruptedException {
+    if (!history().hasServed()) {
+      return false;
+    }
+    Predicate<Map<String, Standing>> anyProven =
+        voters -> voters.values().stream().anyMatch(Standing::proven);
+    otherVoters.hear(
+        OtherVoters.ASK_MS,
+        heard -> isProven() || anyProven.test(heard) || anyProven.test(otherVoters.conflicting()));
+    return !isProven() && anyProven.test(otherVoters.conflicting());
+  }
+
+  private History history() {
+    return history.get();
+  }
+
+  /** A founder, or a voter that began with an empty disk, learns these only as it runs. */
+  private void noteMembership() throws IOException {
+    if (otherVoters.clusterId() == null) {
+      Identity.of(config.dataDir()).map(Identity::clusterId).ifPresent(otherVoters::belongTo);
+    }
+    if (history().hasServed()) {
+      otherVoters.seating().fixCount(history().seats());
+    }
+  }
+
   private boolean isProven() {
     GuardedPeer now = peer;
     return now != null && now.guard().proven();
@@ -216,27 +254,28 @@ public final class Voter implements AutoCloseable {
   }
 
   private Standing answer(Standing.Ask ask) {
-    GuardedPeer now = peer;
-    if (ask.vouch() && (now == null || !now.guard().proven())) {
+    if (ask.vouch() && !isProven()) {
       LOG.warn("An operator vouches for this voter's disk");
       vouchedFor = true;
-      if (now != null) {
-        now.guard().prove();
-      }
+    }
+    // Only now, or a server that starts at this moment could miss the vouch.
+    GuardedPeer now = peer;
+    if (ask.vouch() && now != null) {
+      now.guard().prove();
     }
     return now == null
         ? new Standing(
             place.number(),
             otherVoters.seating().seats(),
-            clusterId,
+            otherVoters.clusterId(),
             null,
             otherVoters.roster().runs(),
             false,
-            false,
+            history(),
             false,
             0,
             null)
-        : now.standing(clusterId);
+        : now.standing();
   }
 
   private void keep() {
@@ -263,9 +302,17 @@ public final class Voter implements AutoCloseable {
   private void runOnce() throws IOException, InterruptedException {
     BlockingQueue<IOException> failures = new LinkedBlockingQueue<>();
     FAILURES.set(failures);
+    if (history().hasServed() && history().seats() != place.seats()) {
+      waitBecause(
+          "has the data of a cluster with %d voters, but its configuration lists %d; correct that"
+              .formatted(history().seats(), place.seats()));
+      Thread.sleep(ROUND_MS);
+      return;
+    }
     Database.checkRoom(dir);
     GuardedPeer fresh = new GuardedPeer(config, otherVoters, fitness);
     Database database = new Database(dir, failures::add);
+    history = database::history;
     load(fresh, database);
     try {
       database.syncFolders();
@@ -289,6 +336,8 @@ public final class Voter implements AutoCloseable {
       peer = null;
       Thread.interrupted();
       fresh.shutdown();
+      History last = history();
+      history = () -> last;
       // Two servers must never share the files.
       do {
         fresh.join(STOP_MS);
@@ -305,9 +354,11 @@ public final class Voter implements AutoCloseable {
       // A disk that refuses a write says nothing against what it holds.
       throw database.files().hasFailed() ? new IOException(why, e) : new Damaged(why, e);
     }
-    if (database.hasHoles() && !vouchedFor) {
+    boolean holes = database.hasHoles();
+    // With other voters, such a database could win an election against a whole one.
+    if ((holes || !fresh.epochFitsHistory()) && !(vouchedFor && otherVoters.none())) {
       database.close();
-      throw new Damaged("its log has holes", null);
+      throw new Damaged(holes ? "its log has holes" : "its epoch is not that of its data", null);
     }
   }
 
@@ -316,6 +367,8 @@ public final class Voter implements AutoCloseable {
       throws IOException, InterruptedException {
     for (long round = 1; ; round++) {
       running.followSeats();
+      database.saveCommitted();
+      noteMembership();
       if (running.serving()) {
         obstacle = "is electing a leader";
         vouchedFor = false;
@@ -339,9 +392,9 @@ public final class Voter implements AutoCloseable {
     }
   }
 
-  private void awaitEnough(GuardedPeer starting) throws InterruptedException {
+  private void awaitEnough(GuardedPeer starting) throws IOException, InterruptedException {
     while (!hearsEnough(starting)) {
-      LOG.debug("Too few voters are up");
+      noteMembership();
     }
   }
 
@@ -349,11 +402,21 @@ public final class Voter implements AutoCloseable {
   private boolean hearsEnough(GuardedPeer running) throws InterruptedException {
     boolean proven = running.guard().proven();
     int needed = otherVoters.quorum() - (proven ? 1 : 0);
-    Map<String, Standing> heard = otherVoters.hear(ROUND_MS, now -> now.size() >= needed);
+    Map<String, Standing> heard =
+        otherVoters.hear(ROUND_MS, now -> otherVoters.count(now) >= needed);
     lastHeard = heard;
-    if (heard.size() >= needed) {
+    if (otherVoters.count(heard) >= needed) {
       obstacle = "is electing a leader";
       return true;
+    }
+    if (waitsForAConflict()) {
+      return false;
+    }
+    if (heard.size() >= needed) {
+      waitBecause(
+          "waits because more than one voter has an empty database, so the rest may be out of date;"
+              + " see \"Histories that conflict\" in docs/metadata.md");
+      return false;
     }
     String others =
         (needed - heard.size()) + " more of the voters " + otherVoters.missingFrom(heard);
@@ -364,6 +427,17 @@ public final class Voter implements AutoCloseable {
                 + others
                 + ", or for an operator to overrule it");
     return false;
+  }
+
+  private boolean waitsForAConflict() {
+    Set<String> voters = otherVoters.conflicting().keySet();
+    if (!voters.isEmpty()) {
+      waitBecause(
+          "keeps its data and waits, because its history conflicts with that of "
+              + String.join(", ", voters)
+              + "; see \"Histories that conflict\" in docs/metadata.md");
+    }
+    return !voters.isEmpty();
   }
 
   /**
@@ -379,7 +453,7 @@ public final class Voter implements AutoCloseable {
     }
     int needed = vouchedFor ? 1 : otherVoters.quorum();
     // Before the cluster is founded, nobody has any data.
-    boolean founded = Identity.of(config.dataDir()).isPresent();
+    boolean founded = history().hasServed() || Identity.of(config.dataDir()).isPresent();
     Predicate<Standing> hasCopy = other -> other.hasHistory() || !founded;
     Map<String, Standing> heard =
         new HashMap<>(
@@ -388,8 +462,9 @@ public final class Voter implements AutoCloseable {
     heard.values().removeIf(hasCopy.negate());
     if (heard.size() >= needed) {
       Path aside = Database.setAside(dir);
+      history = () -> History.EMPTY;
       LOG.warn("Moved this voter's damaged files to {} ({})", aside, damaged.getMessage());
-    } else {
+    } else if (!waitsForAConflict()) {
       String hope =
           otherVoters.none()
               ? "there is no other copy"

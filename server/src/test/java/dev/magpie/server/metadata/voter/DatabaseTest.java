@@ -36,10 +36,12 @@ class DatabaseTest {
   @BeforeEach
   void writeTwoLogs() throws IOException {
     reopen();
+    database.enter(1, List.of(new History.Epoch(1, 0, 0)));
     for (int number = 1; number <= 20; number++) {
       Request request = log(number);
       database.processTxn(request.getHdr(), request.getTxn(), null);
       if (number == 10) {
+        database.enter(1, List.of(new History.Epoch(1, 0, 0), new History.Epoch(2, 0, zxidOf(10))));
         database.rollLog();
       }
     }

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class GuardTest {
   private static final Position HERE = new Position(6, 100);
+  private static final History SERVED =
+      new History(3, List.of(new History.Epoch(6, 0, 0)), 6L << 32);
   private static final Term OURS = new Term(run(1), 7, HERE);
 
   @TempDir Path dir;
@@ -70,7 +72,7 @@ class GuardTest {
         () ->
             restarted.getAndSet(true)
                 ? new Standing(
-                    2, List.of(), null, run(2), List.of(run(2)), true, true, false, 6, null)
+                    2, List.of(), null, run(2), List.of(run(2)), true, SERVED, false, 6, null)
                 : in(run(2), OURS, true));
     answers.put(3, () -> in(run(3), OURS, true));
 
@@ -89,7 +91,8 @@ class GuardTest {
     answers.put(
         3,
         () ->
-            new Standing(3, List.of(), null, run(3), List.of(run(3)), true, true, true, 8, theirs));
+            new Standing(
+                3, List.of(), null, run(3), List.of(run(3)), true, SERVED, true, 8, theirs));
     assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
 
     answers.put(3, () -> in(run(3), theirs, true));
@@ -115,7 +118,7 @@ class GuardTest {
     guard.prove();
     List<VoterRun> roster = List.of(new VoterRun(1, 2, 0), run(2));
     answers.put(
-        2, () -> new Standing(2, List.of(), null, run(2), roster, true, true, true, 7, OURS));
+        2, () -> new Standing(2, List.of(), null, run(2), roster, true, SERVED, true, 7, OURS));
     assertThatIOException()
         .isThrownBy(() -> guard.awaitBackers(OURS))
         .withMessageContaining("another process");
@@ -166,7 +169,7 @@ class GuardTest {
 
   private static Standing in(VoterRun run, Term term, boolean proven) {
     return new Standing(
-        run.voter(), List.of(), null, run, List.of(run), true, true, proven, term.epoch(), term);
+        run.voter(), List.of(), null, run, List.of(run), true, SERVED, proven, term.epoch(), term);
   }
 
   private Guard guard(int voters) throws IOException {
@@ -175,7 +178,8 @@ class GuardTest {
       toml.append("[[voters]]\nid = 'v%d'\nhost = '127.0.0.%d'\n".formatted(voter, voter));
     }
     NodeConfig config = NodeConfig.parse(toml.toString(), Path.of("."));
-    return new Guard(new OtherVoters(new Seating(config), 1, new Script(), null, roster()), 500);
+    return new Guard(
+        new OtherVoters(new Seating(config), 1, new Script(), () -> SERVED, roster()), 500);
   }
 
   private final class Script implements Peers {

@@ -1,0 +1,146 @@
+package dev.magpie.server.metadata.voter;
+
+import static org.apache.zookeeper.server.util.ZxidUtils.getCounterFromZxid;
+import static org.apache.zookeeper.server.util.ZxidUtils.getEpochFromZxid;
+
+import dev.magpie.server.metadata.voter.Standing.Term;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The chain of epochs that led to a voter's database, and how much of it is known to be committed.
+ *
+ * <p>ZooKeeper compares databases by position alone, so it takes any later one for a continuation.
+ * The chain tells a continuation from a branch, and a whole log from one that lacks a piece.
+ *
+ * <p>Invariant: once a leader has served, every later leader's chain has its epoch, and goes on
+ * after all that was committed in it. That holds because a leader is not behind any of its backers.
+ *
+ * @param seats how many voters made it; 0 while the database is empty
+ * @param epochs the cluster's first and its latest, the oldest first
+ * @param committed the last position that this voter has both logged and seen committed. It is the
+ *     start of an epoch if the voter has served in it but seen no write, and 0 if it never served.
+ */
+record History(int seats, List<Epoch> epochs, long committed) {
+  static final History EMPTY = new History(0, List.of(), 0);
+  static final int KEPT_EPOCHS = 256;
+
+  /**
+   * One leader's epoch.
+   *
+   * @param mark random, so that it differs from the epoch of that number in a copy of the cluster
+   * @param after the last write that its leader had when it began
+   */
+  record Epoch(long number, long mark, long after) {}
+
+  History {
+    epochs = List.copyOf(epochs);
+  }
+
+  /** A damaged file counts as none. */
+  static History read(Path file) throws IOException {
+    return ListFile.read(file, History[].class).stream().findFirst().orElse(EMPTY);
+  }
+
+  long lastEpoch() {
+    return epochs.isEmpty() ? 0 : epochs.get(epochs.size() - 1).number();
+  }
+
+  boolean hasServed() {
+    return committed > 0;
+  }
+
+  /** The chain of a leader that has this history, once it has begun that term. */
+  List<Epoch> chainThrough(Term leading) {
+    List<Epoch> chain = new ArrayList<>(epochs);
+    chain.removeIf(epoch -> epoch.number() >= leading.epoch());
+    chain.add(
+        new Epoch(leading.epoch(), leading.leader().lot(), lastWriteAt(leading.from().zxid())));
+    if (chain.size() > KEPT_EPOCHS) {
+      chain.remove(1);
+    }
+    return chain;
+  }
+
+  History committedUpTo(long zxid) {
+    return zxid > committed && getEpochFromZxid(zxid) == lastEpoch()
+        ? new History(seats, epochs, zxid)
+        : this;
+  }
+
+  /** An epoch that came to nothing may have begun after writes that a later leader drops. */
+  History cutBackTo(long zxid) {
+    long end = lastWriteAt(zxid);
+    return new History(
+        seats,
+        epochs.stream()
+            .map(epoch -> new Epoch(epoch.number(), epoch.mark(), Math.min(epoch.after(), end)))
+            .toList(),
+        committed);
+  }
+
+  long lastCommittedWrite() {
+    return lastWriteAt(committed);
+  }
+
+  /** The write that the files must reach. */
+  long leastEnd() {
+    return Math.max(lastCommittedWrite(), find(lastEpoch()).map(Epoch::after).orElse(0L));
+  }
+
+  /** Whether this write comes right after that position. Each epoch numbers its writes from 1. */
+  boolean isNext(long position, long write) {
+    if (getCounterFromZxid(write) > 1) {
+      return write == position + 1;
+    }
+    return hasForgotten(getEpochFromZxid(position))
+        || hasForgotten(getEpochFromZxid(write))
+        || find(getEpochFromZxid(write))
+            .filter(epoch -> epoch.after() == lastWriteAt(position))
+            .isPresent();
+  }
+
+  /** Whether neither can be an earlier state of the other, so that one would lose by following. */
+  boolean conflictsWith(History other) {
+    return hasLeftOut(other) || other.hasLeftOut(this);
+  }
+
+  /** Whether this chain has gone on without something that the other knows to be committed. */
+  private boolean hasLeftOut(History other) {
+    Epoch served = other.find(getEpochFromZxid(other.committed)).orElse(null);
+    if (served == null) {
+      return false;
+    }
+    if (hasServed() && epochs.get(0).mark() != other.epochs.get(0).mark()) {
+      return true;
+    }
+    if (lastEpoch() < served.number() || hasForgotten(served.number())) {
+      return false;
+    }
+    return find(served.number()).filter(epoch -> epoch.mark() == served.mark()).isEmpty()
+        || epochs.stream()
+            .anyMatch(
+                later ->
+                    later.number() > served.number() && later.after() < other.lastCommittedWrite());
+  }
+
+  /** The start of an epoch is a position, but no write. */
+  private long lastWriteAt(long position) {
+    return getCounterFromZxid(position) > 0
+        ? position
+        : find(getEpochFromZxid(position)).map(Epoch::after).orElse(0L);
+  }
+
+  private boolean hasForgotten(long number) {
+    return epochs.size() == KEPT_EPOCHS
+        && number > epochs.get(0).number()
+        && number < epochs.get(1).number();
+  }
+
+  private Optional<Epoch> find(long number) {
+    return epochs.stream().filter(epoch -> epoch.number() == number).findAny();
+  }
+}

@@ -1,0 +1,259 @@
+package dev.magpie.server.metadata;
+
+import static dev.magpie.server.metadata.Rig.await;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.server.Folders;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.metadata.voter.SeatKeeper;
+import dev.magpie.server.metadata.voter.Seating;
+import dev.magpie.server.net.EventLoops;
+import dev.magpie.server.net.NettyPeers;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Real voters, named v0, v1 and so on, and a record of every write that they have committed. A node
+ * joins only when it is told to, so that a test knows when writes are made.
+ */
+final class VoterCluster implements AutoCloseable {
+  static final class Node implements AutoCloseable {
+    final NodeConfig config;
+    final NettyPeers peers;
+    final SeatKeeper seatKeeper;
+    private final EventLoops loops = new EventLoops();
+    private @Nullable Metadata metadata;
+
+    private Node(NodeConfig config) throws IOException {
+      this.config = config;
+      peers =
+          new NettyPeers(
+              loops,
+              new InetSocketAddress(config.listen(), config.ports().peer()),
+              config.self().peerAddress());
+      seatKeeper = new SeatKeeper(config, peers, new Seating(config));
+    }
+
+    Metadata join() throws Exception {
+      if (metadata == null) {
+        metadata = Metadata.join(config, peers, seatKeeper.seating()::holders, () -> 0);
+        seatKeeper.joined(metadata);
+      }
+      return metadata;
+    }
+
+    CompletableFuture<SeatKeeper.Voters> askToReplace(String leaver) {
+      return peers.ask(config.self().peerAddress(), new SeatKeeper.TakeSeat(leaver, config.id()), 20_000);
+    }
+
+    boolean hasSeat() {
+      return seatKeeper.seating().isVoter(config.id());
+    }
+
+    String waitingFor() {
+      return String.join("; ", seatKeeper.waitingFor());
+    }
+
+    boolean serves() {
+      return hasSeat() && waitingFor().isEmpty();
+    }
+
+    @Override
+    public void close() {
+      Optional.ofNullable(metadata).ifPresent(Metadata::close);
+      seatKeeper.close();
+      peers.close();
+      loops.close();
+    }
+  }
+
+  private interface Visit {
+    void with(ZooKeeper client) throws KeeperException, InterruptedException;
+  }
+
+  final Rig rig;
+  private final Map<String, Endpoint> endpoints = new HashMap<>();
+  private final Map<String, Node> running = new TreeMap<>();
+  private final List<String> committed = new ArrayList<>();
+  private int attempts;
+  private int copies;
+
+  VoterCluster(Path dir, int voters) {
+    rig = new Rig(dir, voters);
+    rig.voters.forEach(voter -> endpoints.put(voter.id(), voter));
+  }
+
+  /** Returns with all founders serving, and their data folders marked as this cluster's. */
+  VoterCluster found() throws Exception {
+    start(rig.voters.stream().map(Endpoint::id).toArray(String[]::new));
+    for (Node founder : running.values()) {
+      founder.join();
+    }
+    awaitServing(running.keySet().toArray(String[]::new));
+    return this;
+  }
+
+  Endpoint endpoint(String id) {
+    return endpoints.computeIfAbsent(id, Rig::endpoint);
+  }
+
+  Node node(String id) {
+    return requireNonNull(running.get(id));
+  }
+
+  Path dataDir(String id) {
+    return rig.config(endpoint(id)).dataDir();
+  }
+
+  void start(String... ids) throws IOException {
+    for (String id : ids) {
+      if (!running.containsKey(id)) {
+        running.put(id, new Node(rig.config(endpoint(id))));
+      }
+    }
+  }
+
+  /** Starts a node whose configuration lists these voters. */
+  Node startListing(String id, String... voters) throws IOException {
+    List<Endpoint> listed = Stream.of(voters).map(this::endpoint).toList();
+    running.put(id, new Node(NodeConfig.local(endpoint(id), dataDir(id), listed, 3, Rig.SETTINGS)));
+    return node(id);
+  }
+
+  void stop(String... ids) {
+    for (String id : ids) {
+      Optional.ofNullable(running.remove(id)).ifPresent(Node::close);
+    }
+  }
+
+  void stopAll() {
+    stop(running.keySet().toArray(String[]::new));
+  }
+
+  /** Stops all, and returns once these serve in a new epoch. */
+  void restart(String... ids) throws Exception {
+    stopAll();
+    start(ids);
+    awaitServing(ids);
+  }
+
+  void awaitServing(String... ids) throws Exception {
+    awaitOrExplain("all serve", () -> Stream.of(ids).map(this::node).allMatch(Node::serves));
+  }
+
+  /** Returns once that voter gives this reason, and fails if it serves instead. */
+  void awaitWaiting(String id, String reason) throws Exception {
+    awaitOrExplain(
+        id + " says: " + reason, () -> node(id).waitingFor().contains(reason) || node(id).serves());
+    assertThat(node(id).serves()).as(id + " serves").isFalse();
+  }
+
+  void handOver(String leaver, String heir) throws Exception {
+    start(heir);
+    node(heir).join();
+    awaitOrExplain(
+        heir + " has replaced " + leaver,
+        () ->
+            node(heir)
+                .askToReplace(leaver)
+                .handle((now, no) -> no == null && now.caughtUp())
+                .get());
+  }
+
+  /** Makes some writes through that voter, and notes them as committed. */
+  void write(String through, int writes) throws Exception {
+    int total = committed.size() + writes;
+    visit(
+        through,
+        client -> {
+          while (committed.size() < total) {
+            String name = "write-" + ++attempts;
+            client.create(
+                "/" + name, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+            committed.add(name);
+          }
+        });
+  }
+
+  /** Each of these must come to serve, and its own copy must then hold every committed write. */
+  void assertNothingLost(String... ids) throws Exception {
+    awaitServing(ids);
+    for (String id : ids) {
+      visit(
+          id,
+          client -> {
+            List<String> lost = new ArrayList<>(committed);
+            lost.removeAll(client.getChildren("/", false));
+            assertThat(lost.size()).as("committed writes that %s lacks", id).isZero();
+          });
+    }
+  }
+
+  Path backUp(String id) throws IOException {
+    Path copy = rig.dir.resolve("copy-" + ++copies);
+    Rig.copy(Files.createDirectories(dataDir(id)), copy);
+    return copy;
+  }
+
+  /** The node's files whose names begin so, in the order of their names. */
+  List<Path> files(String id, String prefix) {
+    return Folders.walk(dataDir(id)).stream()
+        .filter(
+            file -> Files.isRegularFile(file) && file.getFileName().toString().startsWith(prefix))
+        .sorted(Comparator.comparing(Path::toString))
+        .toList();
+  }
+
+  @Override
+  public void close() throws Exception {
+    stopAll();
+    rig.close();
+  }
+
+  /** A new session is a write, so the visitor sees all that was committed before. */
+  private void visit(String id, Visit visit) throws Exception {
+    awaitOrExplain(
+        id + " answers a client",
+        () -> {
+          if (!node(id).serves()) {
+            return false;
+          }
+          String address = "127.0.0.1:" + endpoint(id).ports().metadata();
+          try (ZooKeeper client = new ZooKeeper(address, 10_000, event -> {})) {
+            visit.with(client);
+            return true;
+          } catch (KeeperException interrupted) {
+            return false;
+          }
+        });
+  }
+
+  private void awaitOrExplain(String what, Callable<Boolean> condition) throws Exception {
+    try {
+      await(what, condition);
+    } catch (AssertionError failed) {
+      throw new AssertionError(
+          failed.getMessage() + " " + running.values().stream().map(Node::waitingFor).toList(),
+          failed);
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package dev.magpie.server.metadata;
+
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.metadata.voter.Voter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Gives real voters a random past, and then harms the files of one in random ways. No committed
+ * write may be lost, and all must serve again without an operator. {@code -Dseed} is the first
+ * seed, and {@code -Dseeds} their number. A seed fixes the steps, but not the timing.
+ */
+@Timeout(600)
+@Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
+class VoterSearchTest {
+  private static final int ROUNDS = 3;
+  // The bad voter and the one that lags get this long to do harm before the good copy is back.
+  private static final long HEAD_START_MS = 1500;
+
+  static LongStream seeds() {
+    long first = Long.getLong("seed", 0);
+    return LongStream.range(first, first + Long.getLong("seeds", 4));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void oneBadDiskLosesNoCommittedWrite(long seed, @TempDir Path dir) throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3)) {
+      Story story = new Story(cluster.found(), new Random(new SplittableRandom(seed).nextLong()));
+      try {
+        for (int round = 0; round < ROUNDS; round++) {
+          story.live();
+          story.live();
+          story.loseADisk();
+        }
+      } catch (AssertionError | Exception failure) {
+        throw new AssertionError("seed " + seed + ": " + story.told + ": " + failure, failure);
+      }
+    }
+  }
+
+  private static final class Story {
+    final List<String> told = new ArrayList<>();
+    private final VoterCluster cluster;
+    private final Random random;
+    private final List<String> voters = new ArrayList<>(List.of("v0", "v1", "v2"));
+    private final Map<String, List<Path>> backups = new HashMap<>();
+    private String spare = "x";
+
+    Story(VoterCluster cluster, Random random) throws IOException {
+      this.cluster = cluster;
+      this.random = random;
+      backUp();
+    }
+
+    /** One thing that may happen to a cluster whose disks are good. All serve before and after. */
+    void live() throws Exception {
+      Collections.shuffle(voters, random);
+      String one = voters.get(0);
+      switch (random.nextInt(5)) {
+        case 0 -> {
+          told.add("all restart");
+          cluster.stopAll();
+        }
+        case 1 -> {
+          told.add(one + " is away");
+          cluster.stop(one);
+          write();
+        }
+        case 2 -> {
+          told.add(one + " gets a new disk as all restart");
+          cluster.stopAll();
+          Rig.delete(cluster.dataDir(one));
+        }
+        case 3 -> {
+          told.add(one + " is away for so long that it needs a snapshot, and all restart");
+          cluster.stop(one);
+          cluster.write(voters.get(1), 510);
+          cluster.stopAll();
+        }
+        default -> {
+          told.add(spare + " replaces " + one);
+          cluster.handOver(one, spare);
+          voters.set(0, spare);
+          spare = one;
+        }
+      }
+      startAll();
+      write();
+      backUp();
+    }
+
+    void loseADisk() throws Exception {
+      Collections.shuffle(voters, random);
+      String lagging = voters.get(0);
+      String bad = voters.get(1);
+      if (random.nextBoolean()) {
+        told.add(lagging + " lags");
+        cluster.stop(lagging);
+      }
+      write();
+      cluster.stopAll();
+      for (int harms = 1 + random.nextInt(3); harms > 0; harms--) {
+        harm(bad);
+      }
+      cluster.start(lagging, bad);
+      pauseUnlessServing(lagging);
+      List<Endpoint> seated = voters.stream().map(cluster::endpoint).toList();
+      if (random.nextBoolean()
+          && !Voter.hasDatabase(cluster.endpoint(bad), cluster.node(lagging).peers).get()) {
+        told.add(bad + " is given up");
+        Voter.goOnWithout(bad, seated, cluster.node(lagging).peers).get();
+        pauseUnlessServing(lagging);
+      }
+      startAll();
+    }
+
+    private void harm(String voter) throws IOException {
+      List<Path> earlier = backups.getOrDefault(voter, List.of());
+      Path backup = earlier.get(random.nextInt(earlier.size()));
+      Path home = cluster.dataDir(voter);
+      String kind = pick(List.of("", "", "snapshot.", "log.", "current", "accepted", "history"));
+      List<Path> files =
+          cluster.files(voter, kind).stream()
+              .filter(file -> !file.toString().contains("damaged"))
+              .toList();
+      // The draws do not depend on the files, whose number and size vary with the timing.
+      double which = Math.sqrt(Math.sqrt(random.nextDouble()));
+      double where = random.nextDouble();
+      int bit = random.nextInt(8);
+      int how = random.nextInt(8);
+      if (files.isEmpty()) {
+        return;
+      }
+      Path file = files.get((int) (which * files.size()));
+      byte[] bytes = Files.readAllBytes(file);
+      int at = (int) (where * withoutPadding(bytes));
+      String name = voter + "/" + home.relativize(file);
+      switch (how) {
+        case 0, 1, 2 -> {
+          told.add("bit " + bit + " of byte " + at + " flips in " + name);
+          if (at < bytes.length) {
+            bytes[at] ^= (byte) (1 << bit);
+          }
+          Files.write(file, bytes);
+        }
+        case 3 -> {
+          told.add(name + " has zeros from " + at);
+          Arrays.fill(bytes, at, bytes.length, (byte) 0);
+          Files.write(file, bytes);
+        }
+        case 4 -> {
+          told.add(name + " is lost");
+          Files.delete(file);
+        }
+        case 5 -> {
+          told.add(name + " goes back to " + backup.getFileName());
+          putBack(file, backup.resolve(home.relativize(file)));
+        }
+        case 6 -> {
+          told.add("the files " + kind + "* of " + voter + " go back to " + backup.getFileName());
+          for (Path each : files) {
+            putBack(each, backup.resolve(home.relativize(each)));
+          }
+        }
+        default -> {
+          told.add("the disk of " + voter + " goes back to " + backup.getFileName());
+          Rig.copy(backup, home);
+        }
+      }
+    }
+
+    private static void putBack(Path file, Path earlier) throws IOException {
+      if (Files.exists(earlier)) {
+        Files.copy(earlier, file, StandardCopyOption.REPLACE_EXISTING);
+      } else {
+        Files.delete(file);
+      }
+    }
+
+    private static int withoutPadding(byte[] bytes) {
+      int length = bytes.length;
+      while (length > 0 && bytes[length - 1] == 0) {
+        length--;
+      }
+      return length;
+    }
+
+    private void startAll() throws Exception {
+      String[] all = voters.toArray(String[]::new);
+      cluster.start(all);
+      cluster.start(spare);
+      cluster.assertNothingLost(all);
+    }
+
+    private void write() throws Exception {
+      cluster.write(voters.get(2), 1 + random.nextInt(20));
+    }
+
+    private void backUp() throws IOException {
+      for (String voter : voters) {
+        backups.computeIfAbsent(voter, none -> new ArrayList<>()).add(cluster.backUp(voter));
+      }
+    }
+
+    private void pauseUnlessServing(String voter) throws InterruptedException {
+      for (long ms = 0; ms < HEAD_START_MS && !cluster.node(voter).serves(); ms += 20) {
+        Thread.sleep(20);
+      }
+    }
+
+    private String pick(List<String> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+  }
+}
