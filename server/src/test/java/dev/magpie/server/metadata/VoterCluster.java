@@ -62,7 +62,8 @@ final class VoterCluster implements AutoCloseable {
     }
 
     CompletableFuture<SeatKeeper.Voters> askToReplace(String leaver) {
-      return peers.ask(config.self().peerAddress(), new SeatKeeper.TakeSeat(leaver, config.id()), 20_000);
+      return peers.ask(
+          config.self().peerAddress(), new SeatKeeper.TakeSeat(leaver, config.id()), 20_000);
     }
 
     boolean hasSeat() {

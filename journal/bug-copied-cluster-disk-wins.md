@@ -1,0 +1,24 @@
+# A disk from a restore drill overwrote the good voters
+
+Status: fixed.
+
+## How it showed
+
+A copy of a cluster was started a few times. One of its disks was later given to a node of the real cluster, which then took the lead, and the real history was dropped.
+
+## Cause
+
+The copy had the same cluster id and a higher epoch. Voters compared only positions, so a branch looked like a continuation.
+
+## Fix
+
+Voters compare [their histories](../docs/metadata.md#histories-that-conflict), and ignore one that has gone on without what the other knows to be committed. Its roster is ignored too, so the good voters do not even restart.
+The lone voter keeps its files and says why it waits, and its node does not open its storage. We chose not to let it heal by copying: after [a resumed snapshot](bug-reverted-machine-stays-proven.md) the lone voter is the one that is right.
+
+## Cost
+
+That node needs an operator. A branch goes unnoticed if the copy has held more than 255 elections since it parted and the real cluster has not.
+
+## Test
+
+`BranchTest.theDiskOfARestoreDrillIsKeptOut`, and `HistoryTest`.

@@ -1,0 +1,27 @@
+# Erased founders founded a second cluster, whose nodes then entered the first
+
+Status: fixed.
+
+## How it showed
+
+The three founders had passed their seats on, and were erased and started again. They founded a new cluster at addresses that the real one still used. Its nodes later took up the real seats and the real metadata, and old results were deleted.
+
+## Cause
+
+Empty founders asked only each other. Their voters had no cluster id, so they believed anybody's seats. And a node read the charter only when it joined.
+
+## Fix
+
+- The real leader tells every absent member that once had a seat who votes now, ten times a second. An erased founder hears that long before it could found anything, and joins as an ordinary node.
+- A voter [knows its cluster](bug-foreign-disk-replaces-metadata.md) from its first election on.
+- `SessionGate` holds back every request of a new session until that session has read the node's own charter. A node that finds another stops.
+
+Founders that were removed, or that the leader cannot reach, still found a cluster. It has another id, and the two refuse each other's requests.
+
+## Cost
+
+A new session begins with one more read. The leader keeps dialling a former voter that is down, until it is removed.
+
+## Test
+
+`FormerVotersTest.anErasedFounderIsToldThatItHasNoSeatThoughAllThatItListsAreGone` and `aNodeWritesNothingToAnotherClusterAtItsVotersAddress`.

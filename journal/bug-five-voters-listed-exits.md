@@ -1,0 +1,23 @@
+# A voter that listed five voters in a cluster of three exited
+
+Status: fixed.
+
+## How it showed
+
+The node learnt the true list from the others, and then stopped with a `NullPointerException`.
+
+## Cause
+
+`LeaderFitness` went on probing two seats that no longer existed. The voter's server also kept counting five.
+
+## Fix
+
+The number of seats is part of a voter's place, so the voter starts again when it changes. Until then the missing seats are not probed.
+
+## Cost
+
+None.
+
+## Test
+
+`SeatCountTest.aNewDiskThatListsFiveVotersTakesItsSeatAmongThree`.

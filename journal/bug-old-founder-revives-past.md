@@ -1,0 +1,24 @@
+# A retired founder's old disk revived the past under the cluster's id
+
+Status: fixed.
+
+## How it showed
+
+All three founders had passed their seats on. Two were erased, and the third had died before it heard of that. Started together, they served the old metadata, took logs over, and published other results.
+
+## Cause
+
+They asked only each other, and two empty voters were enough to back the third.
+
+## Fix
+
+A quorum plus one allows for one bad disk, so once any of them has served, only one empty voter counts. All three wait, and say why.
+
+## Cost
+
+A cluster that really loses two voters' disks at once now waits for `give-up`. Before, it went on with whatever the third had.
+Three founders whose disks all predate their retirement, such as three backups, still form a cluster if the real leader cannot tell them otherwise.
+
+## Test
+
+`FormerVotersTest.twoEmptyVotersDoNotReviveTheDiskOfTheThird`.
