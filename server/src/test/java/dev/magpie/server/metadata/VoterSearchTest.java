@@ -113,12 +113,16 @@ class VoterSearchTest {
       Collections.shuffle(voters, random);
       String lagging = voters.get(0);
       String bad = voters.get(1);
-      if (random.nextBoolean()) {
+      boolean newEpoch = random.nextInt(4) == 0;
+      if (!newEpoch && random.nextInt(4) > 0) {
         told.add(lagging + " lags");
         cluster.stop(lagging);
       }
       write();
       cluster.stopAll();
+      if (newEpoch) {
+        recordAnEpochOnlyOn(bad);
+      }
       for (int harms = 1 + random.nextInt(3); harms > 0; harms--) {
         harm(bad);
       }
@@ -126,12 +130,31 @@ class VoterSearchTest {
       pauseUnlessServing(lagging);
       List<Endpoint> seated = voters.stream().map(cluster::endpoint).toList();
       if (random.nextBoolean()
+          && !newEpoch
           && !Voter.hasDatabase(cluster.endpoint(bad), cluster.node(lagging).peers).get()) {
         told.add(bad + " is given up");
         Voter.goOnWithout(bad, seated, cluster.node(lagging).peers).get();
         pauseUnlessServing(lagging);
       }
       startAll();
+    }
+
+    /**
+     * Stands in for a crash of all at that moment. This voter has in fact served in that epoch, so
+     * the others must not be told to go on without it.
+     */
+    private void recordAnEpochOnlyOn(String voter) throws Exception {
+      told.add("all crash when only " + voter + " has recorded a new epoch");
+      Map<String, Path> before = new HashMap<>();
+      for (String other : voters) {
+        before.put(other, cluster.backUp(other));
+      }
+      before.remove(voter);
+      cluster.restart(voters.toArray(String[]::new));
+      cluster.stopAll();
+      for (Map.Entry<String, Path> other : before.entrySet()) {
+        Rig.copy(other.getValue(), cluster.dataDir(other.getKey()));
+      }
     }
 
     private void harm(String voter) throws IOException {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps a voter whose disk may have gone back in time from tipping any quorum.
@@ -18,14 +19,21 @@ import java.util.Optional;
  * <p>A voter's earlier process may still be alive, and believe that it is proven. So only the
  * latest {@link VoterRun} of a voter is heard, and a run follows only a leader that knows it for
  * the latest.
+ *
+ * <p>A machine that is resumed from a snapshot goes back together with this flag. The one sign of
+ * that is that its clock is then set forward, so such a step ends the proof.
  */
 final class Guard {
   /** How long an opposed leader still hopes for enough backers among the rest. */
   private static final long OPPOSED_MS = 500;
 
+  private static final long STEP_MS = 1000;
+
   private final OtherVoters otherVoters;
+  private final LongSupplier clockOffsetMs;
   private final long limitMs;
   private volatile boolean proven;
+  private volatile long offsetAtProofMs;
 
   /** The term is given up because a voter is ahead of its leader, and should lead instead. */
   static final class Opposed extends IOException {
@@ -35,17 +43,32 @@ final class Guard {
   }
 
   Guard(OtherVoters otherVoters, long limitMs) {
+    this(otherVoters, limitMs, () -> System.currentTimeMillis() - System.nanoTime() / 1_000_000);
+  }
+
+  /** {@code clockOffsetMs}: by how much the time of day is ahead of the elapsed time. */
+  Guard(OtherVoters otherVoters, long limitMs, LongSupplier clockOffsetMs) {
     this.otherVoters = otherVoters;
     this.limitMs = limitMs;
-    this.proven = otherVoters.none();
+    this.clockOffsetMs = clockOffsetMs;
   }
 
   boolean proven() {
-    return proven;
+    return otherVoters.none() || (proven && clockOffsetMs() - offsetAtProofMs < STEP_MS);
   }
 
   void prove() {
+    proveAsOf(clockOffsetMs());
+  }
+
+  /** The voter has been up to date at some moment since its clock had this offset. */
+  void proveAsOf(long offsetMs) {
+    offsetAtProofMs = offsetMs;
     proven = true;
+  }
+
+  long clockOffsetMs() {
+    return clockOffsetMs.getAsLong();
   }
 
   /**
@@ -95,7 +118,7 @@ final class Guard {
         heard.values().stream()
             .filter(other -> run != null && isLatest(other) && other.isIn(run, epoch))
             .toList();
-    return proven || bound.size() >= otherVoters.quorum()
+    return proven() || bound.size() >= otherVoters.quorum()
         ? bound.stream().filter(other -> Objects.equals(other.run(), run)).findAny()
         : Optional.empty();
   }
@@ -112,7 +135,8 @@ final class Guard {
 
   /** Whether these and this voter are a quorum even if any unproven one of them is left out. */
   private boolean isSound(Map<String, Standing> others) {
-    long provenOnes = others.values().stream().filter(Standing::proven).count() + (proven ? 1 : 0);
+    long provenOnes =
+        others.values().stream().filter(Standing::proven).count() + (proven() ? 1 : 0);
     return provenOnes >= otherVoters.quorum() || otherVoters.count(others) >= otherVoters.quorum();
   }
 

@@ -40,6 +40,7 @@ final class GuardedPeer extends QuorumPeer {
   private static final int TICK_MS = 100;
   private static final int LEADER_SILENCE_MS = 500;
   private static final int FOLLOWERS_SILENCE_MS = 1500;
+  private static final long PROOF_NANOS = (FOLLOWERS_SILENCE_MS + 500) * 1_000_000L;
   private static final int SLOW_DISK_MS = 10_000;
   private static final int SETTLE_MS = 5000;
   private static final long STAND_ASIDE_MS = 1000;
@@ -55,6 +56,9 @@ final class GuardedPeer extends QuorumPeer {
   // What our leader said when we began to follow it.
   private @Nullable Standing followed;
   private boolean standAside;
+  private @Nullable Term watchedTerm;
+  private long watchedSinceNanos;
+  private long watchedOffsetMs;
   private Map<Long, Endpoint> addressed;
 
   GuardedPeer(NodeConfig config, OtherVoters otherVoters, LeaderFitness fitness)
@@ -168,6 +172,23 @@ final class GuardedPeer extends QuorumPeer {
 
   boolean serving() {
     return getZabState() == ZabState.BROADCAST && getPeerState() != ServerState.LOOKING;
+  }
+
+  /**
+   * Call now and then, on one thread. A voter that has gone back in time soon finds its connections
+   * dead. So one that serves on in its term has only had its clock set, and is still proven.
+   */
+  void renewProof() {
+    Term now = serving() ? term : null;
+    if (now == null || !now.equals(watchedTerm)) {
+      watchedTerm = now;
+    } else if (System.nanoTime() - watchedSinceNanos > PROOF_NANOS) {
+      guard.proveAsOf(watchedOffsetMs);
+    } else {
+      return;
+    }
+    watchedSinceNanos = System.nanoTime();
+    watchedOffsetMs = guard.clockOffsetMs();
   }
 
   /** Ends this voter's term, if it leads. */

@@ -367,6 +367,7 @@ public final class Voter implements AutoCloseable {
       throws IOException, InterruptedException {
     for (long round = 1; ; round++) {
       running.followSeats();
+      running.renewProof();
       database.saveCommitted();
       noteMembership();
       if (running.serving()) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
@@ -42,6 +43,21 @@ class GuardTest {
 
     answers.put(2, () -> in(run(2), OURS, false));
     assertThatIOException().isThrownBy(() -> guard.awaitBackers(OURS));
+  }
+
+  @Test
+  void aClockThatStepsForwardEndsTheProof() throws Exception {
+    AtomicLong clockOffsetMs = new AtomicLong();
+    Guard guard = new Guard(otherVoters(3), 500, clockOffsetMs::get);
+    guard.prove();
+    answers.put(2, () -> in(run(2), OURS, true));
+    guard.awaitBackers(OURS);
+
+    clockOffsetMs.set(60_000);
+    assertThatIOException().isThrownBy(() -> guard.awaitBackers(OURS));
+
+    guard.proveAsOf(60_000);
+    guard.awaitBackers(OURS);
   }
 
   @Test
@@ -173,13 +189,16 @@ class GuardTest {
   }
 
   private Guard guard(int voters) throws IOException {
+    return new Guard(otherVoters(voters), 500);
+  }
+
+  private OtherVoters otherVoters(int voters) throws IOException {
     StringBuilder toml = new StringBuilder("id = 'v1'\nmachine = 'm'\ndata_dir = 'd'\n");
     for (int voter = 1; voter <= voters; voter++) {
       toml.append("[[voters]]\nid = 'v%d'\nhost = '127.0.0.%d'\n".formatted(voter, voter));
     }
     NodeConfig config = NodeConfig.parse(toml.toString(), Path.of("."));
-    return new Guard(
-        new OtherVoters(new Seating(config), 1, new Script(), () -> SERVED, roster()), 500);
+    return new OtherVoters(new Seating(config), 1, new Script(), () -> SERVED, roster());
   }
 
   private final class Script implements Peers {
