@@ -18,6 +18,9 @@ public interface RegionRegistry {
   /** Whether all are registered, from memory. This is on the way of every batch. */
   boolean knowsAll(List<String> regions);
 
+  /** The same, but a region that was retired within the last hour passes too. */
+  boolean knewAllLately(List<String> regions);
+
   /** Registers all of these or none, unless the token would then have registered over its limit. */
   CompletableFuture<Void> register(List<String> regions, String token, int tokenLimit);
 

@@ -218,16 +218,23 @@ public final class Ingest {
               if (refusal.retryable()) {
                 throw refusal;
               }
-              List<CompletableFuture<Groups.Saved>> answers =
-                  pieces.stream().filter(Piece::hasEvents).map(this::askIfSaved).toList();
-              return Futures.all(answers)
-                  .thenRun(
-                      () -> {
-                        if (answers.stream().noneMatch(answer -> answer.join().saved())) {
-                          throw refusal;
-                        }
-                      });
+              List<Piece> asked = pieces.stream().filter(Piece::hasEvents).toList();
+              return Futures.valuesOf(asked.stream().map(this::askIfSaved).toList())
+                  .thenAccept(answers -> checkRetry(asked, answers, refusal));
             });
+  }
+
+  /** One group's word proves nothing about the pieces of the others, so those are checked here. */
+  private void checkRetry(List<Piece> pieces, List<Groups.Saved> answers, Refusal refusal) {
+    if (answers.stream().noneMatch(Groups.Saved::saved)) {
+      throw refusal;
+    }
+    for (int i = 0; i < pieces.size(); i++) {
+      if (!answers.get(i).saved() && !regions.knewAllLately(pieces.get(i).batch().regions())) {
+        String advice = "; some of the batch is saved, and POST /v1/withdrawals tells which events";
+        throw Refusal.conflict("region " + refusal.detail() + advice).because(refusal.reason());
+      }
+    }
   }
 
   private CompletableFuture<Groups.Saved> askIfSaved(Piece piece) {

@@ -44,9 +44,16 @@ final class StoredRegions implements RegionRegistry {
   /** A region in a result, without its name. */
   private static final int RESULT_BYTES = 350;
 
-  /** What has been retired since then, by the wall clock. A wrong one only ends the period. */
-  record Retired(long sinceMs, long bytes) {
-    static final Retired NONE = new Retired(0, 0);
+  /** For so long, a batch that is saved in part may still be completed with a retired region. */
+  private static final long LATELY_MS = 3_600_000;
+
+  /**
+   * What has been retired since then, by the wall clock. A wrong one only ends the period.
+   *
+   * @param lately when each of the last regions was retired: at most a full list of them
+   */
+  record Retired(long sinceMs, long bytes, Map<String, Long> lately) {
+    static final Retired NONE = new Retired(0, 0, Map.of());
   }
 
   /**
@@ -70,6 +77,10 @@ final class StoredRegions implements RegionRegistry {
     Regions with(List<String> others) {
       return new Regions(others, limit, fixed, registrants, retired);
     }
+
+    Regions with(Retired other) {
+      return new Regions(names, limit, fixed, registrants, other);
+    }
   }
 
   private record Change(UnaryOperator<Regions> edit, CompletableFuture<Listing> done) {}
@@ -78,6 +89,7 @@ final class StoredRegions implements RegionRegistry {
   private final int configuredLimit;
   private final long windowLifeMs;
   private volatile Set<String> known = Set.of();
+  private volatile Map<String, Long> retiredAtMs = Map.of();
   private int knownVersion = Documents.ABSENT;
   private List<Change> waiting = new ArrayList<>();
   private boolean busy;
@@ -92,6 +104,16 @@ final class StoredRegions implements RegionRegistry {
   @Override
   public boolean knowsAll(List<String> regions) {
     return known.containsAll(regions);
+  }
+
+  @Override
+  public boolean knewAllLately(List<String> regions) {
+    return regions.stream()
+        .allMatch(name -> known.contains(name) || isLately(retiredAtMs.getOrDefault(name, 0L)));
+  }
+
+  private static boolean isLately(long timeMs) {
+    return Math.abs(System.currentTimeMillis() - timeMs) < LATELY_MS;
   }
 
   @Override
@@ -125,8 +147,8 @@ final class StoredRegions implements RegionRegistry {
           if (!old.names().contains(region)) {
             throw new Refusal(Refusal.NOT_FOUND, "region", "no region '" + region + "'");
           }
-          return retiring(
-              old, old.with(old.names().stream().filter(name -> !name.equals(region)).toList()));
+          List<String> rest = old.names().stream().filter(name -> !name.equals(region)).toList();
+          return trimmed(retiring(old, old.with(rest)));
         });
   }
 
@@ -150,8 +172,10 @@ final class StoredRegions implements RegionRegistry {
   synchronized void heard(Document stored) {
     if (stored.version() > knownVersion) {
       knownVersion = stored.version();
+      Regions regions = parse(stored);
+      retiredAtMs = regions.retired().lately();
       // Set.copyOf would search one by one among names that share a hash code.
-      known = new HashSet<>(parse(stored).names());
+      known = new HashSet<>(regions.names());
     }
   }
 
@@ -200,21 +224,36 @@ final class StoredRegions implements RegionRegistry {
     Retired before =
         Math.abs(nowMs - old.retired().sinceMs()) < windowLifeMs
             ? old.retired()
-            : new Retired(nowMs, 0);
+            : new Retired(nowMs, 0, Map.of());
     long bytes = before.bytes() + Json.toBytes(gone).length + (long) RESULT_BYTES * gone.size();
     if (bytes > MAX_RETIRED_BYTES) {
       throw Refusal.overloaded(
           "too many regions have just been retired; results must list them all");
     }
-    Retired retired = new Retired(before.sinceMs(), bytes);
-    return new Regions(next.names(), next.limit(), next.fixed(), next.registrants(), retired);
+    Map<String, Long> lately = new TreeMap<>();
+    gone.forEach(name -> lately.put(name, nowMs));
+    old.retired().lately().entrySet().stream()
+        .filter(earlier -> isLately(earlier.getValue()))
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(Math.max(0, NodeConfig.MAX_REGION_LIMIT - gone.size()))
+        .forEach(earlier -> lately.putIfAbsent(earlier.getKey(), earlier.getValue()));
+    return next.with(new Retired(before.sinceMs(), bytes, lately));
   }
 
   private static Regions fitting(Regions regions) {
-    if (Json.toBytes(regions).length > MAX_BYTES) {
+    Regions trimmed = trimmed(regions);
+    if (Json.toBytes(trimmed).length > MAX_BYTES) {
       throw Refusal.invalid("region", "names would take more than a megabyte together");
     }
-    return regions;
+    return trimmed;
+  }
+
+  /** The names of retired regions give way to those that are in use. */
+  private static Regions trimmed(Regions regions) {
+    Retired retired = regions.retired();
+    return retired.lately().isEmpty() || Json.toBytes(regions).length <= MAX_BYTES
+        ? regions
+        : regions.with(new Retired(retired.sinceMs(), retired.bytes(), Map.of()));
   }
 
   private CompletableFuture<Listing> change(UnaryOperator<Regions> edit) {

@@ -10,6 +10,7 @@ import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Retry;
+import dev.magpie.server.runtime.SharedQuestion;
 import dev.magpie.server.runtime.Throttle;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
@@ -64,6 +65,7 @@ public final class ResultFeed {
   private static final long FOLLOW_WAIT_MS = 400;
   private static final long FOLLOW_TIMEOUT_MS = FOLLOW_WAIT_MS + 400;
   private static final long TICK_MS = 25;
+  private static final long CONFIRM_PAUSE_MS = 10;
   private static final long CONFIRM_TIMEOUT_MS = 700;
 
   /** A relay that has no news this long after the seal may be cut off itself. */
@@ -104,8 +106,8 @@ public final class ResultFeed {
     this.latest = new AtomicLong(context.firstWindow() - 1);
     this.reads = new Throttle(2, 128, "this node is reading too many old results", loop);
     this.relays = new Relays(context.self());
-    this.confirmations = new SharedQuestion<>(loop, this::confirm);
-    this.proofs = new SharedQuestion<>(loop, this::confirmAsPublisher);
+    this.confirmations = new SharedQuestion<>(loop, CONFIRM_PAUSE_MS, this::confirm);
+    this.proofs = new SharedQuestion<>(loop, CONFIRM_PAUSE_MS, this::confirmAsPublisher);
     context.peers().serve(Follow.class, this::answer);
     context
         .peers()

@@ -13,6 +13,7 @@ import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.retention.ServedTime;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.SharedQuestion;
 import dev.magpie.server.shard.Inbox.Letter;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
@@ -60,6 +61,9 @@ final class GroupOwner {
 
   private static final long REFUSED_WITHIN_MS = 1000;
 
+  /** A proof of ownership takes a vote, and any sender can ask for one with a refused region. */
+  private static final long PROOF_PAUSE_MS = 100;
+
   private final Context context;
   private final Layout layout;
   private final Tenure tenure;
@@ -69,6 +73,7 @@ final class GroupOwner {
   private final BooleanSupplier marksAreUsed;
   private final Follower follower;
   private final Inbox inbox;
+  private final SharedQuestion<Boolean> isCurrent;
   private final GroupMemory memory;
   private final GroupMemory.Lease lease;
   // Completes on the loop, once the log is replayed.
@@ -100,6 +105,11 @@ final class GroupOwner {
     this.tenure = tenure;
     this.loop = tenure.loop();
     this.log = new GroupLog(context, group);
+    this.isCurrent =
+        new SharedQuestion<>(
+            loop,
+            PROOF_PAUSE_MS,
+            () -> context.directory().isCurrent(tenure.log(), tenure.epoch()));
     this.published = published;
     this.inbox = new Inbox(tenure, this::scheduleSave);
     this.lastAppendMs = loop.nowMs();
@@ -161,7 +171,7 @@ final class GroupOwner {
         group -> {
           try {
             return group.state.sessions().hasSaved(id, label)
-                ? CompletableFuture.completedFuture(true)
+                ? whenDurable().thenApply(durable -> true)
                 : confirmOwnership().thenApply(confirmed -> false);
           } catch (Refusal refusal) {
             // A deposed owner may refuse on the strength of an entry that never becomes durable.
@@ -171,10 +181,18 @@ final class GroupOwner {
         });
   }
 
+  /**
+   * Of all that is appended so far. If the tenure ends first, the asker's timeout ends the wait.
+   */
+  private CompletableFuture<Void> whenDurable() {
+    CompletableFuture<Void> durable = new CompletableFuture<>();
+    tenure.afterAppends(() -> durable.complete(null));
+    return durable;
+  }
+
   private CompletableFuture<Void> confirmOwnership() {
-    return context
-        .directory()
-        .isCurrent(tenure.log(), tenure.epoch())
+    return isCurrent
+        .ask()
         .thenAccept(
             current -> {
               if (!current) {

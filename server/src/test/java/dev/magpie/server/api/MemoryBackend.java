@@ -215,6 +215,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
+  public boolean knewAllLately(List<String> regions) {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<Void> register(List<String> regions, String token, int tokenLimit) {
     return completedFuture(null);
   }

@@ -160,6 +160,8 @@ class MetadataTest {
 
     assertThat(elsewhere.retire("us").get()).isEqualTo(new Listing(List.of("eu"), 1024, false));
     await("it is forgotten", () -> !regions.knowsAll(List.of("us")));
+    assertThat(regions.knewAllLately(List.of("us", "eu"))).isTrue();
+    assertThat(regions.knewAllLately(List.of("us", "ap"))).isFalse();
     assertRefused(regions.retire("us"), Refusal.NOT_FOUND);
     assertRefused(regions.replace(new Listing(List.of("a", "b"), 1, false)), Refusal.INVALID);
     regions.replace(new Listing(List.of("eu"), 5, true)).get();

@@ -2,6 +2,7 @@ package dev.magpie.server.sim;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
@@ -40,6 +41,10 @@ final class Metadata {
   private boolean takesDrains = true;
   private long version;
   private long claims;
+
+  /** How often the owner of a group has asked whether it still is one. Each time costs a vote. */
+  int proofs;
+
   private int claimsOnTheirWay;
 
   Metadata(Scheduler scheduler) {
@@ -207,6 +212,7 @@ final class Metadata {
 
     @Override
     public CompletableFuture<Boolean> isCurrent(String log, long epoch) {
+      proofs += log.equals(Context.RESULTS_LOG) ? 0 : 1;
       return call(life, losesReply(), () -> truth.epochOf(log) == epoch);
     }
 

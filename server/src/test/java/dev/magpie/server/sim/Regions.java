@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 /** A fixed list of regions, from which one can be retired for a while. */
 final class Regions implements RegionRegistry {
   static final String RETIRING = "sa";
+  static final String NEVER_LISTED = "nowhere";
   static final List<String> NAMES = List.of("eu", "eu", "eu", "us", "us", "ap", RETIRING);
 
   final Spell retired;
@@ -18,7 +19,12 @@ final class Regions implements RegionRegistry {
 
   @Override
   public boolean knowsAll(List<String> regions) {
-    return !retired.isOn() || !regions.contains(RETIRING);
+    return !regions.contains(NEVER_LISTED) && (!retired.isOn() || !regions.contains(RETIRING));
+  }
+
+  @Override
+  public boolean knewAllLately(List<String> regions) {
+    return !regions.contains(NEVER_LISTED);
   }
 
   @Override

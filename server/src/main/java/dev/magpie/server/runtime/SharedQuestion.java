@@ -1,6 +1,5 @@
-package dev.magpie.server.publish;
+package dev.magpie.server.runtime;
 
-import dev.magpie.server.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,20 +9,21 @@ import java.util.function.Supplier;
  * Asks one question for many callers. A round serves all who asked before it began, so an answer is
  * never older than its question, and many callers cost no more than one. Thread-safe.
  */
-final class SharedQuestion<T> {
-  private static final long PAUSE_MS = 10;
-
+public final class SharedQuestion<T> {
   private final Loop loop;
+  private final long pauseMs;
   private final Supplier<CompletableFuture<T>> question;
   private final List<CompletableFuture<T>> waiting = new ArrayList<>();
   private boolean asking;
 
-  SharedQuestion(Loop loop, Supplier<CompletableFuture<T>> question) {
+  /** After an answer, the next round waits for {@code pauseMs}. */
+  public SharedQuestion(Loop loop, long pauseMs, Supplier<CompletableFuture<T>> question) {
+    this.pauseMs = pauseMs;
     this.loop = loop;
     this.question = question;
   }
 
-  CompletableFuture<T> ask() {
+  public CompletableFuture<T> ask() {
     CompletableFuture<T> answer = new CompletableFuture<>();
     loop.execute(
         () -> {
@@ -44,7 +44,7 @@ final class SharedQuestion<T> {
         question.get(),
         value -> {
           callers.forEach(caller -> caller.complete(value));
-          loop.schedule(PAUSE_MS, this::nextRound);
+          loop.schedule(pauseMs, this::nextRound);
         },
         failure -> {
           callers.forEach(caller -> caller.completeExceptionally(failure));

@@ -1,0 +1,109 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.Scenario.FRESH_MS;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.BatchSplitter;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.node.Core;
+import dev.magpie.server.shard.Groups;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Batches with regions that the cluster refuses, where a source's shards lie in two groups. */
+class RegionScenariosTest {
+  private static final int SAVED = 200;
+  private static final String SOURCE = "api";
+  private static final Layout LAYOUT = new Layout(10_000, 8, 2, 8);
+
+  private final Simulation world =
+      Scenario.settled(
+          1,
+          new Plan(3, 3, new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 60_000), 600_000));
+
+  @Test
+  void aNumberThatOneGroupHasSavedLetsNoUnlistedRegionIntoAnother() {
+    Batch batch = savedInOneGroup("eu", Regions.NEVER_LISTED);
+
+    assertThat(answerTo(batch)).isEqualTo(Refusal.TOO_OLD);
+    int second = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE) + 1);
+    Groups.SavedQuery query = new Groups.SavedQuery(second, batch.id(), batch.label());
+    var answer = core().context().askOwner(Context.groupLog(second), query, FRESH_MS);
+    world.scheduler.runFor(FRESH_MS);
+    assertThat(requireNonNull(answer.getNow(null)).saved()).isFalse();
+  }
+
+  @Test
+  void aBatchThatIsSavedInPartIsSavedWholeAfterItsRegionIsRetired() {
+    Batch batch = savedInOneGroup(Regions.RETIRING, Regions.RETIRING);
+    world.regions.retired.lastFor(60_000);
+
+    assertThat(answerTo(batch)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void manyRefusedBatchesShareAFewVotes() {
+    int before = world.metadata.proofs;
+    List<CompletableFuture<Integer>> answers = new ArrayList<>();
+    for (int sequence = 0; sequence < 1000; sequence++) {
+      BatchId id = new BatchId(SOURCE, "session", sequence);
+      answers.add(send(Batch.of(id, List.of(eventIn(0, Regions.NEVER_LISTED)))));
+      world.scheduler.runFor(1);
+    }
+    world.scheduler.runFor(FRESH_MS);
+
+    assertThat(answers).allMatch(answer -> answer.getNow(0) == Refusal.INVALID);
+    assertThat(world.metadata.proofs - before).isLessThan(20);
+  }
+
+  /** A batch with one event for each of the two groups, of which the first has taken its piece. */
+  private Batch savedInOneGroup(String firstRegion, String secondRegion) {
+    BatchId id = new BatchId(SOURCE, "session", 0);
+    List<Event> events = List.of(eventIn(0, firstRegion), eventIn(1, secondRegion));
+    Batch batch = Batch.of(id, world.model.send(id, events).events());
+    int group = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE));
+    Core owner = requireNonNull(world.ownerOf(Context.groupLog(group)).core());
+    var saved =
+        owner.groups().save(group, new BatchSplitter(batch, 2, Batch.Cursor::index).piece(0));
+    world.scheduler.runFor(FRESH_MS);
+    assertThat(saved).isCompleted();
+    return batch;
+  }
+
+  private Event eventIn(int column, String region) {
+    String merchant =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "m" + i)
+            .filter(name -> LAYOUT.shardOf(SOURCE, name) == LAYOUT.rowStartOf(SOURCE) + column)
+            .findFirst()
+            .orElseThrow();
+    return new Event(world.scheduler.timeOfDayMs(), merchant, region, 1);
+  }
+
+  private int answerTo(Batch batch) {
+    CompletableFuture<Integer> answer = send(batch);
+    world.scheduler.runFor(FRESH_MS);
+    return answer.getNow(0);
+  }
+
+  private CompletableFuture<Integer> send(Batch batch) {
+    return core()
+        .ingest()
+        .save(batch)
+        .handle((receipt, failure) -> failure == null ? SAVED : ((Refusal) failure).status());
+  }
+
+  private Core core() {
+    return requireNonNull(world.hosts.get(0).core());
+  }
+}
