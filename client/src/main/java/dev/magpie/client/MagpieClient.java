@@ -2,6 +2,7 @@ package dev.magpie.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Credentials;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Names;
@@ -284,7 +285,7 @@ public final class MagpieClient implements AutoCloseable {
 
     /** Returns at once, and connects in the background. Each client is a new session. */
     public MagpieClient build() {
-      String session = HexFormat.of().toHexDigits(SESSIONS.nextLong());
+      String session = BatchId.STAMPED + HexFormat.of().toHexDigits(SESSIONS.nextLong());
       Settings settings =
           new Settings(source, session, urls, discover, batchIntervalMs, minTimeoutMs, listener);
       Dialer dialer = new Dialer(urls, credentials);

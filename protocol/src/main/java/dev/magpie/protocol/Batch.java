@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * Numbers and names are written by {@link ByteSink}. A time step is signed, and counts from the
  * event before, or from zero. A stamp, signed too, is the sender's idea of the cluster's time when
- * it made the batch. With it a group can refuse a retry from a session that it has forgotten. The
+ * it made the batch. With it a group can refuse a retry from a {@link BatchId#STAMPED} session that it has forgotten. The
  * watermark is signed as well; {@link BatchLabel} says what it means.
  */
 public final class Batch implements BatchHead {
@@ -42,7 +42,8 @@ public final class Batch implements BatchHead {
 
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-  private static final long NO_TEXT = 0xE7037ED1A0FF28DBL;
+  // Keeps a run of zeros from mixing to zero.
+  private static final long OFFSET = 0xE7037ED1A0FF28DBL;
 
   private final byte[] bytes;
   private final BatchId id;
@@ -132,12 +133,13 @@ public final class Batch implements BatchHead {
   }
 
   private static BatchLabel labelOf(BatchId id, long stampMs, long watermarkMs, Survey survey) {
-    long statedMs = id.isTimed() ? id.sequence() : stampMs;
+    long statedMs = id.isTimed() ? id.sequence() : id.isStamped() ? stampMs : NO_STAMP;
     boolean stamped = statedMs != NO_STAMP;
     return new BatchLabel(
         survey.digest,
         false,
         stamped ? statedMs : survey.latestMs,
+        0,
         stamped,
         false,
         BatchLabel.NO_TOKEN,
@@ -205,7 +207,7 @@ public final class Batch implements BatchHead {
 
   /** The same batch, from a sender whose tries under one number need not have the same events. */
   public Batch allowedToDiffer() {
-    return new Batch(this, label.allowedToDiffer(), limits);
+    return new Batch(this, label.allowedToDiffer(size == 0 ? 0 : latestMs - earliestMs), limits);
   }
 
   /** The same batch, from a sender that gave its watermark beside the events. */
@@ -229,7 +231,7 @@ public final class Batch implements BatchHead {
 
   /**
    * The digest takes each event's own values, so no choice of the encoder can change it. Digests
-   * are saved, so a change to it is a change of format.
+   * are saved, so a change to it is a change of format. Each value is mixed in by itself, or a change to one could make up for a change to another.
    */
   private Survey checkEvents(long[] regionHashes) {
     long earliest = Long.MAX_VALUE;
@@ -241,13 +243,13 @@ public final class Batch implements BatchHead {
       Event.checkNumbers(timeMs, event.latencyUs);
       earliest = Math.min(earliest, timeMs);
       latest = Math.max(latest, timeMs);
-      long numbers = (regionHashes[event.regionIndex] + timeMs) * GOLDEN_RATIO + event.latencyUs;
-      digest = checkMerchant(event.merchantOffset, event.merchantLength, digest + numbers);
+      long numbers = mix(mix(mix(0, timeMs), event.latencyUs), regionHashes[event.regionIndex]);
+      digest = mix(digest, checkMerchant(event.merchantOffset, event.merchantLength, numbers));
     }
     if (event.position < bytes.length) {
       throw ByteSource.malformed("bytes follow the last event");
     }
-    return new Survey(earliest, latest, (int) mix(digest));
+    return new Survey(earliest, latest, (int) mix(digest, size));
   }
 
   /** Returns the digest with the name mixed in, from the same reading of its bytes. */
@@ -256,13 +258,11 @@ public final class Batch implements BatchHead {
     long second = Words.ofName(bytes, offset, length, Long.BYTES);
     long third = Words.ofName(bytes, offset, length, 2 * Long.BYTES);
     long bits = first | second | third;
-    // The constant is not well-formed text, so no name makes a factor zero.
-    long start = Words.fold(first ^ NO_TEXT, second ^ GOLDEN_RATIO) + length;
-    long hash = Words.fold(third ^ NO_TEXT, start + digest);
+    long hash = mix(mix(mix(mix(digest, length), first), second), third);
     for (int at = Words.USUAL_NAME_BYTES; at < length; at += Long.BYTES) {
       long word = Words.ofName(bytes, offset, length, at);
       bits |= word;
-      hash = mix(hash + word);
+      hash = mix(hash, word);
     }
     boolean isPlain = (bits & Words.TOP_BITS) == 0 && length >= 1 && length <= Names.MAX_BYTES;
     if (!isPlain && !Names.isValid(bytes, offset, length)) {
@@ -271,8 +271,8 @@ public final class Batch implements BatchHead {
     return hash;
   }
 
-  private static long mix(long bits) {
-    return Words.fold(bits, GOLDEN_RATIO);
+  private static long mix(long hash, long value) {
+    return Words.fold((hash ^ value) + OFFSET, GOLDEN_RATIO);
   }
 
   /** Writes the source and the session as two texts. */

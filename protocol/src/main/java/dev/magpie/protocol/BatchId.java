@@ -8,6 +8,13 @@ public record BatchId(String source, String session, long sequence) {
    */
   public static final String TIMED = "timed:";
 
+  /**
+   * A session whose name begins so puts a stamp on each batch, the same in every try. In any other
+   * session a stamp is ignored. The name is the one thing that all tries are sure to share, so it
+   * must be what decides which time a batch is known by.
+   */
+  public static final String STAMPED = "stamped:";
+
   public BatchId {
     Names.check("source", source);
     Names.check("session", session);
@@ -18,5 +25,9 @@ public record BatchId(String source, String session, long sequence) {
 
   public boolean isTimed() {
     return session.startsWith(TIMED);
+  }
+
+  public boolean isStamped() {
+    return session.startsWith(STAMPED);
   }
 }

@@ -7,8 +7,8 @@ package dev.magpie.protocol;
  *
  * @param digest of all the batch's events, in order, however they were encoded
  * @param mayDiffer whether this try is to pass for a retry whatever its digest
- * @param madeMs a time that is the same in every try of the batch: its stamp if it has one, and
- *     otherwise the time of its latest event
+ * @param madeMs the time that the batch is remembered by: its stamp or its timed sequence, and otherwise the time of its latest event, or {@link Long#MIN_VALUE} if it has none
+ * @param spreadMs how much earlier that time may be in another try that has an event in common with this one. It is zero unless tries may differ and are known by their events
  * @param stamped whether the sender gave that time on purpose, as a stamp or a timed sequence
  * @param withdrawal whether the sender asks that the batch is never saved
  * @param token the name of the token that it came with, or {@link #NO_TOKEN}
@@ -20,6 +20,7 @@ public record BatchLabel(
     int digest,
     boolean mayDiffer,
     long madeMs,
+    long spreadMs,
     boolean stamped,
     boolean withdrawal,
     String token,
@@ -32,20 +33,26 @@ public record BatchLabel(
   private static final int MAY_DIFFER = 4;
   private static final int WATERMARKED = 8;
 
-  public BatchLabel allowedToDiffer() {
-    return new BatchLabel(digest, true, madeMs, stamped, withdrawal, token, watermarkMs);
+  /** {@code spanMs} is the time from the batch's earliest event to its latest. */
+  BatchLabel allowedToDiffer(long spanMs) {
+    return new BatchLabel(digest, true, madeMs, stamped ? 0 : spanMs, stamped, withdrawal, token, watermarkMs);
   }
 
   public BatchLabel withToken(String name) {
-    return new BatchLabel(digest, mayDiffer, madeMs, stamped, withdrawal, name, watermarkMs);
+    return new BatchLabel(digest, mayDiffer, madeMs, spreadMs, stamped, withdrawal, name, watermarkMs);
   }
 
   public BatchLabel asWithdrawal() {
-    return new BatchLabel(digest, mayDiffer, madeMs, stamped, true, token, Batch.NO_WATERMARK);
+    return new BatchLabel(digest, mayDiffer, madeMs, spreadMs, stamped, true, token, Batch.NO_WATERMARK);
   }
 
   public BatchLabel withWatermark(long timeMs) {
-    return new BatchLabel(digest, mayDiffer, madeMs, stamped, withdrawal, token, timeMs);
+    return new BatchLabel(digest, mayDiffer, madeMs, spreadMs, stamped, withdrawal, token, timeMs);
+  }
+
+  /** Whether the whole batch, and not just one piece of it, has neither events nor a time. */
+  public boolean isTimeless() {
+    return madeMs == Long.MIN_VALUE;
   }
 
   public boolean hasWatermark() {
@@ -59,7 +66,11 @@ public record BatchLabel(
             | (withdrawal ? WITHDRAWAL : 0)
             | (mayDiffer ? MAY_DIFFER : 0)
             | (hasWatermark() ? WATERMARKED : 0));
-    out.fixed(digest).signed(madeMs - nearMs).text(token);
+    out.fixed(digest).signed(madeMs - nearMs);
+    if (mayDiffer) {
+      out.unsigned(spreadMs);
+    }
+    out.text(token);
     if (hasWatermark()) {
       out.signed(watermarkMs - nearMs);
     }
@@ -71,6 +82,7 @@ public record BatchLabel(
         in.fixed(),
         (flags & MAY_DIFFER) != 0,
         nearMs + in.signed(),
+        (flags & MAY_DIFFER) != 0 ? in.unsigned() : 0,
         (flags & STAMPED) != 0,
         (flags & WITHDRAWAL) != 0,
         in.text(),

@@ -51,6 +51,13 @@ class HttpTest extends ServedApi {
   }
 
   @Test
+  void aStampedSessionCanGiveItsStampInJson() throws Exception {
+    String body = batchJson(0, 1).replace("\"s\",", "\"stamped:s\",\"stamp_ms\":77,");
+    assertThat(call("POST", "/v1/events", body).statusCode()).isEqualTo(200);
+    assertThat(backend.received.remove().label().madeMs()).isEqualTo(77);
+  }
+
+  @Test
   void oneBadEventRefusesTheWholeBatch() throws Exception {
     String body = batchJson(0, 4).replace("7}]", "-7}]");
     assertThat(problem(400, call("POST", "/v1/events", body)).path("field").asText())

@@ -108,7 +108,7 @@ class ExpiryScenariosTest {
 
     private Batch batch(String source, long sequence, long clockErrorMs, boolean stamped) {
       long nowMs = world.scheduler.timeOfDayMs();
-      BatchId id = new BatchId(source, "s", sequence);
+      BatchId id = new BatchId(source, stamped ? "stamped:s" : "s", sequence);
       List<Event> events =
           IntStream.range(0, 8)
               .mapToObj(i -> new Event(nowMs + clockErrorMs, "m" + i, "eu", i))

@@ -38,7 +38,7 @@ final class BatchJson {
           .build();
 
   private static final List<String> BATCH_KEYS =
-      List.of("source", "session", "sequence", "events", "may_differ", "watermark_ms");
+      List.of("source", "session", "sequence", "events", "may_differ", "watermark_ms", "stamp_ms");
   private static final int REQUIRED_BATCH_KEYS = 4;
   private static final List<String> EVENT_KEYS =
       List.of("time_ms", "merchant", "region", "latency_us");
@@ -99,6 +99,7 @@ final class BatchJson {
     long sequence = 0;
     boolean mayDiffer = false;
     long watermarkMs = Batch.NO_WATERMARK;
+    long stampMs = Batch.NO_STAMP;
     while (keys.next()) {
       switch (json.currentName()) {
         case "source" -> source = text();
@@ -106,6 +107,7 @@ final class BatchJson {
         case "sequence" -> sequence = number();
         case "may_differ" -> mayDiffer = flag();
         case "watermark_ms" -> watermarkMs = number();
+        case "stamp_ms" -> stampMs = number();
         default -> readEvents();
       }
     }
@@ -113,7 +115,7 @@ final class BatchJson {
       throw invalid("holds more than one JSON value");
     }
     Batch batch =
-        Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0))
+        Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0, stampMs))
             .withWatermark(watermarkMs);
     return Fingerprint.checkAbsent(mayDiffer ? batch.allowedToDiffer() : batch);
   }

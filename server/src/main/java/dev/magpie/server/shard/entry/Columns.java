@@ -23,7 +23,7 @@ public final class Columns {
   private static final int REGION_NAMES = 2;
 
   /** The most that a label takes beside its token's name. */
-  private static final int LABEL_BYTES = 26;
+  private static final int LABEL_BYTES = 36;
 
   /** An event counts for at least this, which bounds the arrays of an entry's {@link Events}. */
   private static final int MIN_EVENT_BYTES = 16;

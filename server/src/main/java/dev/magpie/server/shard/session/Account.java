@@ -1,5 +1,6 @@
 package dev.magpie.server.shard.session;
 
+import dev.magpie.protocol.BatchLabel;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -29,12 +30,24 @@ final class Account {
   long sessionBytes;
   long exportBytes;
   long historyBytes;
+  int earlyExports;
+
+  /** Its sessions whose time is far ahead. Valid only while {@link Sessions} has counted them. */
+  int lastingSessions;
 
   /** How many batches each of its sessions may remember. It is lowered while memory is short. */
   int depth = Session.REMEMBERED;
 
   Account(String token) {
     this.token = token;
+  }
+
+  /**
+   * Whether it may have one more of something scarce. A token may hold as many as it leaves free,
+   * so it always leaves some. Without tokens there is nobody to leave any for.
+   */
+  boolean mayTakeAnother(long held, long free) {
+    return free > (token.equals(BatchLabel.NO_TOKEN) ? 0 : held);
   }
 
   boolean isEmpty() {

@@ -106,8 +106,8 @@ public final class Fingerprints {
     return forgotten.bytes();
   }
 
-  boolean hasRoomForEarly() {
-    return early.size() < maxEarly;
+  boolean hasRoomForEarly(Account account) {
+    return account.mayTakeAnother(account.earlyExports, maxEarly - early.size());
   }
 
   /** The sum of all accounts' {@link Account#exportBytes}, and the open run's own memory. */
@@ -131,6 +131,7 @@ public final class Fingerprints {
   /** Notes one that is not contained, and whose time has not come. */
   void addEarly(byte[] fingerprint, long source, long madeMs, Account account) {
     early.put(fingerprint, new Early(source, madeMs, account));
+    account.earlyExports++;
     charge(account, EARLY_BYTES + account.token.length());
   }
 
@@ -142,6 +143,7 @@ public final class Fingerprints {
       if (export.madeMs < sealedMs) {
         add(named.getKey(), export.source, export.madeMs, export.account);
         charge(export.account, -EARLY_BYTES - export.account.token.length());
+        export.account.earlyExports--;
         all.remove();
       }
     }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch is taken as new only if the group can prove that it never saved it. What it forgets
  * always leaves a bound behind, on sequences or on the times at which batches were made, and a
  * batch below a bound is refused as too old. The proof needs no clock to be right: it only needs
- * every try of a batch to carry the same time. Nothing is forgotten before its time has passed, so
+ * every try of a batch to carry the same time, and the session's name says which time that is. Nothing is forgotten before its time has passed, so
  * no sender can move such a bound up to the batches of others. Batches that are dated ahead are
  * therefore taken only while there is room to remember them for so long.
  *
@@ -177,7 +177,18 @@ public final class Sessions {
     if (id.sequence() < floor) {
       throw tooOld(id, "sequence");
     }
-    if (Math.max(0, label.madeMs()) < knownFromMs) {
+    if (label.isTimeless() && !label.withdrawal()) {
+      // It has no event that could count twice.
+      return;
+    }
+    if (id.isStamped() && !label.stamped()) {
+      throw new Refusal(
+          Refusal.TOO_OLD,
+          Batch.STAMP,
+          "sequence %s of a stamped session needs its stamp, to tell if it is saved".formatted(id.sequence()),
+          Reason.TOO_OLD);
+    }
+    if (Math.max(0, label.madeMs() - label.spreadMs()) < knownFromMs) {
       throw tooOld(id, fieldWithTime(id, label));
     }
   }
@@ -198,14 +209,14 @@ public final class Sessions {
     BatchLabel label = batch.label();
     if (Fingerprint.of(id) != null) {
       if (isFarAhead(label.madeMs(), open)
-          || (isEarly(label, open) && !fingerprints.hasRoomForEarly())) {
+          || (isEarly(label, open) && !fingerprints.hasRoomForEarly(accountOrEmpty(label.token())))) {
         throw tooFarAhead(id, label);
       }
       checkShare(label.token(), freeFor(fingerprints.bytes()), "exports", Reason.EXPORTS_FULL);
       return;
     }
     Session session = sessions.get(new Key(id));
-    if (isFarAhead(label.madeMs(), open) && (label.stamped() || !mayLast(session, open))) {
+    if (isFarAhead(label.madeMs(), open) && (label.stamped() || !mayLast(session, label.token(), open))) {
       throw tooFarAhead(id, label);
     }
     if (session == null) {
@@ -223,17 +234,28 @@ public final class Sessions {
   }
 
   /** Whether the session can be kept for good. Such sessions get a few percent of the budget. */
-  private boolean mayLast(@Nullable Session session, OpenWindows open) {
+  private boolean mayLast(@Nullable Session session, String token, OpenWindows open) {
     if (lastingSessions == UNCOUNTED) {
-      lastingSessions =
-          sessions.values().stream().filter(each -> isFarAhead(each.newestMs(), open)).count();
+      lastingSessions = 0;
+      accounts.values().forEach(account -> account.lastingSessions = 0);
+      sessions.values().stream().filter(each -> isFarAhead(each.newestMs(), open)).forEach(this::countAsLasting);
     }
-    return lastingSessions < budgetBytes / 64 / SESSION_BYTES
+    Account account = session == null ? accountOrEmpty(token) : session.source.account;
+    return account.mayTakeAnother(account.lastingSessions, budgetBytes / 64 / SESSION_BYTES - lastingSessions)
         || (session != null && isFarAhead(session.newestMs(), open));
   }
 
+  private void countAsLasting(Session session) {
+    lastingSessions++;
+    session.source.account.lastingSessions++;
+  }
+
+  private Account accountOrEmpty(String token) {
+    return accounts.getOrDefault(token, new Account(token));
+  }
+
   private void checkRoomForSession(String sourceName, String token, TokenLimits limits) {
-    Account account = accounts.getOrDefault(token, new Account(token));
+    Account account = accountOrEmpty(token);
     Account.Source source = account.sources.get(sourceName);
     if (account.sessions >= limits.sessions()) {
       throw overTokenLimit(token, "its limit of " + limits.sessions() + " sessions");
@@ -312,7 +334,7 @@ public final class Sessions {
       if (lastingSessions != UNCOUNTED
           && isFarAhead(madeMs, open)
           && !isFarAhead(session.newestMs(), open)) {
-        lastingSessions++;
+        countAsLasting(session);
       }
       session.noteTime(madeMs);
       noteProgress(session, batch, open, dating.equals(open));

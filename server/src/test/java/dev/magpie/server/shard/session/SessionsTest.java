@@ -1,5 +1,7 @@
 package dev.magpie.server.shard.session;
 
+import dev.magpie.protocol.BatchHead;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -165,6 +167,82 @@ class SessionsTest {
     }
   }
 
+  /** The events are dated before the stamp or after it, and either try may be the one that has it. */
+  @ParameterizedTest
+  @CsvSource({"s,-1,false", "s,1,true", "s,-1,true", "s,1,false", "stamped:s,1,true", "stamped:s,200000000,true"})
+  void aRetryWithOrWithoutAStampIsNeverTakenTwice(String session, long eventAheadMs, boolean stampFirst) {
+    long stampMs = 10 * WINDOW_MS + 5;
+    BatchBuilder events = new BatchBuilder();
+    events.add(new Event(stampMs + eventAheadMs, "m", "r", 1));
+    Batch with = Batch.parse(events.toBytes(id(session, 0), 0, stampMs));
+    Batch without = Batch.parse(events.toBytes(id(session, 0), 0));
+    Batch retry = stampFirst ? without : with;
+    offer(stampFirst ? with : without);
+    assertThat(datingOf(retry)).as("while the batch is remembered").isNotNull();
+
+    pushOutTombstones();
+    pushOutTombstones();
+
+    assertRefused(() -> offer(retry), Reason.TOO_OLD);
+    assertRefused(() -> offer(withdrawalOf(retry)), Reason.TOO_OLD);
+  }
+
+  @Test
+  void aTryThatMayDifferIsNotTakenAgainBecauseItHasGainedALaterEvent() {
+    offer(Batch.of(id("s", 0), List.of(ON_TIME)).allowedToDiffer());
+    pushOutTombstones();
+    pushOutTombstones();
+    Event later = new Event(oldestOpen * WINDOW_MS, "m", "r", 1);
+
+    Batch retry = Batch.of(id("s", 0), List.of(ON_TIME, later)).allowedToDiffer();
+
+    assertRefused(() -> offer(retry), Reason.TOO_OLD);
+    BatchHead logged = Columns.parse(Columns.of(List.of(retry)).items()).heads().get(0);
+    assertThat(logged.label()).isEqualTo(retry.label());
+    offer(Batch.of(id("s", 1), List.of(later)).allowedToDiffer());
+  }
+
+  @Test
+  void aBatchWithoutEventsIsTakenThoughEarlierSessionsAreForgotten() {
+    Batch first = batch("s", 0, 0, 10);
+    offer(first);
+    pushOutTombstones();
+    pushOutTombstones();
+
+    offer(Batch.of(id("new", 0), List.of()).withWatermark(oldestOpen * WINDOW_MS));
+    offer(batch("new", 1, 0, oldestOpen));
+    offer(Batch.of(id("new", 2), List.of()).withWatermark(Long.MAX_VALUE));
+
+    byte[] none = new BatchBuilder().toBytes(first.id(), 0);
+    Batch emptyPiece = Batch.parsePiece(none, first.label(), TokenLimits.NONE);
+    assertRefused(() -> offer(emptyPiece), Reason.TOO_OLD);
+    assertRefused(() -> offer(withdrawalOf(Batch.parse(none))), Reason.TOO_OLD);
+  }
+
+  @Test
+  void aTokenCannotUseUpTheRoomForWhatIsDatedAhead() {
+    Random random = new Random(15);
+    List<IntFunction<Batch>> kinds =
+        List.of(
+            i -> batch(new BatchId("api-" + i, "s", 0), 0, 100_000_000),
+            i -> export(random, "api-" + i, 1000));
+    for (IntFunction<Batch> ahead : kinds) {
+      assertRefused(
+          () -> {
+            for (int i = 100; ; i++) {
+              offer(ahead.apply(i).sentWith("greedy", TokenLimits.NONE));
+            }
+          },
+          Refusal.TOO_OLD);
+      age(1);
+
+      for (int i = 0; i < 100; i++) {
+        offer(ahead.apply(i).sentWith("fleet", TokenLimits.NONE));
+      }
+      assertRefused(() -> offer(ahead.apply(-1).sentWith("greedy", TokenLimits.NONE)), Refusal.TOO_OLD);
+    }
+  }
+
   @Test
   void aSourceWithASlowClockIsHeldOnlyToItsOwnTimes() {
     offer(batch("s", 0, 0, 1));
@@ -308,10 +386,10 @@ class SessionsTest {
 
     assertThat(hexOf(Columns.of(entry).items()))
         .isEqualTo(
-            "18056170692d310173056170692d310173056170692d310173 28050301c0fc15000067a158ae000006060002d29bca5fc0a23300070501c0a2330000d29bca5f0000 020172 020001 016d 020001 00 020000 020101 020000 00 00 00");
+            "18056170692d310173056170692d310173056170692d310173 28050301c0fc150000a88415be0000060600021f70d9b2c0a23300070501c0a23300001f70d9b20000 020172 020001 016d 020001 00 020000 020101 020000 00 00 00");
     assertThat(hexOf(sessions.checkpoint()))
         .isEqualTo(
-            "001416050000060000010080080200056170692d310173020006c0cf2400030367a158ae0201d29bca5f0101d29bca5f0001140201010a10");
+            "001416050000060000010080080200056170692d310173020006c0cf24000303a88415be02011f70d9b201011f70d9b20001140201010a10");
   }
 
   @Test
@@ -636,7 +714,7 @@ class SessionsTest {
   private static Batch stamped(long sequence, long stampMs) {
     BatchBuilder builder = new BatchBuilder();
     builder.add(new Event(Event.TIME_LIMIT_MS - 1, "m", "r", 1));
-    return Batch.parse(builder.toBytes(id("s", sequence), 0, stampMs));
+    return Batch.parse(builder.toBytes(id("stamped:s", sequence), 0, stampMs));
   }
 
   private static void assertRefused(ThrowingCallable call, Reason reason) {
