@@ -15,7 +15,7 @@ record Piece(int group, Batch batch) {
    * The same batch always gives the same pieces, on any node. Every group of the source's row gets
    * one, even if it has no events. So once a batch has its receipt, all the groups that other
    * events under its number could reach know that the number is taken. An OpenTelemetry export is
-   * named by its events, and needs no such pieces. They come last in the list.
+   * named by its events, so it needs such a piece only for the first group, which counts the row's live sources. They come last in the list.
    */
   static List<Piece> split(Batch batch, Layout layout) {
     int rowStart = layout.rowStartOf(batch.id().source());
@@ -34,7 +34,7 @@ record Piece(int group, Batch batch) {
     for (int slot = 0; slot < groups; slot++) {
       if (splitter.hasEvents(slot)) {
         pieces.add(new Piece(firstGroup + slot, splitter.piece(slot)));
-      } else if (numbered) {
+      } else if (numbered || slot == 0) {
         Batch none = empty.isEmpty() ? splitter.piece(slot) : empty.get(0).batch();
         empty.add(new Piece(firstGroup + slot, none));
       }

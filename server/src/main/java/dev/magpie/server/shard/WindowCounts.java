@@ -11,56 +11,43 @@ import java.util.List;
  *
  * @param redated the events that belong to another window by their time
  * @param reporting the sources that have events in the window
- * @param behind the sources that were still awaited at the seal
+ * @param behind the sources that were still awaited at the seal. Only the first group of a source's row counts it
  */
-public record WindowCounts(long redated, Sources reporting, Sources behind) {
-  public static final WindowCounts NONE = new WindowCounts(0, Sources.NONE, Sources.NONE);
+public record WindowCounts(long redated, Sources reporting, long behind) {
+  public static final WindowCounts NONE = new WindowCounts(0, Sources.NONE, 0);
 
   /**
    * A set of sources. Those that only one group can know are just counted, which in the default
    * layout is all of them. The others are listed by their hashes, so that each counts once.
    */
-  @SuppressWarnings("ArrayRecordComponent")
-  public record Sources(long counted, long[] listed) {
-    static final Sources NONE = new Sources(0, new long[0]);
+  record Sources(long counted, List<SourceId> listed) {
+    static final Sources NONE = new Sources(0, List.of());
 
     long size() {
-      return counted + listed.length;
+      return counted + listed.size();
     }
 
     private static Sources union(List<Sources> sets) {
       return new Sources(
           sets.stream().mapToLong(Sources::counted).sum(),
-          distinct(sets.stream().flatMapToLong(set -> Arrays.stream(set.listed)).toArray()));
-    }
-
-    /** A stream would box each hash to do this. */
-    private static long[] distinct(long[] hashes) {
-      Arrays.sort(hashes);
-      int size = 0;
-      for (long hash : hashes) {
-        if (size == 0 || hashes[size - 1] != hash) {
-          hashes[size++] = hash;
-        }
-      }
-      return Arrays.copyOf(hashes, size);
+          sets.stream().flatMap(set -> set.listed.stream()).sorted().distinct().toList());
     }
 
     private void writeTo(ByteSink out) {
-      out.unsigned(counted).unsigned(listed.length);
-      Arrays.stream(listed).forEach(out::signed);
+      out.unsigned(counted).unsigned(listed.size());
+      listed.forEach(source -> out.signed(source.high()).signed(source.low()));
     }
 
     private static Sources readFrom(ByteSource in) {
       long counted = in.unsigned();
-      long[] listed = new long[in.count()];
-      Arrays.setAll(listed, i -> in.signed());
-      return new Sources(counted, listed);
+      SourceId[] listed = new SourceId[in.count()];
+      Arrays.setAll(listed, i -> new SourceId(in.signed(), in.signed()));
+      return new Sources(counted, List.of(listed));
     }
   }
 
   public static WindowCounts ofSources(long reporting) {
-    return new WindowCounts(0, new Sources(reporting, new long[0]), Sources.NONE);
+    return new WindowCounts(0, new Sources(reporting, List.of()), 0);
   }
 
   /** The parts must have no shard in common. */
@@ -68,24 +55,24 @@ public record WindowCounts(long redated, Sources reporting, Sources behind) {
     return new WindowCounts(
         parts.stream().mapToLong(WindowCounts::redated).sum(),
         Sources.union(parts.stream().map(WindowCounts::reporting).toList()),
-        Sources.union(parts.stream().map(WindowCounts::behind).toList()));
+        parts.stream().mapToLong(WindowCounts::behind).sum());
   }
 
   public WindowResult.Sources sources() {
-    return new WindowResult.Sources(reporting.size(), behind.size());
+    return new WindowResult.Sources(reporting.size(), behind);
   }
 
   long heapBytes() {
-    return (long) Long.BYTES * (reporting.listed.length + behind.listed.length);
+    return (long) SourceId.HEAP_BYTES * reporting.listed.size();
   }
 
   void writeTo(ByteSink out) {
     out.unsigned(redated);
     reporting.writeTo(out);
-    behind.writeTo(out);
+    out.unsigned(behind);
   }
 
   static WindowCounts readFrom(ByteSource in) {
-    return new WindowCounts(in.unsigned(), Sources.readFrom(in), Sources.readFrom(in));
+    return new WindowCounts(in.unsigned(), Sources.readFrom(in), in.unsigned());
   }
 }

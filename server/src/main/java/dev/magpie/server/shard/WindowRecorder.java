@@ -169,7 +169,7 @@ final class WindowRecorder {
 
   /** Takes the batch whose events begin at this index of the entry. */
   private void add(BatchHead head, int from, long[] timesMs, OpenWindows open, Tally tally) {
-    long source = Layout.hashOf(head.id().source());
+    String source = head.id().source();
     int rowStart = layout.rowStartOf(source) - firstShard;
     int to = from + head.size();
     int skipped = 0;
@@ -187,7 +187,7 @@ final class WindowRecorder {
     }
     tally.add(rowStart, from, to);
     if (skipped < head.size()) {
-      sources.add(head.id(), source);
+      sources.add(source);
     }
   }
 

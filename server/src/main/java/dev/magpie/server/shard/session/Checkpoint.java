@@ -19,7 +19,8 @@ final class Checkpoint {
     FORGOTTEN_SESSIONS,
     FORGOTTEN_EXPORTS,
     EARLY_EXPORT,
-    UNTRACKED
+    UNTRACKED,
+    LIVE_EXPORTER
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

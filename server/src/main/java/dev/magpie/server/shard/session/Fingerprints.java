@@ -1,5 +1,6 @@
 package dev.magpie.server.shard.session;
 
+import java.util.stream.Stream;
 import static dev.magpie.protocol.Fingerprint.BYTES;
 
 import dev.magpie.protocol.ByteSink;
@@ -41,7 +42,13 @@ public final class Fingerprints {
   /** The map's entry with its key and value, and the item in a checkpoint without its token. */
   private static final int EARLY_BYTES = 40 + 32 + 32 + 32;
 
+  /** The map's entry with its key and value, and the item in a checkpoint, without their names. */
+  private static final int LIVE_BYTES = 40 + 47 + 24 + 16;
+
   private static final int MAX_RUN = 1 << 15;
+
+  /** A source that has exported lately: in which window it last did, and who pays for this. */
+  private record Live(long window, Account account) {}
 
   private record Early(long source, long madeMs, Account account) {}
 
@@ -76,6 +83,7 @@ public final class Fingerprints {
   private final NavigableSet<byte[]> newest = new TreeSet<>(Arrays::compare);
   private final Map<Long, Long> newestTimes = new TreeMap<>();
   private final Map<byte[], Early> early = new TreeMap<>(Arrays::compare);
+  private final Map<String, Live> live = new TreeMap<>();
   private final long maxEarly;
   private final ForgottenTimes forgotten;
   private Map<Account, Long> newestCharges = new LinkedHashMap<>();
@@ -107,7 +115,9 @@ public final class Fingerprints {
   }
 
   boolean hasRoomForEarly(Account account) {
-    return account.mayTakeAnother(account.earlyExports, maxEarly - early.size());
+    // Each may also have made its source live, which takes about twice as much again.
+    long taken = early.size() + 2L * Math.min(early.size(), live.size());
+    return account.mayTakeAnother(account.earlyExports, maxEarly - taken);
   }
 
   /** The sum of all accounts' {@link Account#exportBytes}, and the open run's own memory. */
@@ -133,6 +143,35 @@ public final class Fingerprints {
     early.put(fingerprint, new Early(source, madeMs, account));
     account.earlyExports++;
     charge(account, EARLY_BYTES + account.token.length());
+  }
+
+  /** Notes that the source has exported in this window of the cluster's time. */
+  void noteLive(String source, long window, Account account) {
+    Live earlier = live.put(source, new Live(window, account));
+    if (earlier != null) {
+      charge(earlier.account, -liveBytes(source, earlier.account));
+    }
+    charge(account, liveBytes(source, account));
+  }
+
+  Stream<String> liveSources() {
+    return live.keySet().stream();
+  }
+
+  /** The sources that last exported before this window are no longer live. */
+  void dropLiveBelow(long window) {
+    live.forEach(
+        (source, heard) -> {
+          if (heard.window < window) {
+            charge(heard.account, -liveBytes(source, heard.account));
+          }
+        });
+    live.values().removeIf(heard -> heard.window < window);
+  }
+
+  /** A letter takes at most two bytes on the heap, and three in a checkpoint. */
+  private static long liveBytes(String source, Account account) {
+    return LIVE_BYTES + 5L * source.length() + account.token.length();
   }
 
   /** To be called at each seal, with the time before which all windows are sealed. */
@@ -166,6 +205,9 @@ public final class Fingerprints {
           ByteSink out = checkpoint.begin(Checkpoint.Item.EARLY_EXPORT).sized(fingerprint);
           out.signed(export.source).signed(export.madeMs).text(export.account.token);
         });
+    live.forEach(
+        (source, heard) ->
+            checkpoint.begin(Checkpoint.Item.LIVE_EXPORTER).text(source).signed(heard.window).text(heard.account.token));
     for (Run run : runs) {
       ByteSink out = checkpoint.begin(Checkpoint.Item.FINGERPRINTS);
       out.unsigned(seals - run.seal).sized(run.sorted).unsigned(run.times.length);

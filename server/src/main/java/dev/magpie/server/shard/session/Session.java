@@ -29,6 +29,11 @@ final class Session {
   private static final int SEQUENCE_BITS = Integer.numberOfTrailingZeros(REMEMBERED);
   static final int MAX_DATINGS = 1 << (Integer.SIZE - SEQUENCE_BITS);
 
+  // What a checkpoint says of whether the session is live.
+  private static final int SILENT = 0;
+  private static final int TRACKED = 1;
+  private static final int UNTRACKED = 2;
+
   private static final long[] NOTHING = {};
 
   final Account.Source source;
@@ -43,6 +48,9 @@ final class Session {
 
   /** Absent unless the session is live. */
   @Nullable Progress progress;
+
+  /** If it is live but there was no room for its progress, the window in which it was last heard. */
+  long untrackedWindow = Sessions.NOT_LIVE;
 
   Session(Account.Source source, long floor, long knownFromMs) {
     this.source = source;
@@ -111,6 +119,11 @@ final class Session {
     }
   }
 
+  /** Whether it is live, and not known to be done with the window. */
+  boolean isBehind(long window) {
+    return progress != null ? !progress.isDoneWith(window) : untrackedWindow != Sessions.NOT_LIVE;
+  }
+
   /** Returns how many seals have passed since the last batch. */
   long age() {
     idleSeals = Math.min(idleSeals, Integer.MAX_VALUE - 1) + 1;
@@ -146,9 +159,12 @@ final class Session {
       out.unsigned(sequenceAt(i) - previous).fixed(digestAt(i)).unsigned(datingAt(i));
       previous = sequenceAt(i);
     }
-    out.unsigned(progress == null ? 0 : 1);
     if (progress != null) {
-      progress.writeTo(out, this);
+      progress.writeTo(out.unsigned(TRACKED), this);
+    } else if (untrackedWindow != Sessions.NOT_LIVE) {
+      out.unsigned(UNTRACKED).signed(untrackedWindow);
+    } else {
+      out.unsigned(SILENT);
     }
   }
 
@@ -164,7 +180,9 @@ final class Session {
       sequence += in.unsigned();
       session.history[i] = pack(sequence, in.fixed(), (int) in.unsigned());
     }
-    session.progress = in.unsigned() == 0 ? null : Progress.readFrom(in, session);
+    long liveness = in.unsigned();
+    session.progress = liveness == TRACKED ? Progress.readFrom(in, session) : null;
+    session.untrackedWindow = liveness == UNTRACKED ? in.signed() : Sessions.NOT_LIVE;
     return session;
   }
 

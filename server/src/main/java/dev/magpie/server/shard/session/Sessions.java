@@ -64,7 +64,7 @@ public final class Sessions {
   private static final double TOKEN_PER_FREE = 4;
 
   private static final long UNCOUNTED = -1;
-  private static final long NOT_LIVE = Long.MIN_VALUE;
+  static final long NOT_LIVE = Long.MIN_VALUE;
 
   // Objects with compressed pointers. A map's entry is the larger kind that colliding names get.
   private static final int MAP_ENTRY_BYTES = 56 + 11;
@@ -73,7 +73,7 @@ public final class Sessions {
 
   /** The map's entry, the key, the session, its shortest history, and its checkpoint's numbers. */
   private static final int SESSION_BYTES =
-      MAP_ENTRY_BYTES + 24 + 64 + 16 + Session.BASE_DEPTH * Session.BATCH_BYTES + 32;
+      MAP_ENTRY_BYTES + 24 + 72 + 16 + Session.BASE_DEPTH * Session.BATCH_BYTES + 32;
 
   /** Comparable, so that names chosen to collide cost a tree's depth and no more. */
   private record Key(String source, String session) implements Comparable<Key> {
@@ -324,6 +324,7 @@ public final class Sessions {
     if (fingerprint != null) {
       addExport(fingerprint, batch, open);
       untrackedWindow = open.newest() - 1;
+      fingerprints.noteLive(batch.id().source(), untrackedWindow, accountOf(batch.label().token()));
     } else {
       dating = datingFor(batch, open);
       Session session = sessionOf(batch);
@@ -348,10 +349,12 @@ public final class Sessions {
     if (session.progress == null) {
       if ((liveSessions + 1) * Progress.BYTES > SHARE_OF_PROGRESS * budgetBytes) {
         untrackedWindow = window;
+        session.untrackedWindow = window;
         return;
       }
       liveSessions++;
       session.progress = new Progress();
+      session.untrackedWindow = NOT_LIVE;
     }
     session.progress.add(batch, redated, window, session, layout);
   }
@@ -453,12 +456,11 @@ public final class Sessions {
     return session != null && session.progress != null && session.progress.wasPunctual();
   }
 
-  /** The names of the sources that have a live session which is not done with the window. */
+  /** The names of the sources that have a live session which is not done with the window, or a live exporter, which never is. */
   public Stream<String> sourcesBehind(long window) {
-    return sessions.values().stream()
-        .filter(session -> session.progress != null && !session.progress.isDoneWith(window))
-        .map(session -> session.source.name)
-        .distinct();
+    Stream<String> ofSessions =
+        sessions.values().stream().filter(session -> session.isBehind(window)).map(session -> session.source.name);
+    return Stream.concat(ofSessions, fingerprints.liveSources()).distinct();
   }
 
   /** To be called at each seal that is on time, before its checkpoint. */
@@ -466,6 +468,7 @@ public final class Sessions {
     long liveFrom = oldestOpen - liveWindows;
     untrackedWindow = untrackedWindow < liveFrom ? NOT_LIVE : untrackedWindow;
     fingerprints.age(layout.startOf(oldestOpen));
+    fingerprints.dropLiveBelow(liveFrom);
     lastingSessions = UNCOUNTED;
     for (Iterator<Map.Entry<Key, Session>> all = sessions.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Key, Session> named = all.next();
@@ -477,6 +480,7 @@ public final class Sessions {
         liveSessions--;
         session.progress = null;
       }
+      session.untrackedWindow = session.untrackedWindow < liveFrom ? NOT_LIVE : session.untrackedWindow;
       long idleSeals = session.age();
       keepLatest(session, idleSeals >= shrinkAfterSeals ? 0 : Session.REMEMBERED);
       if (idleSeals >= expireAfterSeals && session.newestMs() < horizonMs(oldestOpen)) {
@@ -523,6 +527,7 @@ public final class Sessions {
         case FORGOTTEN_SESSIONS -> tombstones.loadForgotten(in);
         case FORGOTTEN_EXPORTS -> fingerprints.loadForgotten(in);
         case EARLY_EXPORT -> fingerprints.loadEarly(in, this::accountOf);
+        case LIVE_EXPORTER -> fingerprints.noteLive(in.text(), in.signed(), accountOf(in.text()));
         case UNTRACKED -> untrackedWindow = in.signed();
         case TOMBSTONE -> tombstones.load(in);
         case FINGERPRINTS -> fingerprints.load(in, this::accountOf);

@@ -476,6 +476,17 @@ class SessionsTest {
     assertThat(sessions.heapBytes()).isLessThanOrEqualTo(budgetBytes);
   }
 
+  @Test
+  void sessionsForWhoseProgressThereIsNoRoomAreBehindForAsLongAsTheyAreLive() {
+    int sources = fill(i -> firstBatchOf("source-" + i, "s"), Reason.SESSIONS_FULL);
+    reload();
+    assertThat(sessions.sourcesBehind(10).count()).isEqualTo(sources);
+    age(1);
+    assertThat(sessions.sourcesBehind(11).count()).isEqualTo(sources);
+    age(1);
+    assertThat(sessions.sourcesBehind(12).count()).isZero();
+  }
+
   private static Batch marked(long sequence, long markWindow) {
     return batch("s", sequence, 0, 10).withWatermark(markWindow * WINDOW_MS);
   }
