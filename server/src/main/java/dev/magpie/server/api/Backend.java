@@ -50,6 +50,14 @@ public interface Backend {
   /** Throws a {@link Refusal} if {@link #save} has no room now for such a batch. */
   default void checkRoom(String token, String source, int bytes, int events) {}
 
+  /**
+   * Sets memory aside for batches that this one's sender will {@link #save} later, or throws a {@link
+   * Refusal}. Run the result once to give it back.
+   */
+  default Runnable reserve(Batch first, long bytes) {
+    return () -> {};
+  }
+
   /** Ends a batch's chance of being saved, and tells which of its events already are. */
   CompletableFuture<Withdrawal> withdraw(Batch batch);
 

@@ -69,6 +69,15 @@ public final class Ingest {
     }
   }
 
+  /** For batches that wait on this node before they are saved. The result gives the room back. */
+  public Runnable reserve(Batch first, long bytes) {
+    Runnable release = inFlight.tryReserve(first, bytes);
+    if (release == null) {
+      throw tooMuch();
+    }
+    return release;
+  }
+
   private static Refusal tooMuch() {
     return Refusal.overloaded("this node has too much to save");
   }

@@ -91,6 +91,11 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public Runnable reserve(Batch first, long bytes) {
+    return coreAs(Role.INGEST).ingest().reserve(first, bytes);
+  }
+
+  @Override
   public CompletableFuture<Withdrawal> withdraw(Batch batch) {
     return coreAs(Role.INGEST).ingest().withdraw(batch);
   }

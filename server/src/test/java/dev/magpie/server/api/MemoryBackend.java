@@ -1,5 +1,6 @@
 package dev.magpie.server.api;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -38,6 +39,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
 
   final BlockingQueue<Batch> received = new LinkedBlockingQueue<>();
   final BlockingQueue<String> givenUp = new LinkedBlockingQueue<>();
+  final AtomicLong reservedBytes = new AtomicLong();
   final AtomicInteger hintsAsked = new AtomicInteger();
   final AtomicInteger regionReads = new AtomicInteger();
   final AtomicInteger resultReads = new AtomicInteger();
@@ -68,6 +70,12 @@ final class MemoryBackend implements Backend, RegionRegistry {
     known = new Published(first, latest);
     truth = completedFuture(known);
     waiters.stream().filter(w -> w.window <= latest).forEach(w -> w.published.complete(null));
+  }
+
+  @Override
+  public Runnable reserve(Batch first, long bytes) {
+    reservedBytes.addAndGet(bytes);
+    return () -> reservedBytes.addAndGet(-bytes);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.magpie.server.api;
 
+import java.util.stream.Stream;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -142,6 +146,33 @@ class TracesTest extends ServedApi {
       Thread.sleep(100);
     }
     slow.complete(new Receipt(5000, List.of()));
+  }
+
+  /** The node has room for 2 MB of this source at a time, and the export has over 6 MB. */
+  @Test
+  void aLargeExportIsSavedWholeThoughItDoesNotFitTheQueuesAtOnce() throws Exception {
+    AtomicLong unanswered = new AtomicLong();
+    AtomicLong mostReserved = new AtomicLong();
+    backend.saver =
+        batch -> {
+          mostReserved.accumulateAndGet(backend.reservedBytes.get(), Math::max);
+          if (unanswered.addAndGet(batch.heapBytes()) > 2 << 20) {
+            return failedFuture(Refusal.overloaded("too much to save"));
+          }
+          return CompletableFuture.supplyAsync(
+              () -> {
+                unanswered.addAndGet(-batch.heapBytes());
+                return new Receipt(batch.size(), List.of());
+              },
+              CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS));
+        };
+    Span.Builder[] spans = IntStream.range(0, 60_000).mapToObj(i -> span(i, "m".repeat(100))).toArray(Span.Builder[]::new);
+
+    assertThat(bodyOf(post(PROTOBUF, export(resource("api-1", "eu", spans))), 200, PROTOBUF)).isEmpty();
+
+    assertThat(backend.received.stream().mapToInt(Batch::size).sum()).isEqualTo(60_000);
+    assertThat(mostReserved).hasValueGreaterThan(6_000_000);
+    assertThat(backend.reservedBytes).hasValue(0);
   }
 
   @Test

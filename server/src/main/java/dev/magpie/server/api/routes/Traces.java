@@ -1,5 +1,6 @@
 package dev.magpie.server.api.routes;
 
+import dev.magpie.server.api.Limits;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -48,7 +49,14 @@ public record Traces(Backend backend, Parsers parsers) {
   private CompletableFuture<Void> saveAll(Export export, Grant grant) {
     // All are checked first, since 403 says that nothing is saved.
     List<Batch> batches = grant.admitAll(export.takeBatches());
-    return Futures.all(batches.stream().map(batch -> save(batch, export)).toList());
+    Rounds rounds = new Rounds(batches, batch -> save(batch, export));
+    if (rounds.isOnlyOne()) {
+      return rounds.run();
+    }
+    // A small body can inflate to many batches, which must be charged for while they wait.
+    long bytes = Math.min(Limits.MAX_BODY_BYTES, batches.stream().mapToLong(Batch::heapBytes).sum());
+    Runnable release = backend.reserve(batches.get(0), bytes);
+    return CompletableFuture.completedFuture(rounds).thenCompose(Rounds::run).whenComplete((done, failure) -> release.run());
   }
 
   private CompletableFuture<?> save(Batch batch, Export export) {

@@ -1,0 +1,51 @@
+package dev.magpie.server.api.routes;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.server.runtime.Backlog;
+import dev.magpie.server.runtime.Futures;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Saves the batches of one export a few at a time. All at once they could exceed one sender's share
+ * of a queue, and every retry would then be refused at the same batch. One round begins only after
+ * the last has ended, so no two threads use this at once.
+ */
+final class Rounds {
+  /** No more than the least that a group lets wait. A larger batch has a round to itself. */
+  private static final long ROUND_BYTES = 512 << 10;
+
+  private final Deque<Batch> waiting;
+  private final Function<Batch, CompletableFuture<?>> save;
+
+  Rounds(List<Batch> batches, Function<Batch, CompletableFuture<?>> save) {
+    this.waiting = new ArrayDeque<>(batches);
+    this.save = save;
+  }
+
+  boolean isOnlyOne() {
+    return waiting.size() <= 1 || waiting.stream().mapToLong(Rounds::weightOf).sum() <= ROUND_BYTES;
+  }
+
+  /** After a round in which a batch has failed, the rest are not tried. */
+  CompletableFuture<Void> run() {
+    List<CompletableFuture<?>> round = new ArrayList<>();
+    long bytes = 0;
+    while (!waiting.isEmpty()) {
+      bytes += weightOf(waiting.element());
+      if (bytes > ROUND_BYTES && !round.isEmpty()) {
+        return Futures.all(round).thenCompose(saved -> run());
+      }
+      round.add(save.apply(waiting.remove()));
+    }
+    return Futures.all(round);
+  }
+
+  private static long weightOf(Batch batch) {
+    return Backlog.weightOf(batch.heapBytes(), batch.size());
+  }
+}
