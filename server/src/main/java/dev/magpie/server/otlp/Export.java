@@ -1,5 +1,7 @@
 package dev.magpie.server.otlp;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
@@ -24,12 +26,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The batches that one export becomes, and the spans that it cannot use. The same spans give the
  * same batches under the same names, on any node and at any time, which is how a retry is known.
+ *
+ * <p>Each entry of the export's list of resources makes batches of its own. An SDK's export is one
+ * such entry, and a Collector that joins exports keeps the entries as they are. So a retry is known
+ * in whatever company it comes.
  */
 public final class Export {
   static final int MAX_SOURCES = 10_000;
 
   /** Fits {@link Batch#MAX_BYTES} even if every name is as long as it may be. */
   static final int EVENTS_PER_BATCH = 5_000;
+
+  /** Beyond this many batches, a source's entries are joined, or tiny ones could fill the heap. */
+  private static final int MAX_BATCHES_APART = 4_096;
 
   /** A span's event and its identity, without their names. */
   private static final int SPAN_BYTES = 48;
@@ -45,6 +54,7 @@ public final class Export {
   private final SpanAttributes keys;
   private final Map<String, Draft> drafts = new LinkedHashMap<>();
   private final List<Batch> batches = new ArrayList<>();
+  private final Set<String> sources = new HashSet<>();
   private long bytes;
   private int rejected;
   private String reason = "";
@@ -59,7 +69,7 @@ public final class Export {
     try {
       // An empty request is a success, in JSON too.
       if (body.length > 0) {
-        new SpanReader(encoding.decoderOf(body), keys).read(export::add);
+        new SpanReader(encoding.decoderOf(body), keys).read(export::add, export::endEntry);
       }
     } catch (IOException malformed) {
       String fault = String.valueOf(malformed.getMessage()).lines().findFirst().orElse("");
@@ -70,8 +80,8 @@ public final class Export {
           null,
           "the body is not an export of traces: " + new String(printable, UTF_8));
     }
-    export.drafts.values().forEach(Draft::finish);
-    export.drafts.clear();
+    export.finishDrafts();
+    export.sources.clear();
     return export;
   }
 
@@ -112,11 +122,23 @@ public final class Export {
           null,
           "an export's events take at most " + MAX_BYTES + " bytes; send fewer spans");
     }
-    drafts.computeIfAbsent(sourceOf(resource), Draft::new).add(span, event);
-    if (drafts.size() > MAX_SOURCES) {
+    String source = sourceOf(resource);
+    drafts.computeIfAbsent(source, Draft::new).add(span, event);
+    if (sources.add(source) && sources.size() > MAX_SOURCES) {
       throw new Refusal(
           Refusal.TOO_LARGE, null, "an export holds at most " + MAX_SOURCES + " sources");
     }
+  }
+
+  private void endEntry() {
+    if (batches.size() < MAX_BATCHES_APART) {
+      finishDrafts();
+    }
+  }
+
+  private void finishDrafts() {
+    drafts.values().forEach(Draft::finish);
+    drafts.clear();
   }
 
   /** Dated by its end, so that the grace need not cover the request's own duration. */

@@ -54,8 +54,8 @@ final class SpanReader {
     this.keys = keys;
   }
 
-  /** Gives each server span after its resource, which the message may hold in either order. */
-  void read(BiConsumer<Named, Span> sink) throws IOException {
+  /** Gives each server span after its resource, which the message may hold in either order, and says when each resource's entry has ended. */
+  void read(BiConsumer<Named, Span> sink, Runnable entryEnded) throws IOException {
     in.message(
         EXPORT,
         resourceSpans -> {
@@ -71,6 +71,7 @@ final class SpanReader {
                 }
               });
           spans.forEach(span -> sink.accept(resource, span));
+          entryEnded.run();
         });
   }
 

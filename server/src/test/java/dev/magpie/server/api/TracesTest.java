@@ -1,5 +1,7 @@
 package dev.magpie.server.api;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.concurrent.TimeUnit;
@@ -173,6 +175,48 @@ class TracesTest extends ServedApi {
     assertThat(backend.received.stream().mapToInt(Batch::size).sum()).isEqualTo(60_000);
     assertThat(mostReserved).hasValueGreaterThan(6_000_000);
     assertThat(backend.reservedBytes).hasValue(0);
+  }
+
+  /** A Collector joins the exports that it gets, and an SDK may send it one of them twice. */
+  @ParameterizedTest
+  @ValueSource(strings = {"api-1", ""})
+  void anSdksExportCountsOnceInWhateverCompanyACollectorSendsIt(String source) {
+    ResourceSpans retried = resource(source, "eu", span(1, "a"), span(2, "b"));
+    ResourceSpans before = resource(source, "eu", span(3, "c"));
+    ResourceSpans after = resource(source, "eu", span(4, "d"));
+
+    assertThat(merchantsSavedOf(export(before, retried), export(retried, after, retried), export(retried)))
+        .containsExactlyInAnyOrder("a", "b", "c", "d");
+  }
+
+  @Test
+  @ExpectedToFail(value = "A span that comes again in another entry of an export counts again", withExceptions = AssertionError.class)
+  void aSpanCountsOnceThoughItsExportIsCutUpAndSentAgain() {
+    byte[] whole = export(resource("api-1", "eu", span(1, "a"), span(2, "b")));
+    byte[] part = export(resource("api-1", "eu", span(2, "b")));
+
+    assertThat(merchantsSavedOf(whole, part)).containsExactlyInAnyOrder("a", "b");
+  }
+
+  @Test
+  void anExportOfTinyEntriesMakesABoundedNumberOfBatches() {
+    ResourceSpans[] entries = IntStream.range(0, 20_000).mapToObj(i -> resource("api-" + i % 3, "eu", span(i, "m"))).toArray(ResourceSpans[]::new);
+
+    List<Batch> batches = read(export(entries)).takeBatches();
+
+    assertThat(batches.size()).isLessThan(5_000);
+    assertThat(batches.stream().mapToInt(Batch::size).sum()).isEqualTo(20_000);
+  }
+
+  /** A group saves the first batch of each name. */
+  private static List<String> merchantsSavedOf(byte[]... exports) {
+    Set<BatchId> saved = new HashSet<>();
+    return Stream.of(exports)
+        .flatMap(body -> read(body).takeBatches().stream())
+        .filter(batch -> saved.add(batch.id()))
+        .flatMap(batch -> batch.events().stream())
+        .map(Event::merchant)
+        .toList();
   }
 
   @Test
