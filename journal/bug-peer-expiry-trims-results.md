@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`StrangerScenariosTest.aPeersWordThatResultsHaveExpiredDeletesNothing`.
+`TrimTest.thePublisherTrimsByTheLogAndNotByAPeersWord`.

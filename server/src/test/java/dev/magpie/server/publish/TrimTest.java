@@ -1,0 +1,139 @@
+package dev.magpie.server.publish;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Availability;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Ownership;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.log.LogStore;
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.retention.Stamp;
+import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.takeover.Tenure;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class TrimTest {
+  private static final long LATEST = 99;
+
+  private record Task(long dueMs, long order, Runnable work) {}
+
+  private static final class SteppedLoop implements Loop {
+    private final Queue<Task> tasks =
+        new PriorityQueue<>(Comparator.comparingLong(Task::dueMs).thenComparingLong(Task::order));
+    private long nowMs;
+    private long order;
+
+    @Override
+    public long nowMs() {
+      return nowMs;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      schedule(0, task);
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {
+      tasks.add(new Task(nowMs + delayMs, order++, task));
+    }
+
+    void runUntil(long endMs) {
+      while (tasks.element().dueMs() <= endMs) {
+        nowMs = tasks.element().dueMs();
+        tasks.remove().work().run();
+      }
+    }
+  }
+
+  /** The log says that 5 results have expired, and whoever the feed follows says that 90 have. */
+  @Test
+  @SuppressWarnings("NullAway")
+  void thePublisherTrimsByTheLogAndNotByAPeersWord() {
+    List<Long> trims = new ArrayList<>();
+    Peers peers =
+        Reflection.newProxy(
+            Peers.class,
+            (proxy, method, arguments) -> completedFuture(new ResultFeed.Latest(LATEST, null, new Expired(90, 90))));
+    Member self = new Member("n", "m", null, Set.of(Role.SHARD), "", "n:1", "", Availability.READY);
+    ClusterView view =
+        new ClusterView(
+            new TreeMap<>(Map.of("n", self)),
+            Set.of("n"),
+            new TreeMap<>(Map.of(Context.RESULTS_LOG, new Ownership("n", 1))),
+            Guidance.NONE);
+    Directory directory =
+        Reflection.newProxy(
+            Directory.class,
+            (proxy, method, arguments) -> method.getName().equals("view") ? view : completedFuture(true));
+    Layout layout = Layout.of(10_000, 16, 16);
+    Context context =
+        new Context(
+            "n",
+            new ClusterSettings(layout, "auto", "auto", 500, 8000, 3_600_000),
+            0,
+            directory,
+            logs(trims),
+            peers,
+            () -> layout.endOf(LATEST),
+            Runnable::run,
+            new HeapShares(2L << 30));
+    SteppedLoop loop = new SteppedLoop();
+    ResultFeed feed = new ResultFeed(context, loop, 3_600_000);
+    Publisher.start(context, new Tenure(Context.RESULTS_LOG, 1, loop), feed);
+
+    loop.runUntil(11 * 60_000);
+
+    assertThat(feed.oldestKept()).isEqualTo(90);
+    assertThat(trims).last().isEqualTo(5L);
+    assertThat(feed.summariesTrimmableBelow()).isEqualTo(5);
+  }
+
+  @SuppressWarnings("NullAway")
+  private static LogStore logs(List<Long> trims) {
+    LogWriter writer =
+        Reflection.newProxy(
+            LogWriter.class,
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "start" -> LATEST + 1;
+                  case "copies" -> 3;
+                  case "hasFailed" -> false;
+                  case "hasRoom" -> true;
+                  default -> null;
+                });
+    ResultEntry.Head head = new ResultEntry.Head(Stamp.NONE, new Expired(5, 5));
+    byte[] last = ResultEntry.of(LATEST, head, new byte[1], SummaryRef.nowhere(0), new Overflow.Ref(0, 0));
+    return Reflection.newProxy(
+        LogStore.class,
+        (proxy, method, arguments) -> {
+          if (!arguments[0].equals(Context.RESULTS_LOG)) {
+            return new CompletableFuture<>();
+          }
+          if (method.getName().equals("trim")) {
+            trims.add((Long) arguments[1]);
+          }
+          return completedFuture(method.getName().equals("read") ? List.of(last) : writer);
+        });
+  }
+}
