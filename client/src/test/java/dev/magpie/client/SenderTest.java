@@ -36,7 +36,8 @@ class SenderTest {
 
     World(long seed, long intervalMs) {
       BatchListener listener = (batch, outcome) -> outcomes.add(outcome);
-      Settings settings = new Settings("s", "stamped:x", List.of("a"), true, intervalMs, 600, listener);
+      Settings settings =
+          new Settings("s", "stamped:x", List.of("a"), true, intervalMs, 600, listener);
       sender = new Sender(settings, host, outbox, new SplittableRandom(seed));
       sender.advance();
     }

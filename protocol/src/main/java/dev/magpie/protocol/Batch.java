@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * Numbers and names are written by {@link ByteSink}. A time step is signed, and counts from the
  * event before, or from zero. A stamp, signed too, is the sender's idea of the cluster's time when
- * it made the batch. With it a group can refuse a retry from a {@link BatchId#STAMPED} session that it has forgotten. The
- * watermark is signed as well; {@link BatchLabel} says what it means.
+ * it made the batch. With it a group can refuse a retry from a {@link BatchId#STAMPED} session that
+ * it has forgotten. The watermark is signed as well; {@link BatchLabel} says what it means.
  */
 public final class Batch implements BatchHead {
   public static final int MAX_BYTES = 2 << 20;
@@ -231,7 +231,8 @@ public final class Batch implements BatchHead {
 
   /**
    * The digest takes each event's own values, so no choice of the encoder can change it. Digests
-   * are saved, so a change to it is a change of format. Each value is mixed in by itself, or a change to one could make up for a change to another.
+   * are saved, so a change to it is a change of format. Each value is mixed in by itself, or a
+   * change to one could make up for a change to another.
    */
   private Survey checkEvents(long[] regionHashes) {
     long earliest = Long.MAX_VALUE;

@@ -7,8 +7,10 @@ package dev.magpie.protocol;
  *
  * @param digest of all the batch's events, in order, however they were encoded
  * @param mayDiffer whether this try is to pass for a retry whatever its digest
- * @param madeMs the time that the batch is remembered by: its stamp or its timed sequence, and otherwise the time of its latest event, or {@link Long#MIN_VALUE} if it has none
- * @param spreadMs how much earlier that time may be in another try that has an event in common with this one. It is zero unless tries may differ and are known by their events
+ * @param madeMs the time that the batch is remembered by: its stamp or its timed sequence, and
+ *     otherwise the time of its latest event, or {@link Long#MIN_VALUE} if it has none
+ * @param spreadMs how much earlier that time may be in another try that has an event in common with
+ *     this one. It is zero unless tries may differ and are known by their events
  * @param stamped whether the sender gave that time on purpose, as a stamp or a timed sequence
  * @param withdrawal whether the sender asks that the batch is never saved
  * @param token the name of the token that it came with, or {@link #NO_TOKEN}
@@ -35,15 +37,18 @@ public record BatchLabel(
 
   /** {@code spanMs} is the time from the batch's earliest event to its latest. */
   BatchLabel allowedToDiffer(long spanMs) {
-    return new BatchLabel(digest, true, madeMs, stamped ? 0 : spanMs, stamped, withdrawal, token, watermarkMs);
+    return new BatchLabel(
+        digest, true, madeMs, stamped ? 0 : spanMs, stamped, withdrawal, token, watermarkMs);
   }
 
   public BatchLabel withToken(String name) {
-    return new BatchLabel(digest, mayDiffer, madeMs, spreadMs, stamped, withdrawal, name, watermarkMs);
+    return new BatchLabel(
+        digest, mayDiffer, madeMs, spreadMs, stamped, withdrawal, name, watermarkMs);
   }
 
   public BatchLabel asWithdrawal() {
-    return new BatchLabel(digest, mayDiffer, madeMs, spreadMs, stamped, true, token, Batch.NO_WATERMARK);
+    return new BatchLabel(
+        digest, mayDiffer, madeMs, spreadMs, stamped, true, token, Batch.NO_WATERMARK);
   }
 
   public BatchLabel withWatermark(long timeMs) {

@@ -109,7 +109,8 @@ class BatchTest {
       }
     }
 
-    assertThat(batches.stream().map(BatchTest::digestOf).distinct().count()).isEqualTo(batches.size());
+    assertThat(batches.stream().map(BatchTest::digestOf).distinct().count())
+        .isEqualTo(batches.size());
   }
 
   /** With 400, so that the Java client sends each region again by itself. */

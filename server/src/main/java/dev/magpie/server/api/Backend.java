@@ -51,8 +51,8 @@ public interface Backend {
   default void checkRoom(String token, String source, int bytes, int events) {}
 
   /**
-   * Sets memory aside for batches that this one's sender will {@link #save} later, or throws a {@link
-   * Refusal}. Run the result once to give it back.
+   * Sets memory aside for batches that this one's sender will {@link #save} later, or throws a
+   * {@link Refusal}. Run the result once to give it back.
    */
   default Runnable reserve(Batch first, long bytes) {
     return () -> {};

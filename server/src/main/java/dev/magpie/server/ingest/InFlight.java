@@ -72,7 +72,8 @@ final class InFlight {
 
   /**
    * Room for batches that wait their turn, and so delay nobody either. They get only half of it,
-   * which leaves the rest for saving them. Null if the sender has none; else run it to give it back.
+   * which leaves the rest for saving them. Null if the sender has none; else run it to give it
+   * back.
    */
   @Nullable Runnable tryReserve(Batch first, long bytes) {
     Backlog.Place place = stalled.tryAdd(first, bytes, limitOf(stalled) / 2);

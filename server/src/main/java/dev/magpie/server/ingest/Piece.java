@@ -15,7 +15,8 @@ record Piece(int group, Batch batch) {
    * The same batch always gives the same pieces, on any node. Every group of the source's row gets
    * one, even if it has no events. So once a batch has its receipt, all the groups that other
    * events under its number could reach know that the number is taken. An OpenTelemetry export is
-   * named by its events, so it needs such a piece only for the first group, which counts the row's live sources. They come last in the list.
+   * named by its events, so it needs such a piece only for the first group, which counts the row's
+   * live sources. They come last in the list.
    */
   static List<Piece> split(Batch batch, Layout layout) {
     int rowStart = layout.rowStartOf(batch.id().source());

@@ -1,7 +1,5 @@
 package dev.magpie.server.otlp;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
@@ -18,9 +16,11 @@ import dev.magpie.server.otlp.SpanReader.Span;
 import dev.magpie.server.runtime.HeapShares;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -54,7 +54,10 @@ final class SpanReader {
     this.keys = keys;
   }
 
-  /** Gives each server span after its resource, which the message may hold in either order, and says when each resource's entry has ended. */
+  /**
+   * Gives each server span after its resource, which the message may hold in either order, and says
+   * when each resource's entry has ended.
+   */
   void read(BiConsumer<Named, Span> sink, Runnable entryEnded) throws IOException {
     in.message(
         EXPORT,

@@ -1,8 +1,6 @@
 package dev.magpie.server.shard;
 
-import com.google.common.hash.Hashing;
 import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.Names;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -11,7 +11,8 @@ import java.util.List;
  *
  * @param redated the events that belong to another window by their time
  * @param reporting the sources that have events in the window
- * @param behind the sources that were still awaited at the seal. Only the first group of a source's row counts it
+ * @param behind the sources that were still awaited at the seal. Only the first group of a source's
+ *     row counts it
  */
 public record WindowCounts(long redated, Sources reporting, long behind) {
   public static final WindowCounts NONE = new WindowCounts(0, Sources.NONE, 0);

@@ -1,11 +1,5 @@
 package dev.magpie.server.api;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -41,16 +35,22 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Binary requests are written, and answers read, by OpenTelemetry's own generated classes. */
 class TracesTest extends ServedApi {
@@ -168,9 +168,13 @@ class TracesTest extends ServedApi {
               },
               CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS));
         };
-    Span.Builder[] spans = IntStream.range(0, 60_000).mapToObj(i -> span(i, "m".repeat(100))).toArray(Span.Builder[]::new);
+    Span.Builder[] spans =
+        IntStream.range(0, 60_000)
+            .mapToObj(i -> span(i, "m".repeat(100)))
+            .toArray(Span.Builder[]::new);
 
-    assertThat(bodyOf(post(PROTOBUF, export(resource("api-1", "eu", spans))), 200, PROTOBUF)).isEmpty();
+    assertThat(bodyOf(post(PROTOBUF, export(resource("api-1", "eu", spans))), 200, PROTOBUF))
+        .isEmpty();
 
     assertThat(backend.received.stream().mapToInt(Batch::size).sum()).isEqualTo(60_000);
     assertThat(mostReserved).hasValueGreaterThan(6_000_000);
@@ -185,12 +189,16 @@ class TracesTest extends ServedApi {
     ResourceSpans before = resource(source, "eu", span(3, "c"));
     ResourceSpans after = resource(source, "eu", span(4, "d"));
 
-    assertThat(merchantsSavedOf(export(before, retried), export(retried, after, retried), export(retried)))
+    assertThat(
+            merchantsSavedOf(
+                export(before, retried), export(retried, after, retried), export(retried)))
         .containsExactlyInAnyOrder("a", "b", "c", "d");
   }
 
   @Test
-  @ExpectedToFail(value = "A span that comes again in another entry of an export counts again", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A span that comes again in another entry of an export counts again",
+      withExceptions = AssertionError.class)
   void aSpanCountsOnceThoughItsExportIsCutUpAndSentAgain() {
     byte[] whole = export(resource("api-1", "eu", span(1, "a"), span(2, "b")));
     byte[] part = export(resource("api-1", "eu", span(2, "b")));
@@ -200,7 +208,10 @@ class TracesTest extends ServedApi {
 
   @Test
   void anExportOfTinyEntriesMakesABoundedNumberOfBatches() {
-    ResourceSpans[] entries = IntStream.range(0, 20_000).mapToObj(i -> resource("api-" + i % 3, "eu", span(i, "m"))).toArray(ResourceSpans[]::new);
+    ResourceSpans[] entries =
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> resource("api-" + i % 3, "eu", span(i, "m")))
+            .toArray(ResourceSpans[]::new);
 
     List<Batch> batches = read(export(entries)).takeBatches();
 

@@ -74,7 +74,8 @@ class TrimTest {
     Peers peers =
         Reflection.newProxy(
             Peers.class,
-            (proxy, method, arguments) -> completedFuture(new ResultFeed.Latest(LATEST, null, new Expired(90, 90))));
+            (proxy, method, arguments) ->
+                completedFuture(new ResultFeed.Latest(LATEST, null, new Expired(90, 90))));
     Member self = new Member("n", "m", null, Set.of(Role.SHARD), "", "n:1", "", Availability.READY);
     ClusterView view =
         new ClusterView(
@@ -85,7 +86,8 @@ class TrimTest {
     Directory directory =
         Reflection.newProxy(
             Directory.class,
-            (proxy, method, arguments) -> method.getName().equals("view") ? view : completedFuture(true));
+            (proxy, method, arguments) ->
+                method.getName().equals("view") ? view : completedFuture(true));
     Layout layout = Layout.of(10_000, 16, 16);
     Context context =
         new Context(
@@ -118,12 +120,12 @@ class TrimTest {
                 switch (method.getName()) {
                   case "start" -> LATEST + 1;
                   case "copies" -> 3;
-                  case "hasFailed" -> false;
                   case "hasRoom" -> true;
-                  default -> null;
+                  default -> method.getReturnType() == boolean.class ? false : null;
                 });
     ResultEntry.Head head = new ResultEntry.Head(Stamp.NONE, new Expired(5, 5));
-    byte[] last = ResultEntry.of(LATEST, head, new byte[1], SummaryRef.nowhere(0), new Overflow.Ref(0, 0));
+    byte[] last =
+        ResultEntry.of(LATEST, head, new byte[1], SummaryRef.nowhere(0), new Overflow.Ref(0, 0));
     return Reflection.newProxy(
         LogStore.class,
         (proxy, method, arguments) -> {

@@ -28,7 +28,8 @@ class SourceCountScenariosTest {
     String other = "api-000000005429CJhDYZpgbbbbbbbb";
     assertThat(Layout.hashOf(one)).isEqualTo(Layout.hashOf(other));
 
-    List<Sources> counts = countsAfter(spread, List.of(new BatchId(one, "s", 0), new BatchId(other, "s", 0)));
+    List<Sources> counts =
+        countsAfter(spread, List.of(new BatchId(one, "s", 0), new BatchId(other, "s", 0)));
 
     assertThat(counts.get(0)).isEqualTo(new Sources(2, 2));
   }
@@ -46,7 +47,8 @@ class SourceCountScenariosTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void anExporterIsBehindForAsLongAsItIsLive(int spread) {
-    List<Sources> counts = countsAfter(spread, List.of(Fingerprint.toId("api", new byte[Fingerprint.BYTES])));
+    List<Sources> counts =
+        countsAfter(spread, List.of(Fingerprint.toId("api", new byte[Fingerprint.BYTES])));
 
     assertThat(counts).containsExactly(new Sources(1, 1), new Sources(0, 1), new Sources(0, 0));
   }
@@ -54,9 +56,11 @@ class SourceCountScenariosTest {
   /** Of the window in which these batches are sent, and of the next two. */
   private static List<Sources> countsAfter(int spread, List<BatchId> batches) {
     Layout layout = new Layout(WINDOW_MS, 2, spread, 2);
-    ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, Scenario.HOUR_MS);
+    ClusterSettings settings =
+        new ClusterSettings(layout, "auto", "auto", 500, 8000, Scenario.HOUR_MS);
     Seeds.silenceNodes();
-    Simulation world = new Simulation(new Scheduler(1, line -> {}), new Plan(3, 3, settings, Scenario.HOUR_MS));
+    Simulation world =
+        new Simulation(new Scheduler(1, line -> {}), new Plan(3, 3, settings, Scenario.HOUR_MS));
     world.hosts.forEach(world::start);
     world.demandRecovery();
     Core core = requireNonNull(world.hosts.get(0).core());
@@ -75,7 +79,8 @@ class SourceCountScenariosTest {
     }
     world.scheduler.runFor(3 * WINDOW_MS);
     return IntStream.range(0, 3)
-        .mapToObj(later -> core.feed().read(window + later, window + later).getNow(List.of()).get(0))
+        .mapToObj(
+            later -> core.feed().read(window + later, window + later).getNow(List.of()).get(0))
         .map(json -> requireNonNull(WindowResult.sourcesIn(json)))
         .toList();
   }

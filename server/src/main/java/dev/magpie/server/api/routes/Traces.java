@@ -1,6 +1,5 @@
 package dev.magpie.server.api.routes;
 
-import dev.magpie.server.api.Limits;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,12 +7,12 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Backend;
+import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Problems;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
-import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.security.Grant;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -54,9 +53,12 @@ public record Traces(Backend backend, Parsers parsers) {
       return rounds.run();
     }
     // A small body can inflate to many batches, which must be charged for while they wait.
-    long bytes = Math.min(Limits.MAX_BODY_BYTES, batches.stream().mapToLong(Batch::heapBytes).sum());
+    long bytes =
+        Math.min(Limits.MAX_BODY_BYTES, batches.stream().mapToLong(Batch::heapBytes).sum());
     Runnable release = backend.reserve(batches.get(0), bytes);
-    return CompletableFuture.completedFuture(rounds).thenCompose(Rounds::run).whenComplete((done, failure) -> release.run());
+    return CompletableFuture.completedFuture(rounds)
+        .thenCompose(Rounds::run)
+        .whenComplete((done, failure) -> release.run());
   }
 
   private CompletableFuture<?> save(Batch batch, Export export) {

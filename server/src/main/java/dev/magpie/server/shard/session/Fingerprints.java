@@ -1,6 +1,5 @@
 package dev.magpie.server.shard.session;
 
-import java.util.stream.Stream;
 import static dev.magpie.protocol.Fingerprint.BYTES;
 
 import dev.magpie.protocol.ByteSink;
@@ -16,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The fingerprints of the batches that a group saved lately. There is one for every export, so they
@@ -207,7 +207,11 @@ public final class Fingerprints {
         });
     live.forEach(
         (source, heard) ->
-            checkpoint.begin(Checkpoint.Item.LIVE_EXPORTER).text(source).signed(heard.window).text(heard.account.token));
+            checkpoint
+                .begin(Checkpoint.Item.LIVE_EXPORTER)
+                .text(source)
+                .signed(heard.window)
+                .text(heard.account.token));
     for (Run run : runs) {
       ByteSink out = checkpoint.begin(Checkpoint.Item.FINGERPRINTS);
       out.unsigned(seals - run.seal).sized(run.sorted).unsigned(run.times.length);

@@ -49,7 +49,9 @@ final class Session {
   /** Absent unless the session is live. */
   @Nullable Progress progress;
 
-  /** If it is live but there was no room for its progress, the window in which it was last heard. */
+  /**
+   * If it is live but there was no room for its progress, the window in which it was last heard.
+   */
   long untrackedWindow = Sessions.NOT_LIVE;
 
   Session(Account.Source source, long floor, long knownFromMs) {

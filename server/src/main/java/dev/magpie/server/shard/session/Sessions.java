@@ -29,9 +29,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch is taken as new only if the group can prove that it never saved it. What it forgets
  * always leaves a bound behind, on sequences or on the times at which batches were made, and a
  * batch below a bound is refused as too old. The proof needs no clock to be right: it only needs
- * every try of a batch to carry the same time, and the session's name says which time that is. Nothing is forgotten before its time has passed, so
- * no sender can move such a bound up to the batches of others. Batches that are dated ahead are
- * therefore taken only while there is room to remember them for so long.
+ * every try of a batch to carry the same time, and the session's name says which time that is.
+ * Nothing is forgotten before its time has passed, so no sender can move such a bound up to the
+ * batches of others. Batches that are dated ahead are therefore taken only while there is room to
+ * remember them for so long.
  *
  * <p>Everything here, with one copy of its checkpoint, stays within a budget of heap bytes. New
  * sessions and exports are refused when their share is used up. A session that exists is never
@@ -185,7 +186,8 @@ public final class Sessions {
       throw new Refusal(
           Refusal.TOO_OLD,
           Batch.STAMP,
-          "sequence %s of a stamped session needs its stamp, to tell if it is saved".formatted(id.sequence()),
+          "sequence %s of a stamped session needs its stamp, to tell if it is saved"
+              .formatted(id.sequence()),
           Reason.TOO_OLD);
     }
     if (Math.max(0, label.madeMs() - label.spreadMs()) < knownFromMs) {
@@ -209,14 +211,16 @@ public final class Sessions {
     BatchLabel label = batch.label();
     if (Fingerprint.of(id) != null) {
       if (isFarAhead(label.madeMs(), open)
-          || (isEarly(label, open) && !fingerprints.hasRoomForEarly(accountOrEmpty(label.token())))) {
+          || (isEarly(label, open)
+              && !fingerprints.hasRoomForEarly(accountOrEmpty(label.token())))) {
         throw tooFarAhead(id, label);
       }
       checkShare(label.token(), freeFor(fingerprints.bytes()), "exports", Reason.EXPORTS_FULL);
       return;
     }
     Session session = sessions.get(new Key(id));
-    if (isFarAhead(label.madeMs(), open) && (label.stamped() || !mayLast(session, label.token(), open))) {
+    if (isFarAhead(label.madeMs(), open)
+        && (label.stamped() || !mayLast(session, label.token(), open))) {
       throw tooFarAhead(id, label);
     }
     if (session == null) {
@@ -238,10 +242,13 @@ public final class Sessions {
     if (lastingSessions == UNCOUNTED) {
       lastingSessions = 0;
       accounts.values().forEach(account -> account.lastingSessions = 0);
-      sessions.values().stream().filter(each -> isFarAhead(each.newestMs(), open)).forEach(this::countAsLasting);
+      sessions.values().stream()
+          .filter(each -> isFarAhead(each.newestMs(), open))
+          .forEach(this::countAsLasting);
     }
     Account account = session == null ? accountOrEmpty(token) : session.source.account;
-    return account.mayTakeAnother(account.lastingSessions, budgetBytes / 64 / SESSION_BYTES - lastingSessions)
+    return account.mayTakeAnother(
+            account.lastingSessions, budgetBytes / 64 / SESSION_BYTES - lastingSessions)
         || (session != null && isFarAhead(session.newestMs(), open));
   }
 
@@ -456,10 +463,15 @@ public final class Sessions {
     return session != null && session.progress != null && session.progress.wasPunctual();
   }
 
-  /** The names of the sources that have a live session which is not done with the window, or a live exporter, which never is. */
+  /**
+   * The names of the sources that have a live session which is not done with the window, or a live
+   * exporter, which never is.
+   */
   public Stream<String> sourcesBehind(long window) {
     Stream<String> ofSessions =
-        sessions.values().stream().filter(session -> session.isBehind(window)).map(session -> session.source.name);
+        sessions.values().stream()
+            .filter(session -> session.isBehind(window))
+            .map(session -> session.source.name);
     return Stream.concat(ofSessions, fingerprints.liveSources()).distinct();
   }
 
@@ -480,7 +492,8 @@ public final class Sessions {
         liveSessions--;
         session.progress = null;
       }
-      session.untrackedWindow = session.untrackedWindow < liveFrom ? NOT_LIVE : session.untrackedWindow;
+      session.untrackedWindow =
+          session.untrackedWindow < liveFrom ? NOT_LIVE : session.untrackedWindow;
       long idleSeals = session.age();
       keepLatest(session, idleSeals >= shrinkAfterSeals ? 0 : Session.REMEMBERED);
       if (idleSeals >= expireAfterSeals && session.newestMs() < horizonMs(oldestOpen)) {

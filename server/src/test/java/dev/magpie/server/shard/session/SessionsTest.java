@@ -1,12 +1,11 @@
 package dev.magpie.server.shard.session;
 
-import dev.magpie.protocol.BatchHead;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
@@ -33,6 +32,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionsTest {
@@ -167,10 +167,20 @@ class SessionsTest {
     }
   }
 
-  /** The events are dated before the stamp or after it, and either try may be the one that has it. */
+  /**
+   * The events are dated before the stamp or after it, and either try may be the one that has it.
+   */
   @ParameterizedTest
-  @CsvSource({"s,-1,false", "s,1,true", "s,-1,true", "s,1,false", "stamped:s,1,true", "stamped:s,200000000,true"})
-  void aRetryWithOrWithoutAStampIsNeverTakenTwice(String session, long eventAheadMs, boolean stampFirst) {
+  @CsvSource({
+    "s,-1,false",
+    "s,1,true",
+    "s,-1,true",
+    "s,1,false",
+    "stamped:s,1,true",
+    "stamped:s,200000000,true"
+  })
+  void aRetryWithOrWithoutAStampIsNeverTakenTwice(
+      String session, long eventAheadMs, boolean stampFirst) {
     long stampMs = 10 * WINDOW_MS + 5;
     BatchBuilder events = new BatchBuilder();
     events.add(new Event(stampMs + eventAheadMs, "m", "r", 1));
@@ -239,7 +249,8 @@ class SessionsTest {
       for (int i = 0; i < 100; i++) {
         offer(ahead.apply(i).sentWith("fleet", TokenLimits.NONE));
       }
-      assertRefused(() -> offer(ahead.apply(-1).sentWith("greedy", TokenLimits.NONE)), Refusal.TOO_OLD);
+      assertRefused(
+          () -> offer(ahead.apply(-1).sentWith("greedy", TokenLimits.NONE)), Refusal.TOO_OLD);
     }
   }
 
