@@ -81,7 +81,10 @@ class PlantedBugsTest {
         new Bug(
             "taking a number only in the groups that get events",
             List.of(SAVED_ONCE, TRUE_RECEIPT),
-            new Edit(SERVER + "ingest/Piece.java", "else if (numbered)", "else if (false)")),
+            new Edit(
+                SERVER + "ingest/Piece.java",
+                "else if (numbered || slot == 0)",
+                "else if (false)")),
         new Bug(
             "forgetting the batches since the checkpoint",
             List.of(SAVED_ONCE),
@@ -127,8 +130,8 @@ class PlantedBugsTest {
             List.of(PUBLISHED_ONCE),
             new Edit(
                 SERVER + "publish/Publisher.java",
-                "() -> feed.learn(window, json, head.expired()));",
-                "() -> {}); feed.learn(window, json, head.expired());")),
+                "() -> feed.learnFromLog(window, json, head.expired()));",
+                "() -> {}); feed.learnFromLog(window, json, head.expired());")),
         new Bug(
             "naming a summary before it is durable",
             List.of(Promise.SUMMARY_STORED),
