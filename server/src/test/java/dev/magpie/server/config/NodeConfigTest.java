@@ -48,6 +48,15 @@ class NodeConfigTest {
   }
 
   @Test
+  void everyNumberOfCopiesThatThePageOnStorageDescribesIsAccepted() throws IOException {
+    String page = Files.readString(Path.of("../docs/storage.md"));
+
+    assertThat(Pattern.compile("`(copies = \\d+)`").matcher(page).results())
+        .isNotEmpty()
+        .allSatisfy(setting -> parse("storage." + setting.group(1)));
+  }
+
+  @Test
   void externalStoresTakeAwayTheirRoles() {
     NodeConfig config =
         parse(

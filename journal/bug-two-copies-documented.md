@@ -1,0 +1,23 @@
+# The documents described `copies = 2`, which no node accepts
+
+Status: fixed.
+
+## How it showed
+
+The page on storage said what `copies = 2` does. A node with it in its file refused to start.
+
+## Cause
+
+The log's writer can work with two members, and the page described that. The configuration has never allowed it.
+
+## Fix
+
+The page now says that `copies` is 3 or 1. Two copies would stop all writes whenever either machine is down, so the setting was not added.
+
+## Cost
+
+None.
+
+## Test
+
+`NodeConfigTest.everyNumberOfCopiesThatThePageOnStorageDescribesIsAccepted`.
