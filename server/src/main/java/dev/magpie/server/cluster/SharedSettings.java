@@ -2,8 +2,11 @@ package dev.magpie.server.cluster;
 
 import dev.magpie.protocol.Durations;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -41,6 +44,21 @@ public record SharedSettings(
       longestMs = its == null ? longestMs : Math.max(longestMs, setting.applyAsLong(its));
     }
     return longestMs;
+  }
+
+  /**
+   * Those of most members that take events, or in a tie those of the one with the lowest id. An
+   * export that is sent again is recognised only if every node makes the same events of it.
+   */
+  public static Optional<List<String>> usualSpanAttributes(ClusterView view) {
+    Map<List<String>, Integer> votes = new LinkedHashMap<>();
+    for (Member member : view.members().values()) {
+      SharedSettings its = member.settings();
+      if (its != null && member.has(Role.INGEST)) {
+        votes.merge(its.spanAttributes(), 1, Integer::sum);
+      }
+    }
+    return votes.keySet().stream().max(Comparator.comparing(votes::get));
   }
 
   /** One sentence for each setting in which the members differ. */

@@ -10,6 +10,7 @@ import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Nodes;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Metadata;
 import dev.magpie.server.metadata.voter.SeatKeeper;
@@ -121,7 +122,9 @@ final class NodeBackend implements Backend {
 
   @Override
   public SpanAttributes spanAttributes() {
-    return config.otlp();
+    return SharedSettings.usualSpanAttributes(parts().metadata().directory().view())
+        .map(keys -> new SpanAttributes(keys.get(0), keys.get(1), keys.get(2)))
+        .orElse(config.otlp());
   }
 
   @Override
