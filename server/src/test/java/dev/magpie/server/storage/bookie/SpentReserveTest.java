@@ -1,0 +1,39 @@
+package dev.magpie.server.storage.bookie;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.magpie.server.storage.StorageCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class SpentReserveTest {
+  private static final long NEW_LEDGER = 200_000;
+  private static final int SEAL_BYTES = 200;
+
+  /** A shorter retention frees nothing until a new owner has written its marker and a seal. */
+  @Test
+  @ExpectedToFail(
+      value = "seals and results can take the last room that a takeover and a trim need",
+      withExceptions = AssertionError.class)
+  void sealsLeaveRoomForATakeover(@TempDir Path folder) throws IOException {
+    try (Disk disk = new Disk(folder, StorageCluster.ID, Long.MAX_VALUE);
+        LedgerStore store = new LedgerStore(disk)) {
+      // Nothing measures the disk again, so what it admits here counts as written.
+      for (int bytes = SEAL_BYTES << 20; bytes >= SEAL_BYTES; bytes /= 2) {
+        while (disk.admit(bytes, 0, false)) {
+          // Weeks of seals, in a few steps.
+        }
+      }
+
+      assertThatCode(
+              () -> {
+                store.add(TestBookie.entryOf(NEW_LEDGER, 0, 10), false, this, synced -> {});
+                store.add(TestBookie.entryOf(NEW_LEDGER, 1, SEAL_BYTES), false, this, synced -> {});
+              })
+          .doesNotThrowAnyException();
+    }
+  }
+}
