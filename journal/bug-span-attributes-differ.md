@@ -24,4 +24,4 @@ A node's own `[otlp]` has no effect until most nodes have it.
 
 ## Test
 
-`OddFileIT`.
+`OddFileIT`. What remains is shown by `TracesTest.anExportKeepsItsNameWhenTheAttributesAreChanged`, which is expected to fail.

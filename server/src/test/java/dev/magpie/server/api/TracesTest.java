@@ -362,6 +362,19 @@ class TracesTest extends ServedApi {
     }
   }
 
+  /** An owner knows a retry by the name of its batch. */
+  @Test
+  @ExpectedToFail(
+      value = "an export that is sent again across a change of the attributes counts twice",
+      withExceptions = AssertionError.class)
+  void anExportKeepsItsNameWhenTheAttributesAreChanged() {
+    SpanAttributes old = SpanAttributes.DEFAULT;
+    SpanAttributes changed = new SpanAttributes(old.merchant(), old.region(), old.region());
+
+    assertThat(Export.read(Encoding.PROTOBUF, ONE_SPAN, changed).takeBatches().get(0).id())
+        .isEqualTo(read(ONE_SPAN).takeBatches().get(0).id());
+  }
+
   private static Export read(byte[] body) {
     return Export.read(Encoding.PROTOBUF, body, SpanAttributes.DEFAULT);
   }
