@@ -69,7 +69,12 @@ final class Prometheus implements AutoCloseable {
   }
 
   Map<String, Double> query(String query, String label) throws IOException {
-    return query(query, label, System.currentTimeMillis());
+    return query(query, label, nowMs());
+  }
+
+  /** By its own clock, which scripts/steady-clock cannot reach in a program written in Go. */
+  long nowMs() throws IOException {
+    return (long) (1000 * get("query?query=time()").at("/result/0").asDouble());
   }
 
   @Override

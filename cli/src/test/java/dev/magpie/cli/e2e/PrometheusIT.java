@@ -105,6 +105,8 @@ class PrometheusIT {
       throws Exception {
     eventually(
         () -> {
+          // A time far enough back that no scrape is still being stored.
+          long atMs = prometheus.nowMs() - 2000;
           long nowMs = System.currentTimeMillis();
           List<Event> events = new ArrayList<>();
           for (int i = 0; i < 600; i++) {
@@ -113,8 +115,6 @@ class PrometheusIT {
           }
           rig.save(rig.node(1), new BatchId("hostile", "s", nowMs), events);
 
-          // A time far enough back that no scrape is still being stored.
-          long atMs = nowMs - 2000;
           Double endS =
               prometheus.query("max(magpie_window_end_timestamp_seconds)", "", atMs).get("");
           assertThat(endS).isNotNull();

@@ -9,9 +9,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Says at most every two seconds how far the work on a file is; a short one passes in silence. */
+/**
+ * Says at most every two seconds how far the work on a file is. A short file passes in silence,
+ * however slow the machine is.
+ */
 public final class Progress {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long LEAST_DONE = 100_000;
 
   private final Consumer<String> notes;
   private long lastReportNanos = System.nanoTime();
@@ -20,8 +24,9 @@ public final class Progress {
     this.notes = notes;
   }
 
-  public void report(Supplier<String> state) {
-    if (System.nanoTime() - lastReportNanos >= PERIOD_NANOS) {
+  /** Counts what is done in bytes or events. */
+  public void report(long done, Supplier<String> state) {
+    if (done >= LEAST_DONE && System.nanoTime() - lastReportNanos >= PERIOD_NANOS) {
       lastReportNanos = System.nanoTime();
       notes.accept(state.get());
     }
@@ -38,6 +43,7 @@ public final class Progress {
         int count = in.read(target, offset, length);
         done += Math.max(count, 0);
         report(
+            done,
             () ->
                 "read "
                     + done / 1_000_000

@@ -94,7 +94,7 @@ public final class FileFold {
           merchant, 0, merchant.length, shard.region(events.readString()), events.readVarint());
       foldedEvents++;
     }
-    progress.report(() -> "folded " + foldedEvents + " of " + readEvents + " events");
+    progress.report(foldedEvents, () -> "folded " + foldedEvents + " of " + readEvents + " events");
   }
 
   private WindowFold advanceTo(long window) throws IOException {

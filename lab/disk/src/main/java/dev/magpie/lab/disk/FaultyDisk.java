@@ -118,7 +118,8 @@ public final class FaultyDisk {
   /** To be added to the environment of a process whose files are to fail. */
   public Map<String, String> environment() {
     Map<String, String> variables = new HashMap<>(folders());
-    variables.put("LD_PRELOAD", state.resolve("faulty-disk.so").toString());
+    String others = System.getenv().getOrDefault("LD_PRELOAD", "");
+    variables.put("LD_PRELOAD", (state.resolve("faulty-disk.so") + " " + others).strip());
     return variables;
   }
 
