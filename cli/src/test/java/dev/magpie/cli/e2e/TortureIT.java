@@ -68,6 +68,12 @@ final class TortureIT {
     tortureWhileTrimming("protocol", "escaped-names,reused-sequences,bombs,slow-connections");
   }
 
+  /** This seed draws the escaped names first, which use up the allowance for retiring regions. */
+  @Test
+  void anAttackOnTheRegionsLeavesRoomForTheNext() throws Exception {
+    torture("regions", "escaped-names,long-latencies");
+  }
+
   private static void tortureWhileTrimming(String name, String faults) throws Exception {
     tortureWhileTrimming(name, faults, LIGHT_LOAD, "512m");
   }

@@ -35,6 +35,8 @@ public final class Checker {
   private final List<Fact.Second> seconds = new ArrayList<>();
   private final List<Fact.Status> statuses = new ArrayList<>();
   private final List<Fact.Fault> faults = new ArrayList<>();
+  private final List<Fact.Exited> exits = new ArrayList<>();
+  private final List<Fact.ClockStepped> steps = new ArrayList<>();
   private @Nullable EventCheck events;
   private long abandonedBatches;
   private long endMs;
@@ -66,8 +68,9 @@ public final class Checker {
     } else if (fact instanceof Fact.Reused reused) {
       receipts.add(reused);
     } else if (fact instanceof Fact.Exited exit) {
-      findings.broken(
-          Promise.RESUMES, exit.node() + " exited by itself, with status " + exit.status());
+      exits.add(exit);
+    } else if (fact instanceof Fact.ClockStepped step) {
+      steps.add(step);
     } else if (fact instanceof Fact.Refused refused) {
       events().add(refused);
     } else if (fact instanceof Fact.Unanswered unanswered) {
@@ -131,6 +134,14 @@ public final class Checker {
             faults);
     if (ended) {
       new ProgressCheck(timeline, findings).check(last, abandonedBatches);
+    }
+    // A step of the clock explains why the cluster was late, but never why a node exited.
+    for (Fact.ClockStepped step : steps) {
+      findings.doubt(Promise.RESUMES, "the recorder's own clock stepped by " + step.byMs() + " ms");
+    }
+    for (Fact.Exited exit : exits) {
+      findings.broken(
+          Promise.RESUMES, exit.node() + " exited by itself, with status " + exit.status());
     }
     return new Judgement(figuresOf(began.seed(), timeline), timeline);
   }

@@ -52,6 +52,15 @@ public final class Findings {
     }
   }
 
+  /** Turns the violations so far into doubts. The promise then neither passes nor fails. */
+  void doubt(Promise promise, String why) {
+    Notes on = notesOn(promise);
+    on.doubts.add(why);
+    on.doubts.addAll(on.broken);
+    on.broken.clear();
+    on.violations = 0;
+  }
+
   void cannotTellAny(String why) {
     for (Promise promise : Promise.values()) {
       cannotTell(promise, why);

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Fact.Second.class),
   @JsonSubTypes.Type(Fact.Fault.class),
   @JsonSubTypes.Type(Fact.Exited.class),
+  @JsonSubTypes.Type(Fact.ClockStepped.class),
   @JsonSubTypes.Type(Fact.Trouble.class),
   @JsonSubTypes.Type(Fact.Ended.class),
 })
@@ -117,6 +118,9 @@ public sealed interface Fact {
 
   /** A node's process ended, though it was neither killed nor asked to stop. */
   record Exited(long atMs, String node, int status) implements Fact {}
+
+  /** The recorder's own clock moved against its elapsed time, as when a machine is suspended. */
+  record ClockStepped(long atMs, long byMs) implements Fact {}
 
   /**
    * Something that the recorder saw for itself.

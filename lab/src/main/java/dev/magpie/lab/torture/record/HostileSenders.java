@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.torture.history.Cell;
 import dev.magpie.lab.torture.history.Fact;
+import dev.magpie.lab.torture.history.Promise;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
@@ -38,6 +39,8 @@ public final class HostileSenders {
   private static final int CROWD_PER_ROUND = 250;
   private static final int NAME_ROUNDS = 8;
   private static final int SILENCE_MS = 3_000;
+  private static final int RETIRING_MS = 90_000;
+  private static final int RETIRING_WINDOWS = 4;
   // Each refused batch is in doubt and is recorded whole, so they must not come at full speed.
   private static final int REFUSED_PAUSE_MS = 500;
 
@@ -118,7 +121,7 @@ public final class HostileSenders {
     boolean answered = false;
     int regions = REGIONS;
     for (int round = 0; round < NAME_ROUNDS; round++) {
-      retireRegions(random);
+      tryToRetireRegions(random);
       List<Event> events = new ArrayList<>();
       for (int i = 0; i < regions; i++) {
         String merchant = longest("\"\\\n,\u2028😀", '\u0002', i % 100);
@@ -158,8 +161,22 @@ public final class HostileSenders {
     return reply != null;
   }
 
-  /** Gives the places of the hostile regions back, as an operator would. */
-  public void retireRegions(SplittableRandom random) {
+  /**
+   * Gives the places of the hostile regions back, as an operator would. The cluster limits how many
+   * are retired within a window's life, so this may have to wait for that long.
+   */
+  public void retireRegions(SplittableRandom random) throws InterruptedException {
+    long deadlineMs = notebook.nowMs() + RETIRING_MS + RETIRING_WINDOWS * layout.windowMs();
+    while (!tryToRetireRegions(random)) {
+      if (notebook.nowMs() > deadlineMs) {
+        notebook.cannotTell(Promise.RESUMES, "the hostile regions could not be retired");
+        return;
+      }
+      Thread.sleep(REFUSED_PAUSE_MS);
+    }
+  }
+
+  private boolean tryToRetireRegions(SplittableRandom random) {
     NodeApi node = new NodeApi(pick(urls, random), SILENCE_MS);
     try {
       List<String> kept = new ArrayList<>();
@@ -169,8 +186,9 @@ public final class HostileSenders {
         }
       }
       node.send("PUT", "/v1/regions", Json.toBytes(Map.of("regions", kept)));
-    } catch (IOException | Refusal away) {
-      // The next hostile regions are then refused, which the record shows.
+      return true;
+    } catch (IOException | Refusal notNow) {
+      return false;
     }
   }
 

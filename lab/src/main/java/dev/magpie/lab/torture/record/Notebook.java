@@ -14,6 +14,9 @@ public final class Notebook implements AutoCloseable {
     void run() throws InterruptedException;
   }
 
+  // A smaller difference does not make the cluster dispute its time.
+  private static final long STEP_MS = 1000;
+
   private final long originMs = System.currentTimeMillis();
   private final long originNs = System.nanoTime();
   private final Consumer<Fact> sink;
@@ -46,6 +49,14 @@ public final class Notebook implements AutoCloseable {
   public void cannotTell(Promise promise, String what) {
     say("cannot tell: " + what);
     write(new Fact.Trouble(nowMs(), promise, false, what));
+  }
+
+  /** Records it if this machine's clock has left its elapsed time since the run began. */
+  void noteAnyStepOfTheClock() {
+    long stepMs = System.currentTimeMillis() - nowMs();
+    if (Math.abs(stepMs) > STEP_MS) {
+      write(new Fact.ClockStepped(nowMs(), stepMs));
+    }
   }
 
   boolean isOpen() {

@@ -117,6 +117,7 @@ public final class Recorder implements AutoCloseable {
     synchronized (this) {
       receipts.writeBefore(Long.MAX_VALUE);
       notebook.write(receipts.takeSecond());
+      notebook.noteAnyStepOfTheClock();
       notebook.write(new Fact.Ended(notebook.nowMs(), lastWindow, dropped, receipts.ackTimes()));
     }
   }

@@ -338,6 +338,20 @@ final class CheckerTest {
   }
 
   @Test
+  void cannotTellWhetherItResumedIfTheRecordersClockStepped() {
+    run.more.add(new Fact.ClockStepped(LATE_MS, 20_000));
+    replace(Fact.Ended.class, end -> new Fact.Ended(end.atMs(), LAST + 1, 0, end.ackMs()));
+    assertThat(run.check().verdict()).isEqualTo(Grade.UNKNOWN);
+  }
+
+  @Test
+  void findsAnExitWhateverTheRecordersClockDid() {
+    run.more.add(new Fact.Exited(LATE_MS, "n2", 1));
+    run.more.add(new Fact.ClockStepped(LATE_MS, 20_000));
+    expect(Promise.RESUMES, "n2 exited by itself");
+  }
+
+  @Test
   void findsThatSavingDidNotResume() {
     run.unanswered.add(batch(6, LAST));
     replace(Fact.Unanswered.class, batch -> new Fact.Unanswered(0, batch.batch(), true));
