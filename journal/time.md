@@ -35,7 +35,7 @@ Clocks that are more than ten seconds away draw no slew. Otherwise two clocks th
 
 ## What remains
 
-- Elapsed time is trusted not to jump ahead. A node whose elapsed time does so is corrected at its next poll, but may have sealed its groups' future by then.
+- Elapsed time was trusted not to jump ahead. [It no longer is](bug-elapsed-time-jump.md).
 - Voters that all restart take the time from any other node that has it. If that node was suspended just then, they start behind, though never before the
   time that they remember, and leap after five minutes. The simulation found this in one of 2,000 seeds.
 - After all machines were suspended, as a laptop is, the time is behind for five minutes, unless an operator runs `magpie leap`.

@@ -9,11 +9,11 @@ import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.runtime.TimeOfDay;
 import dev.magpie.summary.FoldSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,7 +32,7 @@ public record Context(
     Directory directory,
     LogStore logs,
     Peers peers,
-    LongSupplier clock,
+    TimeOfDay clock,
     Executor compute,
     HeapShares heap) {
   public static final String RESULTS_LOG = "results";
@@ -87,7 +87,7 @@ public record Context(
   }
 
   public long timeMs() {
-    return clock.getAsLong();
+    return clock.timeMs();
   }
 
   public long currentWindow() {

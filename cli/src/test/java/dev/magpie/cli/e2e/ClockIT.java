@@ -88,6 +88,23 @@ class ClockIT {
     }
   }
 
+  @Test
+  void giveUpRevivesTwoVotersWhoseClocksDisagree() throws Exception {
+    try (Rig rig = new Rig(3, 16, HOUR_MS)) {
+      startWithMovableClocks(rig);
+      rig.cluster.kill();
+      ClockedNode.setClock(rig.node(2), 2000);
+      rig.node(1).start();
+      rig.node(2).start();
+      for (int number : List.of(1, 2)) {
+        eventually(() -> assertThat(rig.node(number).api().status().ready()).isFalse());
+      }
+      eventually(() -> Cli.ok("give-up", "n3", "--yes", "--url", rig.node(1).url()));
+      rig.save(rig.node(2), new BatchId("api", "s", 0), IngestIT.events(500, "eu"));
+      rig.audit();
+    }
+  }
+
   static void startWithMovableClocks(Rig rig) throws Exception {
     setClocks(rig, 0);
     for (LocalNode node : rig.cluster.nodes()) {

@@ -140,6 +140,7 @@ public final class Node implements AutoCloseable {
     }
     Storage storage = own(Storage.open(config, member));
     backend.waitFor("the voters to agree on the time");
+    clock.settleForQuorum();
     clock.whenAgreed().get();
     own(new TimeFile(config.dataDir(), clock::timeMs));
 
@@ -154,7 +155,7 @@ public final class Node implements AutoCloseable {
             member.directory(),
             storage.logs(),
             peers,
-            clock::timeMs,
+            clock,
             compute,
             new HeapShares(
                 HeapShares.ofThisProcess().heapBytes(),

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * there, and needs no locks. A task that throws has broken an invariant, and stops the node.
  */
 public interface Loop extends Executor {
-  /** Elapsed time, which never jumps and is the same for all loops of a node. */
+  /** Elapsed time, which never goes back and is the same for all loops of a node. */
   long nowMs();
 
   void schedule(long delayMs, Runnable task);

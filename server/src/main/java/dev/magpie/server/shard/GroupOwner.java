@@ -264,6 +264,7 @@ final class GroupOwner {
     private final Map<String, Long> refusedAtMs = new HashMap<>();
     private long epochs = sumOfEpochs();
     private long lookedMs = loop.nowMs();
+    private long lookedTimeMs = context.timeMs();
     // Whether a sender without watermarks was live at the last look.
     private boolean unmarked;
     private long trimmedAtMs;
@@ -310,7 +311,7 @@ final class GroupOwner {
     /** Returns when to look again. */
     private long sealWhatIsDue() {
       long nowMs = context.timeMs();
-      noteAnyPause(nowMs);
+      noteAnyPause();
       long window = Math.max(state.oldestOpen(), oldestAllowed());
       long sealAtMs = sealAtMs(window, nowMs);
       while (sealAtMs <= nowMs) {
@@ -333,13 +334,21 @@ final class GroupOwner {
           window, awaited, !awaited.established() && marksAreUsed.getAsBoolean());
     }
 
-    /** After a pause, the senders' batches may still lie in the sockets. */
-    private void noteAnyPause(long nowMs) {
-      long sinceMs = loop.nowMs() - lookedMs;
+    /**
+     * After a pause, the senders' batches may still lie in the sockets. A pause shows in both the
+     * elapsed and the cluster's time, once that has caught up. A jump of either is none.
+     */
+    private void noteAnyPause() {
+      if (context.clock().mayBeBehind()) {
+        return;
+      }
+      long nowMs = context.timeMs();
+      long sinceMs = Math.min(loop.nowMs() - lookedMs, nowMs - lookedTimeMs);
       if (sinceMs > 2 * TICK_MS) {
         policy.noteOutage(nowMs - sinceMs, nowMs);
       }
       lookedMs = loop.nowMs();
+      lookedTimeMs = nowMs;
     }
 
     /** Senders that are new or always late do not count, since a flood is made of those. */
@@ -399,6 +408,7 @@ final class GroupOwner {
       lastAppendMs = loop.nowMs();
       stamp();
       unanswered.addLast(letters);
+      boolean mayBeBehind = context.clock().mayBeBehind();
       OpenWindows open = state.openWindows();
       boolean hasRoom = tenure.hasRoom();
       List<Runnable> answers = new ArrayList<>(letters.size());
@@ -406,12 +416,12 @@ final class GroupOwner {
       int freshBytes = 0;
       boolean memoryFull = false;
       long nowMs = context.timeMs();
-      noteAnyPause(nowMs);
+      noteAnyPause();
       for (Letter letter : letters) {
         Batch batch = letter.batch();
         try {
           OpenWindows earlier = state.sessions().datingOf(batch.id(), batch.label());
-          OpenWindows dating = earlier != null ? earlier : admit(batch, open, hasRoom);
+          OpenWindows dating = earlier != null ? earlier : admit(batch, open, hasRoom, mayBeBehind);
           answers.add(() -> letter.answer().complete(dating));
           if (earlier == null) {
             if (policy.wasHeldUp(batch, nowMs) && state.sessions().wasPunctual(batch.id())) {
@@ -444,9 +454,12 @@ final class GroupOwner {
       }
     }
 
-    private OpenWindows admit(Batch batch, OpenWindows open, boolean hasRoom) {
+    private OpenWindows admit(Batch batch, OpenWindows open, boolean hasRoom, boolean mayBeBehind) {
       if (!hasRoom) {
         throw Refusal.unavailable("storage is full");
+      }
+      if (mayBeBehind && layout.windowOf(batch.latestMs()) > open.newest()) {
+        throw Refusal.unavailable("this node has been paused, and cannot tell the time yet");
       }
       state.sessions().checkRoom(batch, open);
       admission.admit(batch, open);

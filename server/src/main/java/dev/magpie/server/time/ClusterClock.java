@@ -9,12 +9,17 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.runtime.TimeOfDay;
+import dev.magpie.server.time.Stopwatch.Reading;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,28 +37,55 @@ import org.slf4j.LoggerFactory;
  *   <li>If it is a voter, and all clocks have agreed for minutes that the time is wrong, it leaps.
  * </ol>
  *
+ * <p>A gap in the elapsed time, as {@link Stopwatch} finds it, does not count until a poll has set
+ * the time again. A jump of one machine's clock source thus moves the time by a second at most.
+ *
  * <p>A sealed window never opens again, so going back would stop all results until the lost time
  * had passed. Instead of leaping back, the time runs at half speed until the clocks catch up.
  *
  * <p>The public methods are thread-safe; the rest belongs to the loop.
  */
-public final class ClusterClock {
-  /** Asks a node what time it is. An asker that keeps the cluster's time gives its address. */
-  record TimeQuery(@Nullable String keeper) implements Peers.Request<Times> {}
+public final class ClusterClock implements TimeOfDay {
+  /**
+   * Asks a node what time it is.
+   *
+   * @param keeper the asker, if it is sure of the cluster's time
+   * @param voterClockMs what the asker's own clock shows, if it is a voter
+   */
+  record TimeQuery(@Nullable Keeper keeper, @Nullable Long voterClockMs)
+      implements Peers.Request<Times> {}
+
+  /** A node from which a voter can learn the time. */
+  record Keeper(String address, long timeMs) {}
 
   /**
    * A node's answer.
    *
    * @param clockMs what its own clock shows
    * @param timeline absent until it knows the cluster's time
+   * @param gapMs how much of its elapsed time is a gap that does not count yet
    * @param rememberedMs the cluster's time when it last ran, if it knows
+   * @param agreedForMs for how long all clocks that it hears have agreed on another time
    */
   record Times(
       String node,
       long clockMs,
       long elapsedMs,
       @Nullable Timeline timeline,
-      @Nullable Long rememberedMs) {}
+      long gapMs,
+      @Nullable Long rememberedMs,
+      long agreedForMs) {}
+
+  /** The timeline accounts for the stopwatch's gaps up to this sum. */
+  private record Kept(Timeline timeline, long gapsMs) {
+    long gapMs(Reading now) {
+      return now.gapsMs() - gapsMs;
+    }
+
+    long timeAt(Reading now) {
+      return timeline.timeAt(now.elapsedMs() - gapMs(now));
+    }
+  }
 
   /** Passes an operator's order on to a voter. */
   record LeapOrder(long maxWindows) implements Peers.Request<Leapt> {}
@@ -92,13 +124,19 @@ public final class ClusterClock {
   private final @Nullable Long rememberedMs;
   private final Supplier<List<String>> voters;
   private final CompletableFuture<Void> agreed = new CompletableFuture<>();
-  private volatile @Nullable Timeline timeline;
-  private volatile @Nullable String keeper;
+  private final Stopwatch stopwatch;
+  private final AtomicReference<@Nullable String> keeper = new AtomicReference<>();
+  // Since the last poll, a voter has asked whose clock disagrees with this one's.
+  private final AtomicBoolean heardDissent = new AtomicBoolean();
+  private volatile @Nullable Kept kept;
   private volatile Poll lastPoll = Poll.NONE;
   // For how long all clocks have agreed on one that the time does not follow, and on which.
   private volatile long agreedForMs;
   private long agreedClock;
   private long startMs;
+  private boolean settlesForQuorum;
+  // The stopwatch's gaps when the poll that is being acted on was sent.
+  private long polledGapsMs;
   private int ticksToPoll;
 
   /**
@@ -125,17 +163,23 @@ public final class ClusterClock {
     this.rememberedMs = rememberedMs;
     this.voters = voters;
     this.startMs = loop.nowMs();
+    this.stopwatch = new Stopwatch(loop::nowMs);
     peers.serve(TimeQuery.class, query -> CompletableFuture.completedFuture(answer(query)));
     peers.serve(
         LeapOrder.class,
-        order -> poll(voters.get()).thenApplyAsync(poll -> obey(order, poll), loop));
+        order -> {
+          long gapsMs = stopwatch.read().gapsMs();
+          return poll(voters.get()).thenApplyAsync(poll -> obey(order, poll, gapsMs), loop);
+        });
     loop.repeat(
         POLL_MS,
         () -> {
+          // This also keeps the stopwatch from finding a gap in an idle node.
+          boolean inGap = mayBeBehind();
           if (voters.get().isEmpty()) {
             // Patience counts from the first poll.
             startMs = loop.nowMs();
-          } else if (--ticksToPoll <= 0) {
+          } else if (--ticksToPoll <= 0 || inGap) {
             ticksToPoll = Math.max(1, stretch.getAsInt() / (agreed.isDone() ? 1 : 4));
             pollAndAdjust(ticksToPoll * POLL_MS);
           }
@@ -147,8 +191,28 @@ public final class ClusterClock {
     return agreed.copy();
   }
 
+  /**
+   * Says that the cluster does without the voters that are absent. Those that answer may then start
+   * the time even if their clocks disagree.
+   */
+  public void settleForQuorum() {
+    loop.execute(
+        () -> {
+          settlesForQuorum = true;
+          startMs = loop.nowMs();
+        });
+  }
+
+  @Override
   public long timeMs() {
-    return timeline().timeAt(loop.nowMs());
+    return kept().timeAt(stopwatch.read());
+  }
+
+  @Override
+  public boolean mayBeBehind() {
+    Kept own = kept;
+    Reading now = stopwatch.read();
+    return own != null && own.gapMs(now) > 0;
   }
 
   /** How far this machine's own clock is ahead of the cluster's time. */
@@ -188,52 +252,113 @@ public final class ClusterClock {
   }
 
   private Times answer(TimeQuery query) {
-    if (timeline == null && query.keeper() != null) {
-      keeper = query.keeper();
+    Keeper asker = query.keeper();
+    if (asker != null && (kept == null || asker.timeMs() > timeMs() + TOLERANCE_MS)) {
+      keeper.set(asker.address());
     }
-    return new Times(self.id(), wall.millis(), loop.nowMs(), timeline, rememberedMs);
+    // A voter whose answers are lost or late is alive all the same. Each of two clocks that agree
+    // may be as far as the tolerance from the one that they agree on.
+    Long clockMs = query.voterClockMs();
+    if (clockMs != null && Math.abs(clockMs - wall.millis()) > 2 * TOLERANCE_MS) {
+      heardDissent.set(true);
+    }
+    return times();
+  }
+
+  private Times times() {
+    Kept own = kept;
+    Reading now = stopwatch.read();
+    return new Times(
+        self.id(),
+        wall.millis(),
+        now.elapsedMs(),
+        own == null ? null : own.timeline(),
+        own == null ? 0 : own.gapMs(now),
+        rememberedMs,
+        agreedForMs);
   }
 
   private void pollAndAdjust(long pauseMs) {
-    Timeline before = timeline;
-    loop.after(
-        poll(voters.get()),
+    Kept before = kept;
+    afterPoll(
+        voters.get(),
         poll -> {
           lastPoll = poll;
-          if (timeline == null) {
+          if (kept == null) {
             start(poll);
-          } else if (poll.hasQuorum() && before != null && before.isSameAs(timeline())) {
+          } else if (poll.hasQuorum() && before != null && before.timeline().isSameAs(timeline())) {
             // Polls overlap, and one from before a new timeline would undo it.
             follow(poll);
-            slew(poll);
-            considerLeap(poll, pauseMs);
+            if (!mayBeBehind()) {
+              slew(poll);
+              considerLeap(poll, pauseMs);
+            }
           }
-        },
-        impossible -> {});
-    String other = keeper;
-    if (before == null && other != null) {
-      loop.after(poll(List.of(other)), this::startFromKeeper, impossible -> {});
+        });
+    String other = keeper.getAndSet(null);
+    if (other != null) {
+      afterPoll(List.of(other), this::learnFromKeeper);
     }
   }
 
-  /** A keeper whose time is before the one that this node remembers must have been suspended. */
-  private void startFromKeeper(Poll poll) {
+  private void afterPoll(List<String> addresses, Consumer<Poll> then) {
+    long gapsMs = stopwatch.read().gapsMs();
+    loop.after(
+        poll(addresses),
+        poll -> {
+          if (isUnbrokenSince(gapsMs)) {
+            then.accept(poll);
+          }
+        },
+        impossible -> {});
+  }
+
+  /** A poll tells the time in terms of elapsed time, and so is worthless after a gap in that. */
+  private boolean isUnbrokenSince(long gapsMs) {
+    if (stopwatch.read().gapsMs() != gapsMs) {
+      return false;
+    }
+    polledGapsMs = gapsMs;
+    return true;
+  }
+
+  /**
+   * A voter that starts takes a keeper's time, unless that is before the one that it remembers: the
+   * keeper must then have been suspended. A voter that was suspended itself takes a keeper's time
+   * if the voters' clocks bear it out.
+   */
+  private void learnFromKeeper(Poll poll) {
     long nowMs = loop.nowMs();
-    poll.keptTime(nowMs)
-        .filter(kept -> timeline == null)
-        .filter(kept -> rememberedMs == null || kept.latest().timeAt(nowMs) >= rememberedMs)
-        .ifPresent(kept -> set(kept.earliest()));
+    if (poll.replies().stream().allMatch(reply -> reply.times().gapMs() == 0)) {
+      poll.keptTime(nowMs)
+          .filter(
+              other ->
+                  kept == null
+                      ? rememberedMs == null || other.latest().timeAt(nowMs) >= rememberedMs
+                      : hasRunOn(other.earliest(), timeline(), lastPoll))
+          .ifPresent(other -> set(other.earliest()));
+    }
+  }
+
+  /** Whether the one has run on with the voters' clocks, while the other stood still. */
+  private boolean hasRunOn(Timeline one, Timeline other, Poll poll) {
+    return one.isSameAs(other)
+        && one.offsetMs() > other.offsetMs() + TOLERANCE_MS
+        && poll.bearsOut(one, loop.nowMs());
   }
 
   /** Never fails. */
   private CompletableFuture<Poll> poll(List<String> addresses) {
-    return Futures.valuesOf(addresses.stream().map(this::ask).toList())
+    TimeQuery query =
+        new TimeQuery(
+            kept == null || mayBeBehind() ? null : new Keeper(self.peerAddress(), timeMs()),
+            voters.get().contains(self.peerAddress()) ? wall.millis() : null);
+    return Futures.valuesOf(addresses.stream().map(address -> ask(address, query)).toList())
         .thenApply(all -> new Poll(all.stream().flatMap(Optional::stream).toList(), all.size()));
   }
 
-  private CompletableFuture<Optional<Poll.Reply>> ask(String address) {
+  private CompletableFuture<Optional<Poll.Reply>> ask(String address, TimeQuery query) {
     long sentMs = loop.nowMs();
-    TimeQuery query = new TimeQuery(timeline == null ? null : self.peerAddress());
     return peers
         .ask(address, query, MAX_ROUND_TRIP_MS)
         .thenApply(times -> Optional.of(new Poll.Reply(address, times, sentMs, loop.nowMs())))
@@ -249,18 +374,26 @@ public final class ClusterClock {
   private void start(Poll poll) {
     follow(poll);
     long waitedMs = loop.nowMs() - startMs;
-    OptionalLong clock =
-        poll.isComplete()
-            ? poll.medianClock()
-            : waitedMs >= PATIENCE_MS ? poll.majorityClock() : OptionalLong.empty();
+    OptionalLong clock = clockToStartFrom(poll, waitedMs);
     OptionalLong lastMs = poll.rememberedMs();
-    if (timeline == null
+    if (kept == null
         && clock.isPresent()
         && poll.includes(self.id())
         && (lastMs.isEmpty() || waitedMs >= LEAST_PATIENCE_MS)) {
       long clockMs = loop.nowMs() + clock.getAsLong();
       begin(lastMs.isEmpty() ? clockMs : timeAfterOutage(poll, clockMs, lastMs.getAsLong()), false);
     }
+  }
+
+  private OptionalLong clockToStartFrom(Poll poll, long waitedMs) {
+    if (poll.isComplete()) {
+      return poll.medianClock();
+    }
+    if (waitedMs < PATIENCE_MS || !poll.hasQuorum()) {
+      return OptionalLong.empty();
+    }
+    OptionalLong majority = poll.majorityClock();
+    return majority.isEmpty() && settlesForQuorum ? poll.medianClock() : majority;
   }
 
   /**
@@ -276,8 +409,13 @@ public final class ClusterClock {
     return clockMs < lastMs || isTooFar(clockMs - lastMs) ? lastMs : clockMs;
   }
 
+  /** A node that has run on does not go back to voters that were suspended. They learn from it. */
   private void follow(Poll poll) {
-    poll.keptTime(loop.nowMs()).ifPresent(kept -> set(kept.correct(timeline)));
+    Timeline own = kept == null ? null : timeline();
+    poll.keptTime(loop.nowMs())
+        .map(theirs -> theirs.correct(own))
+        .ifPresent(
+            next -> set(own != null && !mayBeBehind() && hasRunOn(own, next, poll) ? own : next));
   }
 
   /** A millisecond for each poll is at most 0.4%, and never sets two nodes further apart. */
@@ -306,16 +444,19 @@ public final class ClusterClock {
       LOG.warn("{}", explain(aheadMs(agreedClock), poll));
     } else {
       // Counted in polls, so that no time passes for it while this node is paused or cut off.
-      long forMs = agreedForMs + pauseMs;
+      long forMs = heardDissent.getAndSet(false) ? 1 : agreedForMs + pauseMs;
       agreedForMs = forMs;
-      if (voter && forMs > AGREEMENT_MS && !isTooFar(aheadMs(clock.getAsLong()))) {
+      // Another voter may hear one that this one does not. Two quorums always share a voter.
+      if (voter
+          && Math.min(forMs, poll.agreedForMs()) > AGREEMENT_MS
+          && !isTooFar(aheadMs(clock.getAsLong()))) {
         leapBy(aheadMs(clock.getAsLong()));
       }
     }
   }
 
-  private Leapt obey(LeapOrder order, Poll poll) {
-    if (!poll.hasQuorum() || timeline == null) {
+  private Leapt obey(LeapOrder order, Poll poll, long gapsMs) {
+    if (!poll.hasQuorum() || kept == null || !isUnbrokenSince(gapsMs)) {
       throw noQuorum();
     }
     follow(poll);
@@ -343,9 +484,10 @@ public final class ClusterClock {
   }
 
   private void set(Timeline next) {
-    Timeline last = timeline;
-    timeline = next;
-    if (last != null) {
+    Kept before = kept;
+    kept = new Kept(next, polledGapsMs);
+    if (before != null) {
+      Timeline last = before.timeline();
       long movedMs = timeMs() - last.timeAt(loop.nowMs());
       if (Math.abs(movedMs) > TOLERANCE_MS || last.halfSpeed() != next.halfSpeed()) {
         agreedForMs = 0;
@@ -371,7 +513,7 @@ public final class ClusterClock {
           "Unless they are mended, it %s in %s"
               .formatted(
                   aheadMs > 0 ? "leaps to them" : "slows to half speed",
-                  Durations.roughly(Math.max(0, AGREEMENT_MS - agreedForMs)));
+                  Durations.roughly(Math.max(0, AGREEMENT_MS - poll.agreedForMs())));
     }
     return "The voters' clocks are %s %s the cluster's time. %s."
         .formatted(
@@ -389,7 +531,11 @@ public final class ClusterClock {
   }
 
   private Timeline timeline() {
-    return Objects.requireNonNull(timeline, "the cluster's time is not known yet");
+    return kept().timeline();
+  }
+
+  private Kept kept() {
+    return Objects.requireNonNull(kept, "the cluster's time is not known yet");
   }
 
   private static Refusal noQuorum() {

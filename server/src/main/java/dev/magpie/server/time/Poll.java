@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +26,33 @@ record Poll(List<Reply> replies, int voters) {
   /** It was made at some moment between these two of this node's elapsed time. */
   record Reply(String address, Times times, long sentMs, long receivedMs) {
     long clock() {
-      return times.clockMs() - (sentMs + receivedMs) / 2;
+      return offsetOf(times.clockMs());
     }
 
-    Stream<Estimate> estimate() {
+    /** What its clock shows, and the time that it keeps if its gaps count. */
+    LongStream readings() {
+      return times.timeline() == null
+          ? LongStream.of(clock())
+          : LongStream.of(clock(), keptWithout(0));
+    }
+
+    /** The time that it keeps, if this much of its elapsed time is left out. */
+    long keptWithout(long leftOutMs) {
+      Timeline theirs = Objects.requireNonNull(times.timeline());
+      return offsetOf(theirs.timeAt(times.elapsedMs() - leftOutMs));
+    }
+
+    private long offsetOf(long timeMs) {
+      return timeMs - (sentMs + receivedMs) / 2;
+    }
+
+    Stream<Estimate> estimate(long leftOutMs) {
       Timeline theirs = times.timeline();
       if (theirs == null) {
         return Stream.empty();
       }
       // Both nodes round their elapsed time to whole milliseconds.
-      long timeMs = theirs.timeAt(times.elapsedMs());
+      long timeMs = theirs.timeAt(times.elapsedMs() - leftOutMs);
       return Stream.of(
           new Estimate(theirs.through(timeMs - 1, receivedMs), theirs.through(timeMs + 1, sentMs)));
     }
@@ -106,7 +124,7 @@ record Poll(List<Reply> replies, int voters) {
    * when it was suspended. So a time that the clocks bear out is preferred, and the later of two.
    */
   Optional<Estimate> keptTime(long nowMs) {
-    List<Estimate> all = replies.stream().flatMap(Reply::estimate).toList();
+    List<Estimate> all = estimates();
     return all.stream()
         .map(Estimate::earliest)
         .max(Comparator.comparingLong(Timeline::beganMs).thenComparing(Timeline::halfSpeed))
@@ -119,16 +137,50 @@ record Poll(List<Reply> replies, int voters) {
                     median(best.stream().map(Estimate::latest))));
   }
 
-  private List<Estimate> preferBorneOut(List<Estimate> estimates, long nowMs) {
-    OptionalLong clock = majorityClock();
-    if (clock.isEmpty()) {
-      return estimates;
-    }
-    long clockMs = nowMs + clock.getAsLong();
-    List<Estimate> borneOut =
-        estimates.stream()
-            .filter(one -> Math.abs(one.earliest().timeAt(nowMs) - clockMs) <= TOLERANCE_MS)
+  /** Whether most of the voters' clocks show about the time of this timeline. */
+  boolean bearsOut(Timeline timeline, long nowMs) {
+    return majorityClock().stream()
+        .anyMatch(clock -> Math.abs(timeline.timeAt(nowMs) - nowMs - clock) <= TOLERANCE_MS);
+  }
+
+  /** For how long each voter that answered has found all clocks to agree on another time. */
+  long agreedForMs() {
+    return replies.stream().mapToLong(reply -> reply.times().agreedForMs()).min().orElse(0);
+  }
+
+  /** A voter that may have jumped is heard only if no other keeps the time, and without its gap. */
+  private List<Estimate> estimates() {
+    List<Estimate> sound =
+        replies.stream()
+            .filter(reply -> !mayHaveJumped(reply))
+            .flatMap(reply -> reply.estimate(0))
             .toList();
+    return sound.isEmpty()
+        ? replies.stream().flatMap(reply -> reply.estimate(reply.times().gapMs())).toList()
+        : sound;
+  }
+
+  /**
+   * A gap in a voter's elapsed time was a pause if a quorum answers, and nobody in it says that the
+   * time is still within the gap. A voter says so if its clock or its own time is there, and
+   * neither has reached the gap's end. So a clock that is wrong in any other way has no say.
+   */
+  private boolean mayHaveJumped(Reply voter) {
+    if (voter.times().gapMs() == 0) {
+      return false;
+    }
+    long start = voter.keptWithout(voter.times().gapMs()) - Stopwatch.SMOOTH_MS - TOLERANCE_MS;
+    long end = voter.keptWithout(0);
+    Predicate<Reply> isWithinGap =
+        other ->
+            other.readings().anyMatch(reading -> start <= reading && reading < end)
+                && other.readings().allMatch(reading -> Math.abs(reading - end) > TOLERANCE_MS);
+    return !hasQuorum() || replies.stream().anyMatch(isWithinGap);
+  }
+
+  private List<Estimate> preferBorneOut(List<Estimate> estimates, long nowMs) {
+    List<Estimate> borneOut =
+        estimates.stream().filter(one -> bearsOut(one.earliest(), nowMs)).toList();
     return borneOut.isEmpty() ? estimates : borneOut;
   }
 

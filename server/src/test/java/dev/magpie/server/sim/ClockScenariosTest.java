@@ -9,6 +9,7 @@ import static dev.magpie.server.sim.Scenario.settled;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.server.time.ClusterClock;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -136,6 +137,57 @@ class ClockScenariosTest {
   }
 
   @RepeatedTest(4)
+  void votersThatWereAllSuspendedCatchUpWithANodeThatRanOn() {
+    world.hosts.subList(0, 3).forEach(host -> world.clocks.suspend(host, 20_000));
+    world.scheduler.runFor(20_000);
+    ClusterClock ranOn = requireNonNull(Clocks.clockOf(world.hosts.get(3)));
+    for (int step = 0; step < 20; step++) {
+      world.scheduler.runFor(100);
+      assertThat(ranOn.timeMs() - world.scheduler.timeOfDayMs()).isBetween(-100L, 100L);
+    }
+    assertThat(world.clocks.leadsMs()).hasSize(4).allMatch(ms -> Math.abs(ms) < 100);
+  }
+
+  /** With all nodes up, and with another voter down. */
+  @RepeatedTest(16)
+  void aJumpOfOneMachinesClockSourceMovesTheTimeByASecondAtMost() {
+    if (seed > 8) {
+      world.hosts.get((int) (seed + 1) % 4 % 3).crash();
+      world.scheduler.runFor(5000);
+    }
+    jumpClockSource((int) seed % 4);
+    world.scheduler.runFor(2000);
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 100);
+    assertCompleteFor(world, 20_000, FRESH_MS);
+  }
+
+  @RepeatedTest(4)
+  void aNodeThatReachesNoVoterLeavesOutAJumpOfItsClockSource() {
+    world.cutFromPeers(world.hosts.get((int) seed % 4), 20_000);
+    jumpClockSource((int) seed % 4);
+    world.scheduler.runFor(15_000);
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> -100 < ms && ms < 1100);
+  }
+
+  @RepeatedTest(4)
+  void aPauseOfAllNodesCountsEvenWhileAllClocksAreWrong() {
+    world.clocks.setError(jumpMs);
+    world.hosts.forEach(host -> host.paused.lastFor(20_000));
+    world.scheduler.runFor(20_500);
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 100);
+  }
+
+  /** Without the voters, the owner cannot tell that those windows are open. */
+  @RepeatedTest(4)
+  void anOwnerThatWakesDoesNotRedateEventsWhoseWindowsMayBeOpen() {
+    world.hosts.forEach(host -> host.paused.lastFor(3000));
+    world.hosts.forEach(host -> host.dropsRequests = ClockScenariosTest::asksTheTime);
+    assertThat(resultsWithin(world, 15_000))
+        .hasSizeGreaterThan(8)
+        .allMatch(published -> published.result().redatedEvents() == 0);
+  }
+
+  @RepeatedTest(4)
   void aDeadVotersClockHasNoSay() {
     Host dead = world.hosts.get((int) seed % 3);
     dead.crash();
@@ -158,6 +210,15 @@ class ClockScenariosTest {
       assertThat(Math.abs(leads.getMax() - beforeMs)).isLessThanOrEqualTo(10 + 5 * second);
     }
     assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms - stepMs) <= 60);
+  }
+
+  private static boolean asksTheTime(Object request) {
+    return request.getClass().getSimpleName().equals("TimeQuery");
+  }
+
+  private void jumpClockSource(int index) {
+    world.model.allowLead(1000);
+    requireNonNull(jump(index, HOUR_MS).life).jump(HOUR_MS);
   }
 
   private Host jump(int index, long ms) {

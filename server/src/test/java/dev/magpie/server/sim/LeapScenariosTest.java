@@ -68,6 +68,25 @@ class LeapScenariosTest {
     assertThat(disagreementOf(world)).contains("1h ahead", "do not all agree");
   }
 
+  /** Its link to one other voter is cut, or it can reach the others and they cannot reach it. */
+  @RepeatedTest(2)
+  void aVoterThatDisagreesPreventsALeapOverBadLinksToo() {
+    Simulation world = cluster(3);
+    Host right = world.hosts.get(2);
+    world.clocks.setError(HOUR_MS);
+    right.commonErrorMs = 0;
+    if (seed == 1) {
+      world.network.link(right, world.hosts.get(0)).cut.lastFor(HOUR_MS);
+      world.network.link(world.hosts.get(0), right).cut.lastFor(HOUR_MS);
+    } else {
+      for (Host other : world.hosts.subList(0, 2)) {
+        world.network.link(other, right).cut.lastFor(HOUR_MS);
+      }
+    }
+    world.scheduler.runFor(AGREEMENT_MS + MINUTE_MS);
+    assertTimeLeadsBy(world, 0);
+  }
+
   @RepeatedTest(1)
   void theMinutesBeginAgainWhenTheClocksMoveAgain() {
     Simulation world = cluster(3);

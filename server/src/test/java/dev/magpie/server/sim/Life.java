@@ -56,6 +56,11 @@ final class Life {
     host.paused.lastFor(ms);
   }
 
+  /** Its elapsed time jumps ahead, as with a faulty clock source. */
+  void jump(long ms) {
+    originMs -= ms;
+  }
+
   private long elapsedMs() {
     return Math.max(suspendedAtMs, scheduler.nowMs() - originMs);
   }

@@ -175,7 +175,10 @@ class PlantedBugsTest {
         new Bug(
             "leaping as soon as all clocks agree",
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
-            new Edit(SERVER + "time/ClusterClock.java", "forMs > AGREEMENT_MS", "true")),
+            new Edit(
+                SERVER + "time/ClusterClock.java",
+                "Math.min(forMs, poll.agreedForMs()) > AGREEMENT_MS",
+                "true")),
         new Bug(
             "a voter that starts from its own clock",
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),

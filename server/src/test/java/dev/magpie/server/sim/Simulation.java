@@ -201,7 +201,7 @@ final class Simulation {
             directory,
             logs.storeOf(life, directory),
             peers,
-            clock::timeMs,
+            clock,
             life::compute,
             life.host.heap);
     life.core =

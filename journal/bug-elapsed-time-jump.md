@@ -1,0 +1,30 @@
+# A jump of one clock source sealed the future
+
+Status: fixed.
+
+## How it showed
+
+One machine's elapsed time and time of day jumped an hour ahead. Its groups sealed the next hour, so that later results were complete without a third of the traffic. With one voter down, the whole cluster followed that machine.
+
+## Cause
+
+The cluster's time was elapsed time plus an offset, and the owners read it before the next poll could correct it. Of two voters that disagreed, the later one was believed.
+
+## Fix
+
+`Stopwatch` finds each gap of over a second between two readings of the elapsed time. A gap does not count until a poll that was sent after it has set the time again.
+A voter reports its gap with its time, and the gap counts as a pause only if a quorum answers and none of it is still within the gap (`Poll.mayHaveJumped`).
+So a pause of all nodes still counts, also while all clocks are wrong. Until a node knows, its groups answer 503 to batches that seem to be dated ahead.
+
+Two attempts failed. Opening windows by the unconfirmed time let a jumped owner take events for windows an hour ahead, which the simulation's model refused.
+Measuring an owner's pause only in the cluster's time made every leap look like an outage, and results then waited for a minute.
+
+A jump of all live voters by the same amount is a pause as far as anyone can tell, and is followed.
+
+## Cost
+
+A node that was paused for over a second needs one poll before its time is right. If no quorum of voters answers, its time stays behind by the pause until one does. A jump still moves one node's time by up to a second, until its next poll. The voters' answers have a new field.
+
+## Test
+
+`ClockScenariosTest`: `aJumpOfOneMachinesClockSourceMovesTheTimeByASecondAtMost`, `aNodeThatReachesNoVoterLeavesOutAJumpOfItsClockSource`, and, against the new risks, `aPauseOfAllNodesCountsEvenWhileAllClocksAreWrong` and `anOwnerThatWakesDoesNotRedateEventsWhoseWindowsMayBeOpen`.

@@ -1,0 +1,12 @@
+package dev.magpie.server.runtime;
+
+/** The cluster's time, as one node knows it. */
+public interface TimeOfDay {
+  /** The time has come at least this far, so windows may be sealed by it. */
+  long timeMs();
+
+  /** Whether it may be much later: the node seems to have been paused, and has yet to ask. */
+  default boolean mayBeBehind() {
+    return false;
+  }
+}

@@ -1,0 +1,38 @@
+package dev.magpie.server.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The suspensions that the cluster cannot tell from wrong clocks. */
+@Tag("slow")
+class SuspensionScenariosTest {
+  private final Simulation world = Scenario.settled(1, Plan.of(3, 1000, 8000));
+
+  /** To a node this is the same as one bad time server, which must not move the time. */
+  @Test
+  @ExpectedToFail(
+      value = "The time is behind for five minutes after all machines were suspended",
+      withExceptions = AssertionError.class)
+  void theTimeIsRightWithin90SecondsAfterAllMachinesWereSuspended() {
+    world.scheduler.leap(20_000);
+    world.scheduler.runFor(90_000);
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 200);
+  }
+
+  /** To a node this is the same as a third voter whose clock source has run fast. */
+  @Test
+  @ExpectedToFail(
+      value = "The time goes back to two suspended voters whose clocks stood still too",
+      withExceptions = AssertionError.class)
+  void theTimeDoesNotGoBackToMostVotersWhoseClocksStoodStillWithThem() {
+    for (Host host : world.hosts.subList(0, 2)) {
+      world.clocks.suspend(host, 20_000);
+      host.commonErrorMs = -20_000;
+    }
+    world.scheduler.runFor(25_000);
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 200);
+  }
+}
