@@ -43,8 +43,13 @@ RUNS = {
               "drain-two replace-paused-voter twin twin-in-pause at-close kill-two crash-all-old cut-publisher overload"),
     "f": dict(nodes=4, spread=256, window_ms=2000, partial_after="2s", client=False, faults=
               "drain-one replace-voter replace-dead-voter-crash-all twin-in-pause at-close pause-two last-copy-old clock-weeks-slow"),
+    "g": dict(nodes=3, spread=16, window_ms=2000, partial_after="3s", client=True, faults=
+              "kill-publisher pause-publisher at-close flap cut-publisher crash-all"),
 }
 PLAIN, KAFKA = "c", "be"  # The runs without TLS and tokens, and those with bridges.
+DEFAULT_INTERVAL = "g"  # The runs whose Java client has its default batch interval. The others send five times as often.
+# These judges hold the cluster's time to this machine's clock.
+NEED_A_STEADY_CLOCK = ("own-window", "redating", "timed", "patient", "recovers")
 PAGES = ["/v1/status", "/-/healthy", "/-/ready", "/", "/metrics", "/openapi.json"]
 UNJUDGED = {"faults": [], "verdicts": {}, "doctors": {}, "figures": {}, "unfinished": "the audit itself failed"}
 CLIENT_SECONDS, CLIENT_RATE = 90, 2500
@@ -98,7 +103,8 @@ def exercise(cluster, load, topic, record, folder, faults):
     cluster.snapshot(cluster.ancient, "ancient")
     record["first"] = json.loads(fetch(cluster, url, f"/v1/windows?from=0&to={2**40}").splitlines()[0])["window"]
     client = record["client"] and subprocess.Popen(
-        [MAGPIE, "load", "--url", ",".join(cluster.urls()), "--csv", folder / "client.csv", "--batch-interval", "100ms"],
+        [MAGPIE, "load", "--url", ",".join(cluster.urls()), "--csv", folder / "client.csv",
+         *["--batch-interval", "100ms"] * (folder.name not in DEFAULT_INTERVAL)],
         stdout=subprocess.PIPE, stderr=open(folder / "client.log", "w"))
     try:
         if topic:
@@ -217,6 +223,7 @@ def one_run(name, seed, folder, own_network, only_faults):
     rng.shuffle(faults)
     cluster.load = load = traffic.Traffic(cluster, record, f"{seed} {name}")
     topic = Topic(cluster, load, folder) if name in KAFKA else None
+    booted = time.time() - time.monotonic()
     try:
         cluster.found(*map(str, ["--nodes", plan["nodes"], "--base-port", free_ports(40), "--spread", plan["spread"],
                                  "--window", f"{plan['window_ms']}ms", "--partial-after", plan["partial_after"],
@@ -230,6 +237,7 @@ def one_run(name, seed, folder, own_network, only_faults):
             topic.close()
         cluster.refresh()
         cluster.send(cluster.nodes, signal.SIGKILL)
+        record["clock_step"] = time.time() - time.monotonic() - booted
         (folder / "record.pickle").write_bytes(pickle.dumps(record))
 
 
@@ -239,7 +247,17 @@ def judge_run(folder):
     summary = {**UNJUDGED, **{key: record[key] for key in ("faults", "unfinished")}}
     if not record["unfinished"]:
         summary.update(verdicts=verdicts(record), doctors=try_doctors(record), figures=figures(record))
-    return summary
+    return allow_for_clock_step(summary, record["clock_step"])
+
+
+def allow_for_clock_step(summary, seconds):
+    """After a suspension the cluster rightly waits before it follows the clocks. Such a run can neither pass nor be called late."""
+    if abs(seconds) <= 1:
+        return summary
+    unjudged = {"cases": 0, "wrong": 0, "examples": []}
+    return {**summary, "unfinished": f"this machine's clock stepped by {seconds:.0f} s, so nothing was judged by it",
+            "faults": [{**fault, "stuck": None} for fault in summary["faults"]],
+            "verdicts": {name: unjudged if name in NEED_A_STEADY_CLOCK else found for name, found in summary["verdicts"].items()}}
 
 
 def report(seed, commit, seconds, runs):
@@ -256,7 +274,7 @@ def report(seed, commit, seconds, runs):
         found = {n: run["verdicts"][name] for n, run in runs.items() if run["verdicts"]}
         cases, wrong = (sum(v[key] for v in found.values()) for key in ("cases", "wrong"))
         lies = len({lie for lie, caught in doctors if caught and lie.startswith(name + ":")})
-        promises.append([name, function.__doc__, "**broken**" if wrong else "kept" if cases else "not checked",
+        promises.append([name, " ".join(function.__doc__.split()), "**broken**" if wrong else "kept" if cases else "not checked",
                          f"{cases:,}", wrong, f"{lies} of {sum(d[0] == name for d in DOCTORS)}"])
         trouble += [f"Run {n}, {name}: {example}" for n, v in found.items() for example in v["examples"][:3]]
     lines = ["# Audit report", "", f"Commit `{commit}`, by `audit/run.py --seed {seed}`, in {seconds:.0f} s.",

@@ -26,6 +26,16 @@ def gaps(answer):
     return sorted((window, gap["reason"], gap["shards"]) for gap in answer["missing"] for window in range(gap["from"], gap["to"] + 1))
 
 
+def may_lack_a_summary(record, window):
+    """Whether the window ended while the disks were full, or so shortly before that its summary was still to be stored."""
+    length = record["window_ms"] / 1000
+    return any(began - length <= (window + 1) * length <= ended for began, ended in record.get("disks_full", ()))
+
+
+def not_stored(record, answer):
+    return {window for window, reason, _ in gaps(answer) if reason == "not_stored" and may_lack_a_summary(record, window)}
+
+
 def included(answer, part=None):
     absent = {window for window, reason, _ in gaps(answer) if reason != "shards"}
     return [w for w in range((part or answer)["from"], (part or answer)["to"] + 1) if w not in absent]
@@ -70,7 +80,9 @@ def rollup_gaps(record):
         if read["kind"] in RANGES and read["status"] == 200:
             answer, (first, last) = json.loads(read["body"]), read["asked"][:2]
             unpublished = min((w for w, reason, _ in gaps(answer) if reason == "not_published"), default=last + 1)
+            lacking = not_stored(record, answer)
             due = [(w, "not_published", []) if w >= unpublished else (w, "before_first", []) if w < record["first"]
+                   else (w, "not_stored", []) if w in lacking
                    else (w, "shards", results[w]["missing_shards"]) for w in range(first, last + 1)]
             due = [gap for gap in due if gap[1:] != ("shards", [])]
             yield unless(gaps(answer) == due and (answer["from"], answer["to"]) == (first, last)
@@ -154,7 +166,8 @@ def complete_only(record):
         elif read["strict"] and read["status"] == 409:
             known, now = known_at(record, read["began"]), int(read["ended"] * 1000) // record["window_ms"]
             first, last = {"latest": (known, now - 1), "window": (read["asked"],) * 2}.get(read["kind"]) or read["asked"][:2]
-            yield unless(not whole.issuperset(range(first, last + 1)) or (read["kind"] in RANGES and last > known),
+            lacking = last > known or any(may_lack_a_summary(record, w) for w in range(first, last + 1))
+            yield unless(not whole.issuperset(range(first, last + 1)) or (read["kind"] in RANGES and lacking),
                          "refused, though complete", *about)
 
 

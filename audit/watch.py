@@ -132,6 +132,8 @@ def main():
     parser.add_argument("--record", type=Path, default=Path("watch.pickle"), help="is written, or only judged if it exists")
     parser.add_argument("--sample", type=int, nargs=2, metavar="W", help="instead replays these windows, and judges them")
     parser.add_argument("--faults", type=Path, help="lines of UNIX_TIME WHAT; prints what each fault cost")
+    parser.add_argument("--disks-full", type=float, nargs=2, action="append", default=[], metavar="UNIX_TIME",
+                        help="the disks were full from then until then, so those windows may lack their summaries")
     options = parser.parse_args()
     if options.secrets:
         use_secrets(options.secrets)
@@ -143,6 +145,7 @@ def main():
     if not options.record.exists():
         options.record.write_bytes(pickle.dumps(watch(options.urls, options.until, options.seed)))
     record = pickle.loads(options.record.read_bytes())
+    record["disks_full"] = options.disks_full
     if options.faults:
         costs(record, options.faults)
     print(len(record["results"]), "results;", dict(Counter(r["status"] for r in record["reads"] if r["kind"] in views.RANGES)), "answers for ranges")

@@ -1,5 +1,6 @@
 package dev.magpie.cli.e2e;
 
+import static dev.magpie.client.MagpieClient.DEFAULT_BATCH_INTERVAL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -66,6 +67,14 @@ final class TortureIT {
   @Test
   void keepsEveryPromiseAgainstSendersThatAbuseTheProtocol() throws Exception {
     tortureWhileTrimming("protocol", "escaped-names,reused-sequences,bombs,slow-connections");
+  }
+
+  @Test
+  void keepsEveryPromiseAtTheClientsDefaultBatchInterval() throws Exception {
+    ProcessBuilder command =
+        commandFor("default-interval", "kill,pause,at-seal,at-ack", LIGHT_LOAD);
+    command.command().add("--batch-interval=" + DEFAULT_BATCH_INTERVAL.toMillis() + "ms");
+    summaryOf("default-interval", command);
   }
 
   /** This seed draws the escaped names first, which use up the allowance for retiring regions. */

@@ -1,0 +1,23 @@
+# The audit's judges did not know `not_stored`
+
+Status: fixed.
+
+## How it showed
+
+`audit/watch.py` failed a run in which all disks had been full, although the rollup's gap was documented and true.
+
+## Cause
+
+`rollup_gaps` and `complete_only` expected every published window to have a summary.
+
+## Fix
+
+`watch.py --disks-full` names the spells of full disks. The reason is accepted only for windows that ended in one, or up to a window before it, so a lost summary is still found.
+
+## Cost
+
+None.
+
+## Test
+
+`audit/test_reports.py`, `NotStored`.
