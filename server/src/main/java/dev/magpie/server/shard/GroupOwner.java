@@ -336,18 +336,17 @@ final class GroupOwner {
 
     /**
      * After a pause, the senders' batches may still lie in the sockets. A pause shows in both the
-     * elapsed and the cluster's time, once that has caught up. A jump of either is none.
+     * elapsed and the cluster's time, which may take a second step to catch up. A jump of either is
+     * none.
      */
     private void noteAnyPause() {
-      if (context.clock().mayBeBehind()) {
-        return;
-      }
+      boolean mayBeBehind = context.clock().mayBeBehind();
       long nowMs = context.timeMs();
       long sinceMs = Math.min(loop.nowMs() - lookedMs, nowMs - lookedTimeMs);
       if (sinceMs > 2 * TICK_MS) {
         policy.noteOutage(nowMs - sinceMs, nowMs);
       }
-      lookedMs = loop.nowMs();
+      lookedMs = mayBeBehind ? lookedMs : loop.nowMs();
       lookedTimeMs = nowMs;
     }
 
@@ -459,6 +458,7 @@ final class GroupOwner {
         throw Refusal.unavailable("storage is full");
       }
       if (mayBeBehind && layout.windowOf(batch.latestMs()) > open.newest()) {
+        policy.noteOutage(context.timeMs() - TICK_MS, context.timeMs());
         throw Refusal.unavailable("this node has been paused, and cannot tell the time yet");
       }
       state.sessions().checkRoom(batch, open);
