@@ -372,14 +372,16 @@ public final class ResultFeed {
             });
   }
 
-  /** First up the tree. If that fails, through a helper and straight to the publisher in turn. */
+  /** First up the tree. If that fails, straight to the publisher and through a helper in turn. */
   private CompletableFuture<Latest> confirmOnce(int failures) {
     ClusterView view = context.directory().view();
-    Member relay = failures == 0 ? relays.parent(view, loop.nowMs()) : null;
-    if (relay != null && !relay.equals(view.ownerOf(Context.RESULTS_LOG))) {
+    Member relay = relays.parent(view, loop.nowMs());
+    boolean hasRelay = relay != null && !relay.equals(view.ownerOf(Context.RESULTS_LOG));
+    if (relay != null && hasRelay && failures == 0) {
       return context.peers().ask(relay.peerAddress(), new ConfirmAbove(), CONFIRM_TIMEOUT_MS);
     }
-    Member helper = failures % 2 == 0 ? null : relays.helper(view, failures / 2);
+    int turn = hasRelay ? failures - 1 : failures;
+    Member helper = turn % 2 == 0 ? null : relays.helper(view, turn / 2);
     return helper == null
         ? askPublisher()
         : context.peers().ask(helper.peerAddress(), new Confirm(true), CONFIRM_TIMEOUT_MS);
