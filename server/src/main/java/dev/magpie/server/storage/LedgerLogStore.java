@@ -18,6 +18,7 @@ import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.fleet.Health;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.fleet.OwnFleet;
+import dev.magpie.server.storage.manifest.Histories;
 import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
@@ -98,7 +99,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     LedgerIds ids = new LedgerIds(documents, loop, new Random());
     BookieConnections bookies = BookieConnections.toMembers(sockets, clusterId, directory, ids);
     return start(
-        new OwnFleet(nodeId, clusterId, directory::view, documents, ids, bookies, loop),
+        new OwnFleet(nodeId, clusterId, directory::view, documents, ids, bookies, loop).heeding(new Histories(documents)),
         documents,
         settings,
         loop);
@@ -277,6 +278,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private CompletableFuture<LogWriter> takeOver(String log, long epoch, long began) {
     return manifests
         .readLatest(log)
+        .thenCompose(old -> fleet.checkMetadata().thenApply(undisputed -> old))
         .thenCompose(
             old -> {
               if (old.manifest().epoch() > epoch) {

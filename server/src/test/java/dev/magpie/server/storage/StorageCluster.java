@@ -8,6 +8,7 @@ import dev.magpie.server.Folders;
 import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Ownership;
@@ -47,7 +48,7 @@ public final class StorageCluster implements AutoCloseable {
 
   /** A node's log store, and its own ways to everything else. */
   final class Client implements Directory, AutoCloseable {
-    final FaultyDocuments documents = new FaultyDocuments(metadata.documents());
+    final FaultyDocuments documents = new FaultyDocuments(copyOfMetadata == null ? metadata.documents() : copyOfMetadata);
     final Map<String, Link> links = new HashMap<>();
     final LedgerLogStore store;
     private final SortedMap<String, Member> members = new TreeMap<>();
@@ -175,6 +176,10 @@ public final class StorageCluster implements AutoCloseable {
       return requireNonNull(storage);
     }
 
+    LedgerLogStore store() {
+      return requireNonNull(client).store;
+    }
+
     FaultyDocuments documents() {
       return requireNonNull(client).documents;
     }
@@ -223,6 +228,8 @@ public final class StorageCluster implements AutoCloseable {
   // By node, what it now says of itself, which every client hears at once.
   final Map<String, UnaryOperator<Member>> changes = new ConcurrentHashMap<>();
   volatile Guidance guidance = Guidance.NONE;
+  // While it is set, new clients use this instead of the real metadata store.
+  @Nullable Documents copyOfMetadata;
   // Members without storage.
   int bystanders;
   Duration replaceAfter = Duration.ofMinutes(5);

@@ -86,6 +86,27 @@ public final class Disk implements AutoCloseable {
     return folder.resolve("damaged");
   }
 
+  Path metadataCopy() {
+    return folder.resolve("metadata");
+  }
+
+  /**
+   * Gives each ledger's files a second name in a folder that only an operator deletes. Restored
+   * manifests may lack a ledger, which would then be taken for garbage.
+   */
+  void keepLedgers() throws IOException {
+    Path kept = Files.createDirectories(folder.resolve("kept"));
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(store().resolve("ledgers"))) {
+      for (Path file : files) {
+        if (Files.notExists(kept.resolve(file.getFileName()))) {
+          Files.createLink(kept.resolve(file.getFileName()), file);
+        }
+      }
+    }
+    sync(kept);
+    sync(folder);
+  }
+
   /** Whether this disk is known to have lost entries, which may not have been fetched again yet. */
   boolean hasSetAside() {
     return Files.exists(setAside());

@@ -1,5 +1,6 @@
 package dev.magpie.server.storage.bookie;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Json;
@@ -9,6 +10,7 @@ import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Fleet.Report;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.fleet.OwnFleet;
+import dev.magpie.server.storage.manifest.History.Mark;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -39,11 +41,17 @@ final class GuardedBookie implements Bookie, LocalStore {
   private final Disk disk;
   private final Addressee self;
   private final BookieGuard guard = new BookieGuard();
+  private volatile @Nullable MetadataGuard metadata;
 
   GuardedBookie(LedgerStore store, Disk disk, Addressee self) {
     this.store = store;
     this.disk = disk;
     this.self = self;
+  }
+
+  /** Called before the bookie listens. */
+  void heed(MetadataGuard metadataGuard) {
+    metadata = metadataGuard;
   }
 
   BookieGuard guard() {
@@ -105,8 +113,10 @@ final class GuardedBookie implements Bookie, LocalStore {
     long ledger = self.ledgerOf(idOrAlias);
     store.checkRunning();
     if (ledger == OwnFleet.REPORT_LEDGER) {
+      MetadataGuard heeded = metadata;
+      Mark mark = heeded == null ? null : heeded.mark();
       byte[] report =
-          Json.toBytes(new Report(guard.trustedFrom(), disk.hasRoom(), disk.fittingBytes()));
+          Json.toBytes(new Report(guard.trustedFrom(), disk.hasRoom(), disk.fittingBytes(), mark));
       return LedgerEntry.of(ledger, entryId, -1, 0, report).writeTo(Unpooled.buffer());
     }
     if (guard.neverHad(ledger, entryId)) {
@@ -157,13 +167,21 @@ final class GuardedBookie implements Bookie, LocalStore {
   }
 
   @Override
+  public void checkMetadata() throws IOException {
+    requireNonNull(metadata).check();
+  }
+
+  @Override
   public void delete(long ledger) {
     store.delete(ledger);
   }
 
   @Override
   public void discardSetAside() throws IOException {
-    Disk.delete(disk.setAside());
+    if (disk.hasSetAside()) {
+      checkMetadata();
+      Disk.delete(disk.setAside());
+    }
   }
 
   @Override

@@ -13,6 +13,9 @@ public interface LocalStore {
   /** Whether all that can be read of the ledger would outlast a power cut. Does not block. */
   boolean hasSynced(long ledger);
 
+  /** Throws unless the metadata that has been read so far may decide what this disk deletes. */
+  default void checkMetadata() throws IOException {}
+
   void delete(long ledger) throws IOException;
 
   /**

@@ -326,6 +326,9 @@ public final class Repair {
           int log = LedgerIds.logNumberOf(ledger);
           return log >= garbage.size() || !garbage.get(log).test(ledger);
         });
+    if (!ledgers.isEmpty()) {
+      disk.checkMetadata();
+    }
     for (long ledger : ledgers) {
       if (ledger < manifests.get(LedgerIds.logNumberOf(ledger)).openLedger()) {
         guard.forget(ledger);

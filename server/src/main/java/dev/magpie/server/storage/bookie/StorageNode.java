@@ -2,6 +2,7 @@ package dev.magpie.server.storage.bookie;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.runtime.Threads;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,8 @@ import org.slf4j.LoggerFactory;
 /** Holds this node's copies of logs: runs its bookie, restarts it when it fails, and repairs it. */
 public final class StorageNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
+  private static final String RESTORE_SIGNAL = "restore-metadata";
+  private static final long MARK_MS = 1000;
   private static final long WATCH_MS = 100;
   private static final long FILES_A_WATCH = 50;
   private static final long MAX_BACK_OFF_MS = 3000;
@@ -29,10 +33,12 @@ public final class StorageNode implements AutoCloseable {
   private final OwnFleet fleet;
   private final StorageSettings settings;
   private final Disk disk;
+  private final MetadataGuard metadata;
   private final Thread supervisor = Threads.daemon("storage", this::supervise);
   private final CountDownLatch closing = new CountDownLatch(1);
   private volatile @Nullable Repair repair;
   private volatile String problem = "is starting";
+  private long marksDue;
 
   private StorageNode(LedgerLogStore store, OwnFleet fleet, StorageSettings settings)
       throws IOException {
@@ -40,6 +46,9 @@ public final class StorageNode implements AutoCloseable {
     this.fleet = fleet;
     this.settings = settings;
     this.disk = new Disk(settings.directory(), fleet.clusterId(), settings.maxStoredBytes());
+    this.metadata =
+        new MetadataGuard(
+            fleet, store.manifests(), disk, settings.directory().resolve(RESTORE_SIGNAL));
   }
 
   /**
@@ -134,6 +143,8 @@ public final class StorageNode implements AutoCloseable {
       tendBallast();
     }
     try (BookieRun run = new BookieRun(settings, disk, fleet.addresseeOf(fleet.self()))) {
+      metadata.beginRun();
+      run.bookie().heed(metadata);
       // An earlier run, dead or alive, is sent no ledger above this boundary.
       run.bookie()
           .guard()
@@ -149,21 +160,34 @@ public final class StorageNode implements AutoCloseable {
     ExecutorService workers =
         Executors.newFixedThreadPool(
             Repair.SEGMENTS_AT_ONCE, new DefaultThreadFactory("storage-copy", true));
+    // Apart, since it waits for the metadata store and for the disk.
+    ScheduledExecutorService marker = Threads.scheduler("storage-marks");
     try (ThreadLoop loop = new ThreadLoop("storage-repair", ThreadLoop.HALT)) {
       repair =
           new Repair(store, fleet, bookie.guard(), bookie, settings.replaceAfter(), loop, workers);
+      marker.scheduleWithFixedDelay(this::mark, MARK_MS, MARK_MS, MILLISECONDS);
       watch(run);
     } finally {
       repair = null;
+      marker.shutdownNow();
+      marker.awaitTermination(Long.MAX_VALUE, MILLISECONDS);
       // They are not interrupted, which would close the files that they are reading.
       workers.shutdown();
       workers.awaitTermination(Long.MAX_VALUE, MILLISECONDS);
     }
   }
 
+  /** Each mark costs a vote, so they are rarer in a crowd. */
+  private void mark() {
+    if (++marksDue % (1 + fleet.sites().size() / Crowd.SMALL) == 0) {
+      metadata.advance();
+    }
+  }
+
   private void watch(BookieRun run) throws IOException, InterruptedException {
     for (int round = 1; !closing.await(WATCH_MS, MILLISECONDS); round++) {
       run.checkRunning();
+      metadata.checkRunning();
       // Walking the store is costly. In between, the disk adds up the entries that it admits.
       if (round % (10 + disk.files() / FILES_A_WATCH) == 0) {
         disk.measure();

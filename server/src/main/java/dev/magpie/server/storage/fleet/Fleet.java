@@ -1,5 +1,6 @@
 package dev.magpie.server.storage.fleet;
 
+import dev.magpie.server.storage.manifest.History.Mark;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Segment;
 import java.util.List;
@@ -31,8 +32,13 @@ public interface Fleet extends AutoCloseable {
    *
    * @param trustedFrom it takes no appends to ledgers below this id
    * @param fittingBytes it may refuse a larger entry, because little of its reserve is left
+   * @param mark the last that it has left in the metadata
    */
-  record Report(long trustedFrom, boolean hasRoom, long fittingBytes) {}
+  record Report(long trustedFrom, boolean hasRoom, long fittingBytes, @Nullable Mark mark) {
+    public Report(long trustedFrom, boolean hasRoom, long fittingBytes) {
+      this(trustedFrom, hasRoom, fittingBytes, null);
+    }
+  }
 
   Bookies bookies();
 
@@ -60,6 +66,11 @@ public interface Fleet extends AutoCloseable {
    * @param rollOver it will hold acknowledged entries before a manifest lists it
    */
   CompletableFuture<Long> create(String log, List<String> members, boolean rollOver);
+
+  /** Fails while the bookies dispute the metadata. Ask after reading the manifest. */
+  default CompletableFuture<Void> checkMetadata() {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /**
    * Stops the segment's writer, and gives an index at which the segment may be closed: all below it

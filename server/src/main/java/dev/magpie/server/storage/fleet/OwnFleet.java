@@ -1,5 +1,6 @@
 package dev.magpie.server.storage.fleet;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -9,10 +10,13 @@ import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.storage.fleet.Bookies.Knows;
+import dev.magpie.server.storage.manifest.Histories;
 import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +42,7 @@ public final class OwnFleet implements Fleet {
   private final Loop loop;
   // They are asked for ten times a second, and a crowd is long to go through.
   private volatile @Nullable Sites lastSites;
+  private volatile @Nullable Witnesses witnesses;
 
   public OwnFleet(
       String self,
@@ -54,6 +59,16 @@ public final class OwnFleet implements Fleet {
     this.bookies = bookies;
     this.loop = loop;
     this.writeOffs = new WriteOffs(documents);
+  }
+
+  /** Has takeovers heed the bookies' histories, which bookies on simulated disks do not keep. */
+  public OwnFleet heeding(Histories histories) {
+    witnesses = new Witnesses(this, histories);
+    return this;
+  }
+
+  public @Nullable Witnesses witnesses() {
+    return witnesses;
   }
 
   public String self() {
@@ -143,6 +158,12 @@ public final class OwnFleet implements Fleet {
   }
 
   @Override
+  public CompletableFuture<Void> checkMetadata() {
+    Witnesses heeded = witnesses;
+    return heeded == null ? completedFuture(null) : heeded.checkUndisputed();
+  }
+
+  @Override
   public CompletableFuture<Long> recover(Segment open) {
     return ids.learnRunsBefore(open.ledger()).thenCompose(unused -> findEnd(open));
   }
@@ -162,16 +183,33 @@ public final class OwnFleet implements Fleet {
 
   private CompletableFuture<Long> findEnd(Segment open) {
     // The write-offs cost a read, and matter only if somebody does not answer.
-    return new Recovery(bookies, loop, open, WriteOffs.Listing.NONE)
-        .run()
+    return findEnd(open, WriteOffs.Listing.NONE)
         .exceptionallyCompose(
             failure ->
-                writeOffs
-                    .read()
+                notAwaited()
                     .thenCompose(
                         listing ->
                             open.members().stream().anyMatch(m -> listing.covers(m, open.ledger()))
-                                ? new Recovery(bookies, loop, open, listing).run()
+                                ? findEnd(open, listing)
                                 : failedFuture(failure)));
+  }
+
+  private CompletableFuture<Long> findEnd(Segment open, WriteOffs.Listing notAwaited) {
+    Witnesses heeded = witnesses;
+    Map<String, CompletableFuture<Boolean>> inStep = new HashMap<>();
+    for (String node : open.members()) {
+      inStep.put(node, heeded == null ? completedFuture(true) : heeded.isInStep(node));
+    }
+    Recovery.Credibility credibility =
+        (node, knows) ->
+            requireNonNull(inStep.get(node)).thenApply(yes -> yes ? knows : Knows.NO_ANSWER);
+    return new Recovery(bookies, loop, open, notAwaited, credibility).run();
+  }
+
+  private CompletableFuture<WriteOffs.Listing> notAwaited() {
+    Witnesses heeded = witnesses;
+    return heeded == null
+        ? writeOffs.read()
+        : writeOffs.read().thenCompose(heeded::withForeignDisk);
   }
 }

@@ -27,6 +27,11 @@ import java.util.stream.LongStream;
  * while the other two can vouch.
  */
 final class Recovery {
+  /** Says how much a member's word is worth when it has answered without the entry. */
+  interface Credibility {
+    CompletableFuture<Knows> weigh(String node, Knows claim);
+  }
+
   private static final int ENTRIES_AT_ONCE = 4;
   private static final long LAST_ENTRY_MS = 100;
   private static final long PATIENCE_MS = 2000;
@@ -35,13 +40,15 @@ final class Recovery {
   private final Loop loop;
   private final Segment segment;
   private final WriteOffs.Listing writeOffs;
+  private final Credibility credibility;
   private final int quorum;
   // Every entry up to this one is durable, on the word of a later entry.
   private final AtomicLong confirmed = new AtomicLong(-1);
   // By member, the answer to the question for its last entry.
   private final Map<String, CompletableFuture<Answer>> tails = new ConcurrentHashMap<>();
 
-  Recovery(Bookies bookies, Loop loop, Segment segment, WriteOffs.Listing writeOffs) {
+  Recovery(Bookies bookies, Loop loop, Segment segment, WriteOffs.Listing writeOffs, Credibility credibility) {
+    this.credibility = credibility;
     this.bookies = bookies;
     this.loop = loop;
     this.segment = segment;
@@ -217,12 +224,15 @@ final class Recovery {
   private CompletableFuture<Answer> ask(String node, long entryId) {
     return bookies
         .fenceAndRead(node, segment.ledger(), entryId)
-        .thenApply(
+        .thenCompose(
             answer -> {
-              if (answer.entry() != null) {
-                confirmed.accumulateAndGet(answer.entry().lastConfirmed(), Math::max);
+              if (answer.entry() == null) {
+                return answer.knows() == Knows.NO_ANSWER
+                    ? completedFuture(answer)
+                    : credibility.weigh(node, answer.knows()).thenApply(k -> new Answer(k, null));
               }
-              return answer;
+              confirmed.accumulateAndGet(answer.entry().lastConfirmed(), Math::max);
+              return completedFuture(answer);
             });
   }
 

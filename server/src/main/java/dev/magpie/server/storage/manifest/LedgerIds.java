@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,29 @@ public final class LedgerIds {
    */
   public CompletableFuture<Long> beginRun(String node, long known) {
     return ask(null, false, node, known);
+  }
+
+  /** The logs that are known here, in the order of their numbers. */
+  public List<String> knownLogs() {
+    return newest.logs();
+  }
+
+  /** Gives these logs their numbers back, and lifts the counter above this id. */
+  public CompletableFuture<Void> restore(List<String> logs, long above) {
+    return documents
+        .readLatest(NAME)
+        .thenCompose(
+            document -> {
+              Counter old = Counter.parse(document);
+              Counter restored =
+                  new Counter(
+                      Math.max(old.next(), above / MAX_LOGS) + 1,
+                      Stream.concat(logs.stream(), old.logs().stream()).distinct().toList(),
+                      old.runs(),
+                      old.rollOvers());
+              return documents.write(NAME, Json.toBytes(restored), document.version());
+            })
+        .thenCompose(written -> written ? completedFuture(null) : restore(logs, above));
   }
 
   /** The node's latest run that is known here, or 0. */

@@ -102,6 +102,20 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
     return new Manifest(epoch, list, drainsHeeded, ledgersFrom);
   }
 
+  /**
+   * Takes the segments of a storage node's copy if that has seen more of the log. The epoch and the
+   * drains stay, since they must fit the rest of the metadata.
+   *
+   * @param foreign this manifest comes from another branch, and so yields to any copy
+   */
+  public Manifest restoredFrom(Manifest copy, boolean foreign) {
+    boolean copyWins =
+        foreign
+            || copy.openLedger() > openLedger()
+            || (copy.openLedger() == openLedger() && copy.firstIndex() >= firstIndex());
+    return copyWins ? new Manifest(epoch, copy.segments, drainsHeeded, copy.ledgersFrom) : this;
+  }
+
   public int segmentsOn(String node) {
     return (int) segments.stream().filter(segment -> segment.members().contains(node)).count();
   }

@@ -29,6 +29,12 @@ public final class WriteOffs {
     public boolean isGone(String node) {
       return below.getOrDefault(node, 0L) == Long.MAX_VALUE;
     }
+
+    public Listing with(String node, long ledger) {
+      Map<String, Long> nodes = new TreeMap<>(below);
+      nodes.put(node, ledger);
+      return new Listing(nodes);
+    }
   }
 
   private final Documents documents;
@@ -45,11 +51,9 @@ public final class WriteOffs {
     return documents
         .read(NAME)
         .thenCompose(
-            document -> {
-              Map<String, Long> nodes = new TreeMap<>(parse(document).below());
-              nodes.put(node, below);
-              return documents.write(NAME, Json.toBytes(new Listing(nodes)), document.version());
-            })
+            document ->
+                documents.write(
+                    NAME, Json.toBytes(parse(document).with(node, below)), document.version()))
         .thenCompose(written -> written ? completedFuture(null) : set(node, below));
   }
 

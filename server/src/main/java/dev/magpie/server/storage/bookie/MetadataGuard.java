@@ -1,0 +1,225 @@
+package dev.magpie.server.storage.bookie;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.magpie.server.storage.fleet.OwnFleet;
+import dev.magpie.server.storage.fleet.Witnesses;
+import dev.magpie.server.storage.manifest.Histories;
+import dev.magpie.server.storage.manifest.Histories.Objection;
+import dev.magpie.server.storage.manifest.Histories.Versioned;
+import dev.magpie.server.storage.manifest.History;
+import dev.magpie.server.storage.manifest.History.Mark;
+import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.storage.manifest.Manifests;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a storage node from serving or deleting by metadata that is older than its disk, or from
+ * another branch of the cluster. docs/storage.md has the argument.
+ *
+ * <p>Its calls block. Those that write are made one at a time, and the others from any thread.
+ */
+final class MetadataGuard {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataGuard.class);
+
+  private final OwnFleet fleet;
+  private final Witnesses witnesses;
+  private final Histories histories;
+  private final Manifests manifests;
+  private final Disk disk;
+  private final MetadataCopy copy;
+  private final Path restoreSignal;
+  // Only a process that starts with the signal heeds it. An older one remembers lost manifests.
+  private boolean restoreWanted;
+
+  // Invariant: the metadata has once held all of it.
+  private volatile History history;
+  private volatile @Nullable Mark mark;
+  private volatile @Nullable IOException failure;
+  // The highest count of this run that may have been written.
+  private long attempted;
+
+  MetadataGuard(OwnFleet fleet, Manifests manifests, Disk disk, Path restoreSignal) {
+    this.fleet = fleet;
+    this.witnesses = requireNonNull(fleet.witnesses());
+    this.histories = witnesses.histories();
+    this.manifests = manifests;
+    this.disk = disk;
+    this.copy = new MetadataCopy(disk.metadataCopy());
+    this.restoreSignal = restoreSignal;
+    this.restoreWanted = Files.exists(restoreSignal);
+    this.history = copy.head().history();
+  }
+
+  /** The last mark of this run that is known to be committed. */
+  @Nullable Mark mark() {
+    return mark;
+  }
+
+  /** Throws unless the metadata fits this disk. It vouches for whatever was read before. */
+  void check() throws IOException {
+    readFitting();
+  }
+
+  /** Comes before the bookie listens, and before anything else is written to the metadata. */
+  void beginRun() throws IOException {
+    if (restoreWanted) {
+      restore();
+      Files.deleteIfExists(restoreSignal);
+      restoreWanted = false;
+    }
+    failure = null;
+    long token = new SecureRandom().nextLong();
+    Versioned read;
+    do {
+      read = readFitting();
+    } while (!commit(read, read.history().nextRun(token)));
+    histories.amendObjections(objections -> objections.remove(fleet.self())).join();
+    save(List.of(), Map.of());
+  }
+
+  /** Throws once {@link #advance} has found that this run must end. */
+  void checkRunning() throws IOException {
+    IOException found = failure;
+    if (found != null) {
+      throw found;
+    }
+  }
+
+  /** Raises this run's mark, and brings the copy on the disk up to date. */
+  void advance() {
+    List<String> logs = fleet.ids().knownLogs();
+    Map<String, Manifest> seen = new HashMap<>();
+    logs.forEach(log -> seen.put(log, manifests.known(log)));
+    try {
+      Versioned read = readFitting();
+      Mark recorded = read.history().latestOf(requireNonNull(mark));
+      if (recorded == null || recorded.count() > attempted) {
+        throw new IOException("its machine has been put back to an earlier state while it ran");
+      }
+      mark = recorded;
+      commit(read, recorded.next());
+    } catch (IOException e) {
+      failure = e;
+      return;
+    } catch (CompletionException e) {
+      LOG.debug("Could not leave a mark in the metadata", e);
+    }
+    save(logs, seen);
+  }
+
+  private boolean commit(Versioned old, Mark next) {
+    History raised = old.history().with(next);
+    attempted = next.count();
+    boolean written = await(histories.replace(fleet.self(), old, raised));
+    if (written) {
+      history = raised.upTo(next);
+      mark = next;
+    }
+    return written;
+  }
+
+  /** A copy that lags is that of an older disk. So a full disk stops no deletion here. */
+  private void save(List<String> logs, Map<String, Manifest> seen) {
+    try {
+      copy.save(new MetadataCopy.Head(history, logs.isEmpty() ? copy.head().logs() : logs), seen);
+    } catch (IOException e) {
+      LOG.debug("Could not save this node's copy of the metadata", e);
+    }
+  }
+
+  private Versioned readFitting() throws IOException {
+    History own = history;
+    Versioned read = await(histories.read(fleet.self(), false));
+    if (!read.history().continues(own)) {
+      read = await(histories.read(fleet.self(), true));
+    }
+    if (read.history().continues(own)) {
+      return read;
+    }
+    Objection objection = object(read.history());
+    String finding =
+        switch (objection) {
+          case METADATA_IS_OLDER -> "the metadata is older than its disk";
+          case OTHER_BRANCH -> "its disk and the metadata are from different copies of the cluster";
+          case YET_TO_RESTORE -> "the metadata has yet to be restored from its disk";
+        };
+    throw new IOException(
+        finding
+            + ", so it serves and deletes nothing;"
+            + " see \"When the metadata does not fit a disk\" in docs/operations.md");
+  }
+
+  /** Tells the cluster, and gives the objection that stands. */
+  private Objection object(History recorded) {
+    Objection found =
+        history.continues(recorded) ? Objection.METADATA_IS_OLDER : Objection.OTHER_BRANCH;
+    return await(
+        histories
+            .amendObjections(
+                all ->
+                    all.merge(
+                        fleet.self(),
+                        found,
+                        (old, now) -> old == Objection.YET_TO_RESTORE ? old : now))
+            .thenApply(all -> all.getOrDefault(fleet.self(), found))
+            .exceptionally(unheard -> found));
+  }
+
+  /** Unlike {@code join}, it does not hold up a node that is stopping. */
+  private static <T> T await(CompletableFuture<T> call) {
+    try {
+      return call.get();
+    } catch (ExecutionException e) {
+      throw new CompletionException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CompletionException(e);
+    }
+  }
+
+  /**
+   * The operator's overrule: puts what this disk knows back into the metadata. Manifests of another
+   * branch cannot be compared with ours, so one node replaces them before the others add theirs.
+   */
+  private void restore() throws IOException {
+    Versioned read = histories.read(fleet.self(), true).join();
+    if (read.history().continues(history)) {
+      return;
+    }
+    boolean foreign = object(read.history()) == Objection.OTHER_BRANCH;
+    if (foreign && !witnesses.isFirstOfSeveralObjectors().join()) {
+      throw new IOException(
+          "its disk and the metadata are from different copies of the cluster. The metadata is"
+              + " restored only if two machines object to it, and from the first of them first");
+    }
+    disk.keepLedgers();
+    MetadataCopy.Head head = copy.head();
+    Map<String, Manifest> copies = new HashMap<>();
+    head.logs().forEach(log -> copy.manifest(log).ifPresent(saved -> copies.put(log, saved)));
+    long newest = copies.values().stream().mapToLong(Manifest::openLedger).max().orElse(0);
+    fleet.ids().restore(head.logs(), newest).join();
+    copies.forEach(
+        (log, saved) -> {
+          manifests.readLatest(log).join();
+          manifests.update(log, now -> now.restoredFrom(saved, foreign)).join();
+        });
+    histories.amendObjections(all -> all.replaceAll((node, old) -> Objection.YET_TO_RESTORE)).join();
+    if (!histories.replace(fleet.self(), read, history).join()) {
+      throw new IOException("another process has started under this node's id");
+    }
+    LOG.warn("Restored the manifests of {} logs from this node's disk", copies.size());
+  }
+}

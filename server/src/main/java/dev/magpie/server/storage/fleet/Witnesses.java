@@ -1,0 +1,130 @@
+package dev.magpie.server.storage.fleet;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.server.log.LogException;
+import dev.magpie.server.storage.fleet.Fleet.Site;
+import dev.magpie.server.storage.manifest.Histories;
+import dev.magpie.server.storage.manifest.Histories.Objection;
+import dev.magpie.server.storage.manifest.History.Mark;
+import dev.magpie.server.storage.manifest.WriteOffs;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** What the storage nodes say of the metadata on which a takeover is about to act. Thread-safe. */
+public final class Witnesses {
+  /** The objections that count: those of members that have not been given up. */
+  private record Dispute(List<Site> objectors, Map<String, Objection> objections) {
+    boolean spansMachines() {
+      return objectors.stream().map(Site::machine).distinct().count() > 1;
+    }
+
+    List<String> nodes() {
+      return objectors.stream().map(Site::node).sorted().toList();
+    }
+
+    List<String> nodesWith(Objection objection) {
+      return nodes().stream().filter(node -> objections.get(node) == objection).toList();
+    }
+  }
+
+  private final OwnFleet fleet;
+  private final Histories histories;
+
+  Witnesses(OwnFleet fleet, Histories histories) {
+    this.fleet = fleet;
+    this.histories = histories;
+  }
+
+  public Histories histories() {
+    return histories;
+  }
+
+  /** Whether this node may replace metadata of another branch. One disk alone never may. */
+  public CompletableFuture<Boolean> isFirstOfSeveralObjectors() {
+    return dispute(true)
+        .thenApply(
+            dispute ->
+                dispute.spansMachines()
+                    && dispute.nodesWith(Objection.OTHER_BRANCH).indexOf(fleet.self()) == 0);
+  }
+
+  /** Fails while more machines object to the metadata than one bad disk can explain. */
+  CompletableFuture<Void> checkUndisputed() {
+    return dispute(false)
+        .thenCompose(
+            dispute ->
+                dispute.spansMachines() || !dispute.nodesWith(Objection.YET_TO_RESTORE).isEmpty()
+                    ? LogException.failed(
+                        "the metadata does not fit the disk of "
+                            + String.join(" or ", dispute.nodes()))
+                    : completedFuture(null));
+  }
+
+  /**
+   * Whether the bookie and the metadata agree on its last mark. If the bookie has a later one, the
+   * metadata has gone back. If it has an earlier one, its machine was put back with its memory. In
+   * both cases its word that it lacks an entry says nothing of where the log ends.
+   */
+  CompletableFuture<Boolean> isInStep(String node) {
+    return fleet
+        .probe(node)
+        .thenCompose(
+            report -> {
+              Mark mark = report.mark();
+              return mark == null
+                  ? completedFuture(false)
+                  : isRecorded(node, mark, false)
+                      .thenCompose(yes -> yes ? completedFuture(true) : isRecorded(node, mark, true));
+            })
+        .exceptionally(failure -> false);
+  }
+
+  /**
+   * Adds the nodes of a single machine whose disk comes from another branch. That is the one bad
+   * disk which the promise allows for, and waiting for it would let it stop the cluster.
+   */
+  CompletableFuture<WriteOffs.Listing> withForeignDisk(WriteOffs.Listing writeOffs) {
+    return dispute(true)
+        .thenApply(
+            dispute -> {
+              WriteOffs.Listing listing = writeOffs;
+              if (!dispute.spansMachines()) {
+                for (String node : dispute.nodesWith(Objection.OTHER_BRANCH)) {
+                  listing = listing.with(node, Long.MAX_VALUE);
+                }
+              }
+              return listing;
+            });
+  }
+
+  private CompletableFuture<Boolean> isRecorded(String node, Mark mark, boolean latest) {
+    return histories
+        .read(node, latest)
+        .thenApply(
+            read -> {
+              Mark recorded = read.history().latestOf(mark);
+              // The bookie may be raising its mark just now.
+              return mark.equals(recorded) || mark.next().equals(recorded);
+            });
+  }
+
+  private CompletableFuture<Dispute> dispute(boolean latest) {
+    return histories
+        .objections(latest)
+        .thenCompose(
+            objections ->
+                objections.isEmpty()
+                    ? completedFuture(new Dispute(List.of(), objections))
+                    : fleet.writeOffs().read().thenApply(given -> disputeOf(objections, given)));
+  }
+
+  private Dispute disputeOf(Map<String, Objection> objections, WriteOffs.Listing writeOffs) {
+    return new Dispute(
+        fleet.sites().stream()
+            .filter(site -> objections.containsKey(site.node()) && !writeOffs.isGone(site.node()))
+            .toList(),
+        objections);
+  }
+}

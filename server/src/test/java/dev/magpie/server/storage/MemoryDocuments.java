@@ -1,0 +1,51 @@
+package dev.magpie.server.storage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Documents.Document;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A metadata store that can be backed up, and put back even while nodes use it. */
+final class MemoryDocuments implements Documents {
+  private Map<String, Document> documents = new HashMap<>();
+
+  synchronized Map<String, Document> backUp() {
+    return Map.copyOf(documents);
+  }
+
+  synchronized void putBack(Map<String, Document> backup) {
+    documents = new HashMap<>(backup);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Document> read(String name) {
+    return completedFuture(documents.getOrDefault(name, Document.NONE));
+  }
+
+  @Override
+  public CompletableFuture<Document> readLatest(String name) {
+    return read(name);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> write(String name, byte[] bytes, int version) {
+    return CompletableFuture.supplyAsync(() -> replace(name, bytes, version));
+  }
+
+  private synchronized boolean replace(String name, byte[] bytes, int version) {
+    boolean current = documents.getOrDefault(name, Document.NONE).version() == version;
+    if (current) {
+      documents.put(name, new Document(bytes, version + 1));
+    }
+    return current;
+  }
+
+  @Override
+  public CompletableFuture<List<String>> list(String folder) {
+    throw new UnsupportedOperationException("the logs list no folder");
+  }
+}
