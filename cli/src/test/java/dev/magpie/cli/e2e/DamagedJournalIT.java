@@ -71,6 +71,8 @@ class DamagedJournalIT {
       for (LocalNode node : rig.cluster.nodes()) {
         Cli.ok("give-up", node.id(), "--yes", "--url", rig.node(1).url());
       }
+      // A batch from before the takeover might be a retry of one that was lost.
+      rig.awaitWhole();
       rig.save(rig.node(2), new BatchId("api", "s", 1), IngestIT.events(500, "eu"));
       rig.awaitWhole();
       rig.auditReplay(window);

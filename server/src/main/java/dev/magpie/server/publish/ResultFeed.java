@@ -6,6 +6,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.SharedSettings;
+import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
@@ -208,7 +209,16 @@ public final class ResultFeed {
                     context
                         .logs()
                         .read(Context.RESULTS_LOG, from - first, end - first)
-                        .thenCompose(entries -> resultsOf(entries, from))));
+                        .thenCompose(entries -> resultsOf(entries, from))
+                        .exceptionallyCompose(failure -> refuseIfLost(failure, from))));
+  }
+
+  /** To try again would not help, so it is answered as one that has expired. */
+  private static <T> CompletableFuture<T> refuseIfLost(Throwable failure, long window) {
+    return CompletableFuture.failedFuture(
+        LostEntries.in(failure) == null
+            ? failure
+            : new Refusal(Refusal.EXPIRED, null, "the result of window " + window + " is lost"));
   }
 
   /** Where the summary of a published window is. One attempt, straight from the log. */
@@ -216,11 +226,28 @@ public final class ResultFeed {
     return entryOf(window).thenApply(entry -> ResultEntry.summaryIn(entry, window));
   }
 
-  /** The same for an entry's head. The window may also be the one before the cluster's first. */
+  /**
+   * The same for an entry's head, or for the last before it that is not lost. The window may also
+   * be the one before the cluster's first.
+   */
   CompletableFuture<ResultEntry.Head> headOf(long window) {
     return window < context.firstWindow()
         ? CompletableFuture.completedFuture(new ResultEntry.Head(Stamp.NONE, nothingExpired()))
-        : entryOf(window).thenApply(entry -> ResultEntry.headIn(entry, window));
+        : entryOf(window)
+            .thenApply(entry -> ResultEntry.headIn(entry, window))
+            .exceptionallyCompose(
+                failure ->
+                    LostEntries.in(failure) == null
+                        ? CompletableFuture.failedFuture(failure)
+                        : headBefore(window));
+  }
+
+  private CompletableFuture<ResultEntry.Head> headBefore(long window) {
+    long first = context.firstWindow();
+    return context
+        .logs()
+        .firstIndex(Context.RESULTS_LOG)
+        .thenCompose(kept -> headOf(window - first > kept ? window - 1 : first - 1));
   }
 
   private CompletableFuture<byte[]> entryOf(long window) {

@@ -6,6 +6,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import dev.magpie.server.Context;
+import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.publish.SummaryWriter;
 import dev.magpie.server.runtime.Futures;
@@ -99,8 +100,14 @@ final class Archive {
     if (cached != null || !isDurable(block)) {
       return completedFuture(Optional.ofNullable(cached));
     }
-    return Retry.within(PATIENCE_MS, loop, () -> read(block))
+    return Retry.within(PATIENCE_MS, loop, () -> read(block).exceptionallyCompose(Archive::noneIfLost))
         .thenApplyAsync(bytes -> decode(block, bytes), loop);
+  }
+
+  private static CompletableFuture<byte[]> noneIfLost(Throwable failure) {
+    return LostEntries.in(failure) == null
+        ? CompletableFuture.failedFuture(failure)
+        : completedFuture(new byte[0]);
   }
 
   private boolean isDurable(Block block) {

@@ -3,6 +3,8 @@ package dev.magpie.server.shard;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.DurableMark;
+import dev.magpie.server.log.LostEntries;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.takeover.Tenure;
 import java.util.concurrent.CancellationException;
@@ -99,7 +101,7 @@ final class Follower {
       last = CompletableFuture.completedFuture(null);
     }
     partBytes = 0;
-    return lease.insist(taken, () -> replayAll(taken)).thenApply(GroupState.Replayer::state);
+    return lease.insist(taken, () -> replayAll(taken)).thenApply(GroupState.Replayer::finish);
   }
 
   private synchronized CompletableFuture<GroupState.Replayer> replayAll(Tenure taken) {
@@ -135,13 +137,25 @@ final class Follower {
         .thenCompose(
             replayer -> {
               reserve(replayer.state(), replayer.next() < end ? memory.readBytes() : 0);
-              return log.scan(replayer.next(), end)
-                  .forEach(entry -> apply(entry, replayer))
-                  .thenApply(done -> replayer);
+              return replay(replayer, end).thenApply(done -> replayer);
             })
         .whenComplete(
             (replayer, failure) ->
                 lease.resize(replayer == null ? 0 : replayer.state().heapBytes() + partBytes));
+  }
+
+  private CompletableFuture<Void> replay(GroupState.Replayer replayer, long end) {
+    return log.scan(replayer.next(), end)
+        .forEach(entry -> apply(entry, replayer))
+        .exceptionallyCompose(
+            failure -> {
+              LostEntries lost = LostEntries.in(failure);
+              if (lost == null) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              replayer.skipLost(lost.end());
+              return replay(replayer, end);
+            });
   }
 
   /** Once measured and without the sealed window, the state takes no more than it was charged. */
@@ -169,7 +183,28 @@ final class Follower {
                   ? beginAt(oldestOpen - 1, tail, end)
                       .exceptionallyCompose(trimmed -> beginAt(oldestOpen, tail, end))
                   : beginAt(oldestOpen, tail, end);
-            });
+            })
+        .exceptionallyCompose(this::beginDespiteLoss);
+  }
+
+  /** Without the log's last entry or its first, only a replay of all that is kept will do. */
+  private CompletableFuture<GroupState.Replayer> beginDespiteLoss(Throwable failure) {
+    boolean expired =
+        Loop.cause(failure) instanceof Refusal refusal && refusal.status() == Refusal.EXPIRED;
+    if (!expired && LostEntries.in(failure) == null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return log.firstIndex()
+        .thenCompose(
+            first ->
+                log.entryAt(first)
+                    .handle((entry, problem) -> problem != null && LostEntries.in(problem) != null)
+                    .thenCompose(
+                        firstIsLost ->
+                            expired && !firstIsLost
+                                ? CompletableFuture.failedFuture(failure)
+                                : CompletableFuture.completedFuture(
+                                    replayer(context.firstWindow(), first))));
   }
 
   /** Sessions come from the checkpoint and what follows it; a window may begin earlier. */

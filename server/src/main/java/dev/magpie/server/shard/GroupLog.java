@@ -3,10 +3,12 @@ package dev.magpie.server.shard;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.LogStore;
+import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -36,6 +38,43 @@ final class GroupLog {
   CompletableFuture<GroupEntry> entryAt(long index) {
     return logs.read(name, index, index + 1)
         .thenApplyAsync(read -> GroupEntry.parseHead(read.get(0)), compute);
+  }
+
+  /**
+   * The same, or the next entry below {@code end} if that one is lost. What never falls along a log
+   * is then an upper bound for the lost one's.
+   */
+  private CompletableFuture<Optional<GroupEntry>> entryFrom(long index, long end) {
+    if (index >= end) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return entryAt(index)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                LostEntries.in(failure) == null
+                    ? CompletableFuture.failedFuture(failure)
+                    : entryAfterLoss(index, end));
+  }
+
+  /** Reads in long steps, since a whole segment may be lost. */
+  private CompletableFuture<Optional<GroupEntry>> entryAfterLoss(long index, long end) {
+    if (index >= end) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return logs.read(name, index, end)
+        .thenApplyAsync(read -> Optional.of(GroupEntry.parseHead(read.get(0))), compute)
+        .exceptionallyCompose(
+            failure -> {
+              LostEntries lost = LostEntries.in(failure);
+              return lost == null
+                  ? CompletableFuture.failedFuture(failure)
+                  : entryAfterLoss(lost.end(), end);
+            });
+  }
+
+  CompletableFuture<Long> firstIndex() {
+    return logs.firstIndex(name);
   }
 
   /**
@@ -73,7 +112,7 @@ final class GroupLog {
                     retentionMs.getAsLong(),
                     first,
                     checkpoint,
-                    index -> entryAt(index).thenApply(GroupEntry::stamp)))
+                    index -> entryFrom(index, checkpoint).thenApply(entry -> entry.map(GroupEntry::stamp).orElse(stamp))))
         .thenCompose(
             window ->
                 window <= firstWindow
@@ -101,10 +140,10 @@ final class GroupLog {
     }
     long probe = Math.max(high - stride, (low + high) >>> 1);
     long nextStride = Math.min(stride * 32, high);
-    return entryAt(probe)
+    return entryFrom(probe, high)
         .thenCompose(
             entry ->
-                entry.reached() >= window
+                entry.map(found -> found.reached() >= window).orElse(true)
                     ? searchBack(window, low, probe, nextStride)
                     : searchBack(window, probe + 1, high, nextStride));
   }

@@ -285,6 +285,10 @@ final class GroupOwner {
       tenure.atEnd(() -> unanswered.forEach(GroupOwner.this::refuse));
       // Every log begins with a checkpoint, and a new one may spare the next owner this replay.
       sealBelow(oldestAllowed());
+      // Apart, so that the entry after a loss does not reach the first window that is whole again.
+      if (state.lostBelow() > state.oldestOpen()) {
+        sealBelow(state.lostBelow());
+      }
       tenure.beginServing();
       serving.complete(this);
       saveWaiting();

@@ -51,6 +51,8 @@ final class GroupState {
   // The batches since the last checkpoint, and a small checkpoint's worth for each seal.
   private long bytesSinceCheckpoint;
   private long lastEntryMs;
+  // The windows below this one may have had events in entries that are lost.
+  private long lostBelow = Long.MIN_VALUE;
 
   /** Empty, and will summarise the windows from this one on. */
   GroupState(Context context, int group, long firstWindow) {
@@ -71,6 +73,7 @@ final class GroupState {
     private final NavigableMap<Long, byte[]> parts = new TreeMap<>();
     private long next;
     private boolean checkpointLoaded;
+    private boolean afterLoss;
 
     /** The entries from this index on must hold a whole checkpoint, and the windows to record. */
     Replayer(long from) {
@@ -85,7 +88,37 @@ final class GroupState {
       return GroupState.this;
     }
 
+    /** Steps over entries that were given up. The next entry tells what they may have held. */
+    void skipLost(long end) {
+      next = end;
+      afterLoss = true;
+      parts.clear();
+      // If the checkpoint is among them, the batches from here on are all that can be known.
+      checkpointLoaded = true;
+    }
+
+    /** The state, for an owner that continues the log from here. */
+    GroupState finish() {
+      if (afterLoss) {
+        reached = Math.max(reached, openWindows().newest());
+        noteLoss(reached, context.timeMs());
+      }
+      return GroupState.this;
+    }
+
+    /** The lost entries reached no further than this window, and were made before this time. */
+    private void noteLoss(long window, long timeMs) {
+      afterLoss = false;
+      lostBelow = Math.max(lostBelow, window + 1);
+      dropRecordersBelow(lostBelow);
+      sessions.noteLoss(timeMs);
+    }
+
     void apply(GroupEntry entry, long published) {
+      if (afterLoss) {
+        // A sender's clock may be a little fast.
+        noteLoss(entry.reached(), entry.timeMs() + context.layout().windowMs());
+      }
       noteSeal(entry.open().oldest(), entry.behind());
       lastEntryMs = entry.timeMs();
       reached = entry.reached();
@@ -152,6 +185,11 @@ final class GroupState {
 
   long oldestOpen() {
     return oldestOpen;
+  }
+
+  /** No window below this one can be summarised, or may take more events. */
+  long lostBelow() {
+    return lostBelow;
   }
 
   /** As the last entry has it, or the next is to have it. */

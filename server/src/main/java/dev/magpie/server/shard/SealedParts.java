@@ -100,15 +100,19 @@ final class SealedParts {
 
   /** Notes a durable seal. */
   void sealBelow(long window, long end) {
-    for (long next = sealedBelow; next < Math.min(window, sealedBelow + KEPT); next++) {
+    // Their rebuilds fail at the lost entries, so they are published as missing.
+    long from = Math.max(sealedBelow, Math.min(window, state.lostBelow()));
+    List<Long> lost = List.copyOf(parts.subMap(sealedBelow, from).keySet());
+    for (long next = from; next < Math.min(window, sealedBelow + KEPT); next++) {
       if (parts.containsKey(next) || parts.size() < KEPT) {
         seal(next, state.release(next));
       }
     }
-    long skippedFrom = Math.min(window, sealedBelow + KEPT);
+    long skippedFrom = Math.min(window, Math.max(from, sealedBelow + KEPT));
     state.dropRecordersBelow(window);
     sealedBelow = window;
     sealEnd = end;
+    lost.forEach(this::rebuild);
     parts.subMap(skippedFrom, window).keySet().forEach(this::rebuild);
   }
 

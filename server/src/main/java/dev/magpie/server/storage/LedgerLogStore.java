@@ -9,6 +9,7 @@ import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.ThreadLoop;
@@ -159,14 +160,17 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
         .covering(log, to)
         .thenCompose(
             known ->
-                read(known, from, to)
+                read(log, known, from, to)
                     .exceptionallyCompose(
                         failure ->
                             manifests
                                 .readLatest(log)
-                                .thenCompose(v -> read(v.manifest(), from, to))))
+                                .thenCompose(v -> read(log, v.manifest(), from, to))))
         .exceptionallyCompose(
-            failure -> LogException.failed("log " + log + ": " + Futures.messageOf(failure)));
+            failure ->
+                LostEntries.in(failure) != null
+                    ? failedFuture(failure)
+                    : LogException.failed("log " + log + ": " + Futures.messageOf(failure)));
   }
 
   @Override
@@ -349,7 +353,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     return new SegmentWriter(shared, log, old.openLedger(), segment, ledger);
   }
 
-  private CompletableFuture<List<byte[]>> read(Manifest manifest, long from, long to) {
+  private CompletableFuture<List<byte[]>> read(String log, Manifest manifest, long from, long to) {
     int place = manifest.placeOf(from);
     if (place < 0) {
       return LogException.failed("entry " + from + " is trimmed");
@@ -358,6 +362,16 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     long end = Math.min(to, manifest.endOf(place));
     return reader
         .read(segment, segment.entryOf(from), segment.entryOf(end))
-        .thenApply(entries -> entries.stream().map(LedgerEntry::payload).toList());
+        .thenApply(
+            entries -> {
+              long lost = entries.stream().takeWhile(LedgerEntry::isTombstone).count();
+              if (lost > 0) {
+                throw new LostEntries(log, from, from + lost);
+              }
+              return entries.stream()
+                  .takeWhile(entry -> !entry.isTombstone())
+                  .map(LedgerEntry::payload)
+                  .toList();
+            });
   }
 }

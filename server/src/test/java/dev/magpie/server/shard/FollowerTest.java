@@ -2,6 +2,7 @@ package dev.magpie.server.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
@@ -13,6 +14,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.runtime.DirectLoop;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.session.Sessions;
@@ -65,6 +67,44 @@ class FollowerTest {
     assertThat(datingOf(sessions, "second")).isNotNull();
   }
 
+  @Test
+  void aTakeoverStepsOverALostEntryAndVouchesForNothingThatItMayHaveHeld() {
+    log.writer++;
+    save("lost");
+    save("later");
+    log.lost = log.entries.size() - 2;
+
+    GroupState state = stateAfterTakeOver();
+    assertThat(datingOf(state.sessions(), "first")).isNotNull();
+    assertThat(datingOf(state.sessions(), "later")).isNotNull();
+    assertThatThrownBy(() -> datingOf(state.sessions(), "lost")).hasMessageContaining("too old");
+    assertThat(state.lostBelow()).isEqualTo(1);
+    assertThat(state.recordedFrom()).isEqualTo(1);
+
+    Sessions reloaded = new Sessions(settings, 1 << 20);
+    state.sessions().checkpoint().forEach(reloaded::load);
+    assertThatThrownBy(() -> datingOf(reloaded, "lost")).hasMessageContaining("too old");
+  }
+
+  @Test
+  void aLostLastEntrySpoilsEveryWindowThatWasOpen() {
+    log.writer++;
+    save("lost");
+    log.lost = log.entries.size() - 1;
+
+    GroupState state = stateAfterTakeOver();
+    assertThat(datingOf(state.sessions(), "first")).isNotNull();
+    assertThat(state.lostBelow()).isEqualTo(owner.openWindows().newest() + 1);
+  }
+
+  @Test
+  void theBatchesAfterALostCheckpointAreStillKnown() {
+    log.writer++;
+    log.lost = 0;
+
+    assertThat(datingOf(takeOver(), "first")).isNotNull();
+  }
+
   private void save(String session) {
     Batch batch = batchOf(session);
     owner.append(List.of(batch), owner.openWindows(), entry -> log.append(entry.toBytes()));
@@ -80,15 +120,20 @@ class FollowerTest {
   }
 
   private Sessions takeOver() {
+    return stateAfterTakeOver().sessions();
+  }
+
+  private GroupState stateAfterTakeOver() {
     Tenure tenure = new Tenure("group-0", 3, new DirectLoop());
     tenure.takeOver(log, () -> {});
-    return follower.finish(tenure).join().sessions();
+    return follower.finish(tenure).join();
   }
 
   private static final class ListLog implements LogStore, LogWriter {
     final List<byte[]> entries = new ArrayList<>();
     long writer;
     int reads;
+    int lost = -1;
 
     @Override
     public CompletableFuture<LogWriter> takeOver(String log, long epoch) {
@@ -99,7 +144,10 @@ class FollowerTest {
     @Override
     public CompletableFuture<List<byte[]>> read(String log, long from, long to) {
       reads++;
-      return completedFuture(entries.subList((int) from, (int) to));
+      if (from == lost) {
+        return CompletableFuture.failedFuture(new LostEntries(log, from, from + 1));
+      }
+      return completedFuture(entries.subList((int) from, (int) (from < lost ? Math.min(lost, to) : to)));
     }
 
     @Override

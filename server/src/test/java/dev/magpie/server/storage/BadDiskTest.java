@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class BadDiskTest extends StorageFixture {
@@ -92,7 +93,8 @@ class BadDiskTest extends StorageFixture {
     assertThatThrownBy(next.store.takeOver(LOG, 2)::join).hasMessageContaining("every copy");
     next.store.declareLost("a").join();
     next.store.declareLost("c").join();
-    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(10);
+    assertThat(next.takeOver(LOG, 2).start()).as("one index marks the loss").isEqualTo(11);
+    awaitLoss(next, 10);
 
     cluster.start("b");
     WriteOffs writeOffs = new WriteOffs(next.documents);
@@ -104,6 +106,42 @@ class BadDiskTest extends StorageFixture {
     cluster.start("a", "c");
     assertThatThrownBy(cluster.client().store.takeOver("later", 2)::join)
         .hasMessageContaining("waiting for storage node b");
+  }
+
+  /** In the results log, a second entry at an index is a second result for its window. */
+  @Test
+  @ExpectedToFail(
+      value = "when every copy is gone, nothing says how many entries there were",
+      withExceptions = AssertionError.class)
+  void noIndexIsUsedAgainAfterEveryCopyIsGivenUp() throws Exception {
+    leaveTheLastEntriesOnOneAbsentNode("old");
+    Client next = cluster.client();
+    for (String node : List.of("a", "b", "c")) {
+      next.store.declareLost(node).join();
+    }
+    assertThat(next.takeOver(LOG, 2).start()).isGreaterThanOrEqualTo(written.end());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "two old disks look as if the last entries had never been written",
+      withExceptions = AssertionError.class)
+  void twoDisksThatGoBackTogetherLoseNothingWithoutASign() throws Exception {
+    cluster.start("a", "b", "c");
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      client.documents.out = true;
+      cluster.stop("c");
+      cluster.node("a").snapshot();
+      cluster.node("b").snapshot();
+      written.append(writer, 10);
+    }
+    cluster.stop("a", "b");
+    cluster.node("a").rollBack();
+    cluster.node("b").rollBack();
+    cluster.start("a", "b", "c");
+    assertThat(cluster.client().takeOver(LOG, 2).start()).isEqualTo(written.end());
   }
 
   @Test

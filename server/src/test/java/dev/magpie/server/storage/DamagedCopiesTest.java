@@ -37,8 +37,40 @@ class DamagedCopiesTest extends StorageFixture {
     assertThatThrownBy(next.store.takeOver(LOG, 2)::join).hasMessageContaining("damaged on c");
     assertThat(cluster.node("c").files(".entries")).as("left by failed tries").hasSizeLessThan(5);
     next.store.declareLost("c").join();
-    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(10);
+    assertThat(next.takeOver(LOG, 2).start()).as("no other entry takes its place").isEqualTo(11);
     written.check(next.store, 0);
+    awaitLoss(next, 10);
+  }
+
+  @Test
+  void anEntryThatIsLostInTheMiddleCanBeGivenUpAndHidesNoOther() throws Exception {
+    cluster.start("a", "b", "c");
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      writer.append(LAST.getBytes(ISO_8859_1)).join();
+      writer.append(new byte[] {1}).join();
+      client.takeOver(LOG, 2);
+    }
+    cluster.stop("a", "b", "c");
+    for (String node : List.of("a", "b", "c")) {
+      rot(node);
+    }
+    cluster.start("a", "b", "c");
+    Client next = cluster.client();
+    next.takeOver(LOG, 3);
+    assertThatThrownBy(next.store.read(LOG, 10, 11)::join).hasMessageContaining("every copy");
+
+    for (String node : List.of("a", "b", "c")) {
+      next.store.declareLost(node).join();
+    }
+    awaitLoss(next, 10);
+    for (String node : List.of("a", "b", "c")) {
+      cluster.node(node).awaitRepair();
+    }
+    written.check(next.store, 0);
+    assertThat(next.store.read(LOG, 9, 12).join()).hasSize(1);
+    assertThat(next.store.read(LOG, 11, 12).join()).containsExactly(new byte[] {1});
   }
 
   @Test

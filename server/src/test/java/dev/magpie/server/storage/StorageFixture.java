@@ -1,6 +1,7 @@
 package dev.magpie.server.storage;
 
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.storage.fleet.Health;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,6 +39,17 @@ abstract class StorageFixture {
     LogWriter writer = client.takeOver(LOG, epoch);
     StorageCluster.await(() -> writer.copies() == 3);
     return writer;
+  }
+
+  /** Waits until a reader is told that this entry was given up. */
+  void awaitLoss(StorageCluster.Client client, long index) throws Exception {
+    StorageCluster.await(
+        () ->
+            client
+                .store
+                .read(LOG, index, index + 1)
+                .handle((read, failure) -> failure != null && LostEntries.in(failure) != null)
+                .join());
   }
 
   /** Proves that this one node has all of it, by reading with the others cut off. */

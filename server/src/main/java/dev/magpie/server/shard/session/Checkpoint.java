@@ -20,7 +20,8 @@ final class Checkpoint {
     FORGOTTEN_EXPORTS,
     EARLY_EXPORT,
     UNTRACKED,
-    LIVE_EXPORTER
+    LIVE_EXPORTER,
+    LOSS
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

@@ -111,6 +111,9 @@ public final class Sessions {
   // session for whose progress there was no room.
   private long untrackedWindow = NOT_LIVE;
 
+  // Batches that were made before this time may have been saved in entries that are lost.
+  private long lostBelowMs;
+
   public Sessions(ClusterSettings settings, long budgetBytes) {
     this.layout = settings.layout();
     setBudget(budgetBytes);
@@ -167,13 +170,18 @@ public final class Sessions {
     return datings.get(session.datingAt(place));
   }
 
+  /** From now on a batch from before this time is too old to tell, unless it is known as saved. */
+  public void noteLoss(long belowMs) {
+    lostBelowMs = Math.max(lostBelowMs, belowMs);
+  }
+
   /** As {@link #datingOf}, but a withdrawn batch is not saved. */
   public boolean hasSaved(BatchId id, BatchLabel label) {
     OpenWindows dating = datingOf(id, label);
     return dating != null && !dating.equals(OpenWindows.WITHDRAWN);
   }
 
-  private static void checkNotForgotten(
+  private void checkNotForgotten(
       BatchId id, BatchLabel label, long floor, long knownFromMs) {
     if (id.sequence() < floor) {
       throw tooOld(id, "sequence");
@@ -190,7 +198,7 @@ public final class Sessions {
               .formatted(id.sequence()),
           Reason.TOO_OLD);
     }
-    if (Math.max(0, label.madeMs() - label.spreadMs()) < knownFromMs) {
+    if (Math.max(0, label.madeMs() - label.spreadMs()) < Math.max(knownFromMs, lostBelowMs)) {
       throw tooOld(id, fieldWithTime(id, label));
     }
   }
@@ -518,6 +526,9 @@ public final class Sessions {
     datings.writeTo(checkpoint);
     tombstones.writeTo(checkpoint);
     fingerprints.writeTo(checkpoint);
+    if (lostBelowMs > 0) {
+      checkpoint.begin(Checkpoint.Item.LOSS).unsigned(lostBelowMs);
+    }
     if (untrackedWindow != NOT_LIVE) {
       checkpoint.begin(Checkpoint.Item.UNTRACKED).signed(untrackedWindow);
     }
@@ -541,6 +552,7 @@ public final class Sessions {
         case FORGOTTEN_EXPORTS -> fingerprints.loadForgotten(in);
         case EARLY_EXPORT -> fingerprints.loadEarly(in, this::accountOf);
         case LIVE_EXPORTER -> fingerprints.noteLive(in.text(), in.signed(), accountOf(in.text()));
+        case LOSS -> noteLoss(in.unsigned());
         case UNTRACKED -> untrackedWindow = in.signed();
         case TOMBSTONE -> tombstones.load(in);
         case FINGERPRINTS -> fingerprints.load(in, this::accountOf);

@@ -1,6 +1,7 @@
 package dev.magpie.server.storage.bookie;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
@@ -109,6 +110,7 @@ public final class Repair {
   // By ledger: its entries below this id are known to be intact and synced here.
   private final Map<Long, Long> intactBelow = new HashMap<>();
   private final Map<Long, Setback> setbacks = new HashMap<>();
+  private volatile WriteOffs.Listing lastWriteOffs = WriteOffs.Listing.NONE;
   private boolean surveyed;
   private long rounds;
   private long bytesThisRound;
@@ -223,6 +225,7 @@ public final class Repair {
     // However long the survey took, the copying gets a round of its own.
     roundBeganMs = loop.nowMs();
     bytesThisRound = 0;
+    lastWriteOffs = writeOffs;
 
     List<Closed> closed = closedSegments(logs, manifests);
     Set<Long> listed = closed.stream().map(Closed::ledger).collect(Collectors.toSet());
@@ -482,7 +485,15 @@ public final class Repair {
       return LogException.failed("the disk has no room");
     }
     return then(
-        store.reader().readFromOthers(fleet.self(), segment.segment(), from, segment.entries()),
+        store
+            .reader()
+            .readFromOthers(fleet.self(), segment.segment(), from, segment.entries())
+            .exceptionallyCompose(
+                failure ->
+                    fleet
+                        .tombstonesFor(segment.segment(), from, segment.entries(), lastWriteOffs)
+                        .thenCompose(
+                            lost -> lost.isEmpty() ? failedFuture(failure) : completedFuture(lost))),
         entries ->
             then(
                 Futures.valuesOf(

@@ -28,6 +28,15 @@ public record LedgerEntry(
     return new LedgerEntry(ledger, id, lastConfirmed, ledgerBytes, (int) crc.getValue(), payload);
   }
 
+  /** Takes the place of an entry that was given up. It confirms nothing. */
+  public static LedgerEntry tombstone(long ledger, long id) {
+    return of(ledger, id, -1, -1, new byte[0]);
+  }
+
+  public boolean isTombstone() {
+    return ledgerBytes < 0;
+  }
+
   public static boolean isIntact(ByteBuf bytes) {
     if (bytes.readableBytes() < PAYLOAD_OFFSET) {
       return false;

@@ -9,6 +9,7 @@ import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
 import dev.magpie.server.storage.manifest.Histories;
@@ -16,6 +17,7 @@ import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +26,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's storage nodes. They read the manifests themselves, to repair and to delete. */
 public final class OwnFleet implements Fleet {
   /** Not a ledger: reading it gives the bookie's {@link Report}. */
   public static final long REPORT_LEDGER = 0;
+
+  private static final int TOMBSTONES_AT_ONCE = 64;
 
   private record Sites(ClusterView view, List<Site> sites) {}
 
@@ -171,6 +176,48 @@ public final class OwnFleet implements Fleet {
   @Override
   public CompletableFuture<List<String>> holders(Segment segment) {
     return completedFuture(segment.members());
+  }
+
+  /**
+   * Tombstones for a closed segment's entries from this one on, as far as they are given up: no
+   * member has them, and the operator has written off a quorum, and each that is damaged or silent.
+   */
+  public CompletableFuture<List<LedgerEntry>> tombstonesFor(
+      Segment segment, long from, long to, WriteOffs.Listing given) {
+    List<String> members = segment.members();
+    if (members.stream().filter(node -> given.covers(node, segment.ledger())).count()
+        < Segment.quorumOf(members.size())) {
+      return completedFuture(List.of());
+    }
+    List<CompletableFuture<Boolean>> verdicts =
+        LongStream.range(from, Math.min(to, from + TOMBSTONES_AT_ONCE))
+            .mapToObj(entry -> isGivenUp(segment, entry, given))
+            .toList();
+    return Futures.valuesOf(verdicts)
+        .thenApply(
+            lost ->
+                LongStream.range(from, from + lost.stream().takeWhile(yes -> yes).count())
+                    .mapToObj(entry -> LedgerEntry.tombstone(segment.ledger(), entry))
+                    .toList());
+  }
+
+  private CompletableFuture<Boolean> isGivenUp(
+      Segment segment, long entry, WriteOffs.Listing given) {
+    List<CompletableFuture<Boolean>> lacking = new ArrayList<>();
+    for (String node : segment.members()) {
+      lacking.add(
+          bookies
+              .fenceAndRead(node, segment.ledger(), entry)
+              .thenApply(
+                  answer ->
+                      switch (answer.knows()) {
+                        case HAS_IT -> false;
+                        case NEVER_HAD_IT, MAY_HAVE_LOST_IT -> true;
+                        case DAMAGED -> given.covers(node, segment.ledger());
+                        case NO_ANSWER -> given.isGone(node);
+                      }));
+    }
+    return Futures.valuesOf(lacking).thenApply(all -> !all.contains(false));
   }
 
   @Override

@@ -35,6 +35,7 @@ final class Recovery {
   private static final int ENTRIES_AT_ONCE = 4;
   private static final long LAST_ENTRY_MS = 100;
   private static final long PATIENCE_MS = 2000;
+  private static final long BEYOND_ANY_ENTRY = Integer.MAX_VALUE - 1;
 
   private final Bookies bookies;
   private final Loop loop;
@@ -46,6 +47,10 @@ final class Recovery {
   private final AtomicLong confirmed = new AtomicLong(-1);
   // By member, the answer to the question for its last entry.
   private final Map<String, CompletableFuture<Answer>> tails = new ConcurrentHashMap<>();
+
+  // The entries that may have been acknowledged, and are on no member but those that were given
+  // up. With each, the members that call it damaged.
+  private final Map<Long, List<String>> givenUp = new ConcurrentHashMap<>();
 
   Recovery(Bookies bookies, Loop loop, Segment segment, WriteOffs.Listing writeOffs, Credibility credibility) {
     this.credibility = credibility;
@@ -83,7 +88,7 @@ final class Recovery {
       return completedFuture(segment.indexOf(entries));
     }
     if (segment.members().stream().allMatch(this::isWrittenOff)) {
-      return completedFuture(segment.first());
+      return completedFuture(segment.first() + 1);
     }
     return LogException.failed(
         "every copy of the entries from %d on is lost (they were on %s)"
@@ -111,11 +116,31 @@ final class Recovery {
         .thenCompose(
             found -> {
               if (found.isEmpty() && entryId > confirmed.get()) {
-                return Futures.all(copies).thenApply(unused -> entryId);
+                return Futures.all(copies).thenCompose(unused -> endAtOrBeyond(entryId));
               }
               copies.add(found.map(this::copy).orElseGet(() -> completedFuture(null)));
               return keep(verdicts, from, copies);
             });
+  }
+
+  /**
+   * An entry that was given up keeps its index, so that readers see the loss and nothing else takes
+   * its place. The walk goes on as far as a member can name damaged entries. If none can, one index
+   * stands for however many were lost.
+   */
+  private CompletableFuture<Long> endAtOrBeyond(long entryId) {
+    List<String> damaged = givenUp.get(entryId);
+    if (damaged == null) {
+      return completedFuture(entryId);
+    }
+    return Futures.valuesOf(damaged.stream().map(node -> ask(node, BEYOND_ANY_ENTRY)).toList())
+        .thenCompose(
+            answers ->
+                answers.stream()
+                        .map(Answer::knows)
+                        .anyMatch(knows -> knows != Knows.DAMAGED && knows != Knows.NO_ANSWER)
+                    ? walkFrom(entryId + 1)
+                    : completedFuture(entryId == 0 ? 0 : entryId + 1));
   }
 
   /** The entry, or nothing if its writer was never told that it is durable and never will be. */
@@ -177,6 +202,9 @@ final class Recovery {
       return Optional.of(
           "waiting for storage node %s, which may hold acknowledged entries"
               .formatted(String.join(" or ", silent)));
+    }
+    if (awaited.isEmpty() && unsure.size() >= quorum) {
+      givenUp.put(entryId, unsure.stream().filter(lacking::containsKey).toList());
     }
     if (awaited.isEmpty() || unsure.size() < quorum) {
       return Optional.empty();
