@@ -113,7 +113,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     EventLoopGroup sockets = BookieConnections.newSockets();
     ThreadLoop loop = new ThreadLoop("log", ThreadLoop.HALT, sockets.next());
     try {
-      return start(new ExternalFleet(sockets, metadataUri, clusterId), documents, settings, loop);
+      return start(new ExternalFleet(sockets, metadataUri, clusterId, loop), documents, settings, loop);
     } catch (IOException | RuntimeException e) {
       loop.close();
       throw e;

@@ -5,12 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.server.Folders;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.storage.bookie.Disk;
 import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.storage.manifest.Segment;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.junit.jupiter.api.Tag;
@@ -58,6 +65,66 @@ class ExternalBookKeeperTest extends StorageFixture {
         await(() -> ledgersIn(other).equals(Set.of(foreign, manifestIn(two).openLedger())));
       }
     }
+  }
+
+  /** The last entries are on a and b alone. Then a gets an old disk, and b stays away. */
+  @Test
+  void aBookieWithAnOldDiskIsNotBelieved() throws Exception {
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      stock.start("a", "b", "c");
+      try (LedgerLogStore store = open(stock)) {
+        LogWriter writer = StorageCluster.takeOver(store, LOG, 1);
+        await(() -> writer.copies() == 3);
+        written.append(writer, 10);
+        stock.stop("c");
+        Folders.copy(stock.diskOf("a").resolve("journal"), folder.resolve("old"));
+        written.append(writer, 10);
+      }
+      stock.stop("a", "b");
+      putJournalBack(stock.diskOf("a"), folder.resolve("old"));
+      stock.start("a", "c");
+
+      try (LedgerLogStore store = open(stock)) {
+        stock.start("d");
+        await(() -> Stream.of("a", "c", "d").allMatch(node -> store.health().of(node).isUp()));
+        assertThatThrownBy(store.takeOver(LOG, 2)::join).hasMessageContaining("storage node b");
+        stock.start("b");
+        assertThat(StorageCluster.takeOver(store, LOG, 2).start()).isEqualTo(20);
+        written.check(store, 0);
+      }
+    }
+  }
+
+  @Test
+  void readsALedgerWhereBookKeeperHasMovedIt() throws Exception {
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      stock.start("a", "b", "c");
+      try (LedgerLogStore store = open(stock)) {
+        written.append(StorageCluster.takeOver(store, LOG, 1), 5);
+        StorageCluster.takeOver(store, LOG, 2).close();
+        // To a reader, this is a move from bookies that have since returned empty.
+        stock.start("d", "e", "f");
+        await(() -> store.health().choose(6).size() == 6);
+        Segment moved = manifestIn(store).segments().get(0);
+        store.manifests().update(LOG, now -> now.withMembers(moved, List.of("d", "e", "f"))).join();
+        written.check(store, 0);
+      }
+    }
+  }
+
+  /** Leaves the bookie its cookies and this journal, from which it makes its ledgers again. */
+  private static void putJournalBack(Path disk, Path journal) throws IOException {
+    for (Path file : Folders.walk(disk)) {
+      if (Files.isRegularFile(file) && !file.endsWith("VERSION")) {
+        Files.delete(file);
+      }
+    }
+    Disk.delete(disk.resolve("journal"));
+    Folders.copy(journal, disk.resolve("journal"));
+  }
+
+  private LedgerLogStore open(StockBookies stock) throws IOException {
+    return LedgerLogStore.external(stock.uri, "c", cluster.metadata.documents(), cluster.settings);
   }
 
   private static Manifest manifestIn(LedgerLogStore store) {

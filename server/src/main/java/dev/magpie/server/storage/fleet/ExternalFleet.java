@@ -6,13 +6,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.storage.fleet.Bookies.Knows;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Segment;
+import dev.magpie.server.storage.manifest.WriteOffs;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.BKException;
@@ -31,6 +37,7 @@ import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.discover.RegistrationClient;
 import org.apache.bookkeeper.meta.LedgerIdGenerator;
 import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.meta.zk.ZKMetadataDriverBase;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.slf4j.Logger;
@@ -44,6 +51,8 @@ public final class ExternalFleet implements Fleet {
   private static final Logger LOG = LoggerFactory.getLogger(ExternalFleet.class);
   private static final byte[] PASSWORD = "magpie".getBytes(UTF_8);
   private static final String OWNER = "magpie-log";
+  // Followed by a member, it names the run of that bookie in which the ledger was made.
+  private static final String RUN_OF = "magpie-run-";
   private static final long RESERVE_BYTES = 64 << 20;
   private static final long TIMEOUT_MS = 5000;
 
@@ -51,6 +60,11 @@ public final class ExternalFleet implements Fleet {
   private final BookKeeper bookKeeper;
   private final LedgerIdGenerator ids;
   private final BookieConnections bookies;
+  private final Registrations registrations;
+  private final Loop loop;
+  private final AtomicLong newestLedger = new AtomicLong(-1);
+  // By bookie, the first of this node's ledgers since it last registered. Writers leave the others.
+  private final Map<String, Long> trustedFrom = new ConcurrentHashMap<>();
   private final Set<String> known = ConcurrentHashMap.newKeySet();
   private volatile Set<String> writable = Set.of();
   // BookKeeper's calls may block, and none of ours may.
@@ -62,9 +76,10 @@ public final class ExternalFleet implements Fleet {
   private final Set<Long> closed = new HashSet<>();
   private long scannedAt = System.nanoTime() - Duration.ofDays(1).toNanos();
 
-  public ExternalFleet(EventLoopGroup sockets, String metadataUri, String clusterId)
+  public ExternalFleet(EventLoopGroup sockets, String metadataUri, String clusterId, Loop loop)
       throws IOException {
     this.clusterId = clusterId;
+    this.loop = loop;
     ClientConfiguration conf = BookieConnections.configuration();
     conf.setMetadataServiceUri(metadataUri);
     conf.setNumWorkerThreads(1);
@@ -87,11 +102,20 @@ public final class ExternalFleet implements Fleet {
       Thread.currentThread().interrupt();
       throw new IOException(e);
     }
+    if (!(bookKeeper.getMetadataClientDriver() instanceof ZKMetadataDriverBase driver)) {
+      throw new IOException("the BookKeeper at " + metadataUri + " must keep its metadata in ZooKeeper");
+    }
+    registrations =
+        new Registrations(driver.getZk(), ZKMetadataDriverBase.resolveZkLedgersRootPath(conf));
     RegistrationClient registry = bookKeeper.getMetadataClientDriver().getRegistrationClient();
     registry.watchWritableBookies(
         registered -> {
-          writable =
+          Set<String> now =
               registered.getValue().stream().map(BookieId::getId).collect(Collectors.toSet());
+          now.stream()
+              .filter(node -> !writable.contains(node))
+              .forEach(node -> trustedFrom.put(node, newestLedger.get() + 1));
+          writable = now;
           known.addAll(writable);
         });
     chores.scheduleWithFixedDelay(this::tidy, 1, 1, SECONDS);
@@ -121,7 +145,7 @@ public final class ExternalFleet implements Fleet {
                     ? LogException.failed(node + " does not answer")
                     : completedFuture(
                         new Report(
-                            0, free > RESERVE_BYTES && writable.contains(node), Long.MAX_VALUE)));
+                            trustedFrom.getOrDefault(node, 0L), free > RESERVE_BYTES && writable.contains(node), Long.MAX_VALUE)));
   }
 
   @Override
@@ -137,26 +161,68 @@ public final class ExternalFleet implements Fleet {
                     id.completeExceptionally(BKException.create(code));
                   }
                 }));
+    CompletableFuture<List<Long>> runs =
+        Futures.valuesOf(members.stream().map(registrations::runOf).toList());
     return inTime(
         id.thenCompose(
             ledger -> {
               ours.put(ledger, log);
-              return bookKeeper
-                  .getLedgerManager()
-                  .createLedgerMetadata(ledger, metadataOf(ledger, log, members))
+              newestLedger.accumulateAndGet(ledger, Math::max);
+              return runs.thenCompose(
+                      theirs ->
+                          bookKeeper
+                              .getLedgerManager()
+                              .createLedgerMetadata(ledger, metadataOf(ledger, log, members, theirs)))
                   .thenApply(unused -> ledger);
             }));
   }
 
+  /**
+   * BookKeeper's recovery believes a bookie whose disk has gone back in time. So ours comes first,
+   * and puts every entry that may have been acknowledged on two bookies again.
+   */
   @Override
   public CompletableFuture<Long> recover(Segment open) {
-    return closeLedger(open.ledger())
+    return inTime(bookKeeper.getLedgerMetadata(open.ledger()))
         .thenCompose(
-            entries ->
-                entries > 0
-                    ? completedFuture(open.indexOf(entries))
-                    : LogException.failed(
-                        "every copy of the entries from " + open.first() + " on is lost"));
+            metadata ->
+                metadata.isClosed()
+                    ? completedFuture(open.first())
+                    : new Recovery(
+                            bookies,
+                            loop,
+                            open,
+                            WriteOffs.Listing.NONE,
+                            (node, claim) -> weigh(node, claim, metadata))
+                        .run())
+        .thenCompose(
+            end ->
+                closeLedger(open.ledger())
+                    .thenCompose(
+                        entries ->
+                            entries > 0
+                                ? completedFuture(Math.max(end, open.indexOf(entries)))
+                                : LogException.failed(
+                                    "every copy of the entries from " + open.first() + " on is lost")));
+  }
+
+  /** Only the run in which the ledger was made can know that it never had an entry. */
+  private CompletableFuture<Knows> weigh(String node, Knows claim, LedgerMetadata ledger) {
+    byte[] first = ledger.getCustomMetadata().get(RUN_OF + node);
+    if (claim != Knows.NEVER_HAD_IT) {
+      return completedFuture(claim);
+    }
+    return registrations
+        .runOf(node)
+        .thenApply(
+            run ->
+                run != Registrations.UNKNOWN && Arrays.equals(first, bytesOf(run))
+                    ? Knows.NEVER_HAD_IT
+                    : Knows.MAY_HAVE_LOST_IT);
+  }
+
+  private static byte[] bytesOf(long run) {
+    return Long.toString(run).getBytes(UTF_8);
   }
 
   @Override
@@ -164,6 +230,12 @@ public final class ExternalFleet implements Fleet {
     if (writable.containsAll(segment.members())) {
       return completedFuture(segment.members());
     }
+    return presentHolders(segment);
+  }
+
+  /** Auto-recovery moves copies, and records that in BookKeeper's metadata alone. */
+  @Override
+  public CompletableFuture<List<String>> presentHolders(Segment segment) {
     return inTime(bookKeeper.getLedgerMetadata(segment.ledger()))
         .thenApply(
             metadata ->
@@ -194,7 +266,12 @@ public final class ExternalFleet implements Fleet {
     }
   }
 
-  private LedgerMetadata metadataOf(long ledger, String log, List<String> members) {
+  private LedgerMetadata metadataOf(long ledger, String log, List<String> members, List<Long> runs) {
+    Map<String, byte[]> custom = new HashMap<>();
+    custom.put(OWNER, (clusterId + "/" + log).getBytes(UTF_8));
+    for (int i = 0; i < members.size(); i++) {
+      custom.put(RUN_OF + members.get(i), bytesOf(runs.get(i)));
+    }
     return LedgerMetadataBuilder.create()
         .withId(ledger)
         .withEnsembleSize(members.size())
@@ -202,7 +279,7 @@ public final class ExternalFleet implements Fleet {
         .withAckQuorumSize(Segment.quorumOf(members.size()))
         .withDigestType(DigestType.CRC32C)
         .withPassword(PASSWORD)
-        .withCustomMetadata(Map.of(OWNER, (clusterId + "/" + log).getBytes(UTF_8)))
+        .withCustomMetadata(custom)
         .newEnsembleEntry(0, members.stream().map(BookieId::parse).toList())
         .build();
   }

@@ -81,6 +81,11 @@ public interface Fleet extends AutoCloseable {
   /** Where to look for a segment's entries. */
   CompletableFuture<List<String>> holders(Segment segment);
 
+  /** The same after a read has failed, however much it costs to find out. */
+  default CompletableFuture<List<String>> presentHolders(Segment segment) {
+    return holders(segment);
+  }
+
   /** Tells it of a change to a manifest, so that it can close and delete ledgers. */
   void changed(String log, Manifest manifest);
 

@@ -1,0 +1,37 @@
+package dev.magpie.server.storage.fleet;
+
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.ZooKeeper;
+
+/**
+ * Tells the runs of an external BookKeeper's bookies apart. Each registers in ZooKeeper before it
+ * listens, so the transaction that made its entry names its run. Thread-safe.
+ */
+final class Registrations {
+  static final long UNKNOWN = -1;
+
+  private final ZooKeeper zooKeeper;
+  private final String folder;
+
+  Registrations(ZooKeeper zooKeeper, String ledgersRoot) {
+    this.zooKeeper = zooKeeper;
+    this.folder = ledgersRoot + "/available/";
+  }
+
+  /** The run that was registered at some moment after the call, or {@link #UNKNOWN}. */
+  CompletableFuture<Long> runOf(String bookie) {
+    CompletableFuture<Long> run = new CompletableFuture<>();
+    String path = folder + bookie;
+    zooKeeper.sync(
+        path,
+        (synced, p, context) ->
+            zooKeeper.exists(
+                path,
+                false,
+                (code, q, unused, stat) ->
+                    run.complete(synced != 0 || stat == null ? UNKNOWN : stat.getCzxid()),
+                null),
+        null);
+    return run;
+  }
+}
