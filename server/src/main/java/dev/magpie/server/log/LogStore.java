@@ -24,8 +24,8 @@ public interface LogStore {
 
   /**
    * Reads the entries of {@code [from, to)}, which the caller knows to be durable. To bound memory
-   * it may stop early, after at least one. Fails if they are trimmed or no copy can be reached.
-   * It stops before entries that an operator has given up, and fails with {@link LostEntries} if it
+   * it may stop early, after at least one. Fails if they are trimmed or no copy can be reached. It
+   * stops before entries that an operator has given up, and fails with {@link LostEntries} if it
    * begins at one.
    */
   CompletableFuture<List<byte[]>> read(String log, long from, long to);

@@ -100,7 +100,8 @@ final class Archive {
     if (cached != null || !isDurable(block)) {
       return completedFuture(Optional.ofNullable(cached));
     }
-    return Retry.within(PATIENCE_MS, loop, () -> read(block).exceptionallyCompose(Archive::noneIfLost))
+    return Retry.within(
+            PATIENCE_MS, loop, () -> read(block).exceptionallyCompose(Archive::noneIfLost))
         .thenApplyAsync(bytes -> decode(block, bytes), loop);
   }
 

@@ -112,7 +112,9 @@ final class GroupLog {
                     retentionMs.getAsLong(),
                     first,
                     checkpoint,
-                    index -> entryFrom(index, checkpoint).thenApply(entry -> entry.map(GroupEntry::stamp).orElse(stamp))))
+                    index ->
+                        entryFrom(index, checkpoint)
+                            .thenApply(entry -> entry.map(GroupEntry::stamp).orElse(stamp))))
         .thenCompose(
             window ->
                 window <= firstWindow

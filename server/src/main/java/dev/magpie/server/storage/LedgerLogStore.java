@@ -100,7 +100,8 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     LedgerIds ids = new LedgerIds(documents, loop, new Random());
     BookieConnections bookies = BookieConnections.toMembers(sockets, clusterId, directory, ids);
     return start(
-        new OwnFleet(nodeId, clusterId, directory::view, documents, ids, bookies, loop).heeding(new Histories(documents)),
+        new OwnFleet(nodeId, clusterId, directory::view, documents, ids, bookies, loop)
+            .heeding(new Histories(documents)),
         documents,
         settings,
         loop);
@@ -113,7 +114,8 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     EventLoopGroup sockets = BookieConnections.newSockets();
     ThreadLoop loop = new ThreadLoop("log", ThreadLoop.HALT, sockets.next());
     try {
-      return start(new ExternalFleet(sockets, metadataUri, clusterId, loop), documents, settings, loop);
+      return start(
+          new ExternalFleet(sockets, metadataUri, clusterId, loop), documents, settings, loop);
     } catch (IOException | RuntimeException e) {
       loop.close();
       throw e;

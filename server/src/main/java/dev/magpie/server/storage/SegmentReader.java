@@ -33,7 +33,8 @@ public final class SegmentReader {
             holders ->
                 new Read(segment, health.byPromise(holders), from, to)
                     .start()
-                    .exceptionallyCompose(failure -> readIfMoved(segment, holders, from, to, failure)));
+                    .exceptionallyCompose(
+                        failure -> readIfMoved(segment, holders, from, to, failure)));
   }
 
   private CompletableFuture<List<LedgerEntry>> readIfMoved(

@@ -147,7 +147,8 @@ class FollowerTest {
       if (from == lost) {
         return CompletableFuture.failedFuture(new LostEntries(log, from, from + 1));
       }
-      return completedFuture(entries.subList((int) from, (int) (from < lost ? Math.min(lost, to) : to)));
+      return completedFuture(
+          entries.subList((int) from, (int) (from < lost ? Math.min(lost, to) : to)));
     }
 
     @Override

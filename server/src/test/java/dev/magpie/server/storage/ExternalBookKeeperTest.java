@@ -22,6 +22,7 @@ import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class ExternalBookKeeperTest extends StorageFixture {
@@ -67,23 +68,10 @@ class ExternalBookKeeperTest extends StorageFixture {
     }
   }
 
-  /** The last entries are on a and b alone. Then a gets an old disk, and b stays away. */
   @Test
   void aBookieWithAnOldDiskIsNotBelieved() throws Exception {
     try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
-      stock.start("a", "b", "c");
-      try (LedgerLogStore store = open(stock)) {
-        LogWriter writer = StorageCluster.takeOver(store, LOG, 1);
-        await(() -> writer.copies() == 3);
-        written.append(writer, 10);
-        stock.stop("c");
-        Folders.copy(stock.diskOf("a").resolve("journal"), folder.resolve("old"));
-        written.append(writer, 10);
-      }
-      stock.stop("a", "b");
-      putJournalBack(stock.diskOf("a"), folder.resolve("old"));
-      stock.start("a", "c");
-
+      leaveTheLastEntriesOnOneAbsentBookie(stock);
       try (LedgerLogStore store = open(stock)) {
         stock.start("d");
         await(() -> Stream.of("a", "c", "d").allMatch(node -> store.health().of(node).isUp()));
@@ -91,6 +79,23 @@ class ExternalBookKeeperTest extends StorageFixture {
         stock.start("b");
         assertThat(StorageCluster.takeOver(store, LOG, 2).start()).isEqualTo(20);
         written.check(store, 0);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "auto-recovery closes a ledger by BookKeeper's rule, which believes an old disk",
+      withExceptions = AssertionError.class)
+  void aLedgerThatBookKeeperClosesOnTheWordOfAnOldDiskLosesNothing() throws Exception {
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      leaveTheLastEntriesOnOneAbsentBookie(stock);
+      try (LedgerLogStore store = open(stock);
+          BookKeeper recoverer = stock.client()) {
+        recoverer.openLedger(
+            manifestIn(store).openLedger(), BookKeeper.DigestType.CRC32C, "magpie".getBytes(UTF_8));
+        stock.start("b");
+        assertThat(StorageCluster.takeOver(store, LOG, 2).start()).isEqualTo(20);
       }
     }
   }
@@ -110,6 +115,26 @@ class ExternalBookKeeperTest extends StorageFixture {
         written.check(store, 0);
       }
     }
+  }
+
+  /** Entries 10 to 19 go to a and b alone. Then a gets an old disk, and only a and c return. */
+  private void leaveTheLastEntriesOnOneAbsentBookie(StockBookies stock) throws Exception {
+    stock.start("a", "b", "c");
+    FaultyDocuments documents = new FaultyDocuments(cluster.metadata.documents());
+    try (LedgerLogStore store =
+        LedgerLogStore.external(stock.uri, "c", documents, cluster.settings)) {
+      LogWriter writer = StorageCluster.takeOver(store, LOG, 1);
+      await(() -> writer.copies() == 3);
+      written.append(writer, 10);
+      // No roll-over is recorded from here on, so one segment holds all.
+      documents.out = true;
+      stock.stop("c");
+      Folders.copy(stock.diskOf("a").resolve("journal"), folder.resolve("old"));
+      written.append(writer, 10);
+    }
+    stock.stop("a", "b");
+    putJournalBack(stock.diskOf("a"), folder.resolve("old"));
+    stock.start("a", "c");
   }
 
   /** Leaves the bookie its cookies and this journal, from which it makes its ledgers again. */

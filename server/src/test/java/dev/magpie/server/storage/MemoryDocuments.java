@@ -46,6 +46,11 @@ final class MemoryDocuments implements Documents {
 
   @Override
   public CompletableFuture<List<String>> list(String folder) {
-    throw new UnsupportedOperationException("the logs list no folder");
+    throw new UnsupportedOperationException("only long manifests list a folder");
+  }
+
+  @Override
+  public CompletableFuture<Void> delete(String name) {
+    throw new UnsupportedOperationException("only long manifests delete a document");
   }
 }

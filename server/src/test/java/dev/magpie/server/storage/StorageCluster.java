@@ -48,7 +48,8 @@ public final class StorageCluster implements AutoCloseable {
 
   /** A node's log store, and its own ways to everything else. */
   final class Client implements Directory, AutoCloseable {
-    final FaultyDocuments documents = new FaultyDocuments(copyOfMetadata == null ? metadata.documents() : copyOfMetadata);
+    final FaultyDocuments documents =
+        new FaultyDocuments(copyOfMetadata == null ? metadata.documents() : copyOfMetadata);
     final Map<String, Link> links = new HashMap<>();
     final LedgerLogStore store;
     private final SortedMap<String, Member> members = new TreeMap<>();

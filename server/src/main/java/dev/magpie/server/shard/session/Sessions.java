@@ -181,8 +181,7 @@ public final class Sessions {
     return dating != null && !dating.equals(OpenWindows.WITHDRAWN);
   }
 
-  private void checkNotForgotten(
-      BatchId id, BatchLabel label, long floor, long knownFromMs) {
+  private void checkNotForgotten(BatchId id, BatchLabel label, long floor, long knownFromMs) {
     if (id.sequence() < floor) {
       throw tooOld(id, "sequence");
     }

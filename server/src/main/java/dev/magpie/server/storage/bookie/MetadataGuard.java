@@ -216,7 +216,9 @@ final class MetadataGuard {
           manifests.readLatest(log).join();
           manifests.update(log, now -> now.restoredFrom(saved, foreign)).join();
         });
-    histories.amendObjections(all -> all.replaceAll((node, old) -> Objection.YET_TO_RESTORE)).join();
+    histories
+        .amendObjections(all -> all.replaceAll((node, old) -> Objection.YET_TO_RESTORE))
+        .join();
     if (!histories.replace(fleet.self(), read, history).join()) {
       throw new IOException("another process has started under this node's id");
     }

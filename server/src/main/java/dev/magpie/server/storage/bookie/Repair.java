@@ -493,7 +493,8 @@ public final class Repair {
                     fleet
                         .tombstonesFor(segment.segment(), from, segment.entries(), lastWriteOffs)
                         .thenCompose(
-                            lost -> lost.isEmpty() ? failedFuture(failure) : completedFuture(lost))),
+                            lost ->
+                                lost.isEmpty() ? failedFuture(failure) : completedFuture(lost))),
         entries ->
             then(
                 Futures.valuesOf(

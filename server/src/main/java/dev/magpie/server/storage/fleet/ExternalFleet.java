@@ -103,7 +103,8 @@ public final class ExternalFleet implements Fleet {
       throw new IOException(e);
     }
     if (!(bookKeeper.getMetadataClientDriver() instanceof ZKMetadataDriverBase driver)) {
-      throw new IOException("the BookKeeper at " + metadataUri + " must keep its metadata in ZooKeeper");
+      throw new IOException(
+          "the BookKeeper at " + metadataUri + " must keep its metadata in ZooKeeper");
     }
     registrations =
         new Registrations(driver.getZk(), ZKMetadataDriverBase.resolveZkLedgersRootPath(conf));
@@ -145,7 +146,9 @@ public final class ExternalFleet implements Fleet {
                     ? LogException.failed(node + " does not answer")
                     : completedFuture(
                         new Report(
-                            trustedFrom.getOrDefault(node, 0L), free > RESERVE_BYTES && writable.contains(node), Long.MAX_VALUE)));
+                            trustedFrom.getOrDefault(node, 0L),
+                            free > RESERVE_BYTES && writable.contains(node),
+                            Long.MAX_VALUE)));
   }
 
   @Override
@@ -172,7 +175,8 @@ public final class ExternalFleet implements Fleet {
                       theirs ->
                           bookKeeper
                               .getLedgerManager()
-                              .createLedgerMetadata(ledger, metadataOf(ledger, log, members, theirs)))
+                              .createLedgerMetadata(
+                                  ledger, metadataOf(ledger, log, members, theirs)))
                   .thenApply(unused -> ledger);
             }));
   }
@@ -203,7 +207,9 @@ public final class ExternalFleet implements Fleet {
                             entries > 0
                                 ? completedFuture(Math.max(end, open.indexOf(entries)))
                                 : LogException.failed(
-                                    "every copy of the entries from " + open.first() + " on is lost")));
+                                    "every copy of the entries from "
+                                        + open.first()
+                                        + " on is lost")));
   }
 
   /** Only the run in which the ledger was made can know that it never had an entry. */
@@ -266,7 +272,8 @@ public final class ExternalFleet implements Fleet {
     }
   }
 
-  private LedgerMetadata metadataOf(long ledger, String log, List<String> members, List<Long> runs) {
+  private LedgerMetadata metadataOf(
+      long ledger, String log, List<String> members, List<Long> runs) {
     Map<String, byte[]> custom = new HashMap<>();
     custom.put(OWNER, (clusterId + "/" + log).getBytes(UTF_8));
     for (int i = 0; i < members.size(); i++) {

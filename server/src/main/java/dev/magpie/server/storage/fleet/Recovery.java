@@ -52,7 +52,12 @@ final class Recovery {
   // up. With each, the members that call it damaged.
   private final Map<Long, List<String>> givenUp = new ConcurrentHashMap<>();
 
-  Recovery(Bookies bookies, Loop loop, Segment segment, WriteOffs.Listing writeOffs, Credibility credibility) {
+  Recovery(
+      Bookies bookies,
+      Loop loop,
+      Segment segment,
+      WriteOffs.Listing writeOffs,
+      Credibility credibility) {
     this.credibility = credibility;
     this.bookies = bookies;
     this.loop = loop;

@@ -76,7 +76,8 @@ public final class Witnesses {
               return mark == null
                   ? completedFuture(false)
                   : isRecorded(node, mark, false)
-                      .thenCompose(yes -> yes ? completedFuture(true) : isRecorded(node, mark, true));
+                      .thenCompose(
+                          yes -> yes ? completedFuture(true) : isRecorded(node, mark, true));
             })
         .exceptionally(failure -> false);
   }

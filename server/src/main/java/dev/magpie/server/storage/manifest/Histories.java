@@ -64,7 +64,8 @@ public final class Histories {
               }
               return documents
                   .write(OBJECTIONS, Json.toBytes(new Objections(next)), document.version())
-                  .thenCompose(written -> written ? completedFuture(next) : amendObjections(change));
+                  .thenCompose(
+                      written -> written ? completedFuture(next) : amendObjections(change));
             });
   }
 
