@@ -25,7 +25,7 @@ final class Overflow {
    */
   record Ref(long index, int bytes) {}
 
-  /** Leaves room in the entry for all else but a large summary. */
+  /** For a result and the summary beside it. It leaves room in the entry for all else. */
   private static final int MAX_INLINE_BYTES = 3 << 20;
 
   private static final int CHUNK_BYTES = 1 << 20;
@@ -40,32 +40,32 @@ final class Overflow {
   }
 
   /** Runs the task once the chunks are durable, or at once if none are needed. */
-  void put(byte[] json, Consumer<Ref> then) {
-    if (json.length <= MAX_INLINE_BYTES) {
+  void put(byte[] json, SummaryRef summary, Consumer<Ref> then) {
+    if (json.length + summary.inline().length <= MAX_INLINE_BYTES) {
       then.accept(new Ref(log.end(), 0));
     } else if (log.isOpen()) {
       // Even if the disks are nearly full, since nothing is trimmed until it is published.
-      append(json, new Ref(log.end(), json.length), 0, then);
+      append(json, summary, new Ref(log.end(), json.length), 0, then);
     } else {
-      tenure.schedule(RETRY_PAUSE_MS, () -> put(json, then));
+      tenure.schedule(RETRY_PAUSE_MS, () -> put(json, summary, then));
     }
   }
 
-  private void append(byte[] json, Ref ref, int offset, Consumer<Ref> then) {
+  private void append(byte[] json, SummaryRef summary, Ref ref, int offset, Consumer<Ref> then) {
     if (offset == json.length) {
       then.accept(ref);
       return;
     }
     // The log may have replaced a failed writer since the last chunk.
     if (!log.isOpen()) {
-      put(json, then);
+      put(json, summary, then);
       return;
     }
     int end = Math.min(json.length, offset + CHUNK_BYTES);
     log.append(
         Arrays.copyOfRange(json, offset, end),
-        index -> tenure.schedule(0, () -> append(json, ref, end, then)),
-        () -> tenure.schedule(0, () -> put(json, then)));
+        index -> tenure.schedule(0, () -> append(json, summary, ref, end, then)),
+        () -> tenure.schedule(0, () -> put(json, summary, then)));
   }
 
   /** The result whose entry names these chunks. Thread-safe. */

@@ -209,7 +209,9 @@ public final class Publisher {
     tenure.after(
         CompletableFuture.completedFuture(parts)
             .thenComposeAsync(all -> prepare(window, all), context.compute()),
-        prepared -> overflow.put(prepared.json(), ref -> append(gathering, prepared, ref)));
+        prepared ->
+            overflow.put(
+                prepared.json(), prepared.summary(), ref -> append(gathering, prepared, ref)));
   }
 
   private void append(Gathering gathering, Prepared prepared, Overflow.Ref chunks) {

@@ -2,7 +2,6 @@ package dev.magpie.server.publish;
 
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
-import dev.magpie.server.log.LogStore;
 import dev.magpie.server.retention.Stamp;
 
 /**
@@ -24,8 +23,7 @@ final class ResultEntry {
     ByteSink entry = new ByteSink(size).unsigned(VERSION).signed(window);
     head.stamp().writeTo(entry);
     entry.signed(head.expired().resultsBelow()).signed(head.expired().summariesBelow()).sized(json);
-    boolean fits = size <= LogStore.MAX_ENTRY_BYTES;
-    (fits ? summary : SummaryRef.nowhere(summary.index())).writeTo(entry);
+    summary.writeTo(entry);
     return entry.unsigned(overflow.index()).unsigned(overflow.bytes()).toBytes();
   }
 

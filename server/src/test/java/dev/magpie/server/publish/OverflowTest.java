@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,26 +58,29 @@ class OverflowTest {
 
   private final SlowLoop loop = new SlowLoop();
   private final List<byte[]> entries = new ArrayList<>();
+  private final LogStore logs =
+      Reflection.newProxy(
+          LogStore.class,
+          (proxy, method, arguments) ->
+              method.getName().equals("read")
+                  ? completedFuture(List.of(entries.get(((Long) arguments[1]).intValue())))
+                  : completedFuture(writer(entries.isEmpty())));
+
+  @SuppressWarnings("NullAway")
+  private final Overflow overflow =
+      new Overflow(
+          new Context("n", null, 0, null, logs, null, null, null, null),
+          new Tenure(Context.RESULTS_LOG, 1, loop));
 
   /** The log looks for a failed writer at about 3,000 ms. */
   @ParameterizedTest
   @ValueSource(longs = {2994, 2995, 2996, 2997, 2998, 2999, 3000, 3001, 3002, 3003})
-  @SuppressWarnings("NullAway")
   void aResultIsStoredWholeThoughItsWriterFailsBetweenTwoChunks(long putMs) {
-    LogStore logs =
-        Reflection.newProxy(
-            LogStore.class,
-            (proxy, method, arguments) ->
-                method.getName().equals("read")
-                    ? completedFuture(List.of(entries.get(((Long) arguments[1]).intValue())))
-                    : completedFuture(writer(entries.isEmpty())));
-    Context context = new Context("n", null, 0, null, logs, null, null, null, null);
-    Overflow overflow = new Overflow(context, new Tenure(Context.RESULTS_LOG, 1, loop));
     byte[] json = new byte[4_000_000];
     new Random(0).nextBytes(json);
     CompletableFuture<Overflow.Ref> stored = new CompletableFuture<>();
 
-    loop.schedule(putMs, () -> overflow.put(json, stored::complete));
+    loop.schedule(putMs, () -> overflow.put(json, SummaryRef.inLog(0), stored::complete));
     loop.runUntil(10_000);
 
     assertThat(stored).isCompleted();
@@ -98,5 +103,21 @@ class OverflowTest {
                           () -> entries.add((byte[]) arguments[0]), Runnable::run);
               default -> null;
             });
+  }
+
+  @Test
+  void aSummaryThatWaitsInItsResultsEntryIsNotCrowdedOut() {
+    byte[] json = new byte[2_500_000];
+    SummaryRef summary =
+        new SummaryRef(SummaryRef.Place.HERE, 0, new byte[SummaryWriter.MAX_BYTES]);
+    CompletableFuture<Overflow.Ref> stored = new CompletableFuture<>();
+
+    loop.schedule(100, () -> overflow.put(json, summary, stored::complete));
+    loop.runUntil(10_000);
+
+    ResultEntry.Head head = new ResultEntry.Head(Stamp.NONE, new Expired(0, 0));
+    byte[] entry = ResultEntry.of(7, head, json, summary, stored.join());
+    assertThat(ResultEntry.summaryIn(entry, 7).inline().length).isEqualTo(SummaryWriter.MAX_BYTES);
+    assertThat(entry.length).isLessThanOrEqualTo(LogStore.MAX_ENTRY_BYTES);
   }
 }
