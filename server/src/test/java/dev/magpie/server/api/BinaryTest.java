@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableList;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
@@ -12,6 +13,7 @@ import dev.magpie.protocol.Frames;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Reply;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -23,8 +25,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BinaryTest extends ServedApi {
   private static final Receipt ONE = new Receipt(1, List.of());
@@ -135,6 +139,55 @@ class BinaryTest extends ServedApi {
     assertThat(((Reply.Saved) read(busy)).sequence()).isEqualTo(7);
     assertEnds(busy, 503);
     closing.join();
+  }
+
+  /** A result reaches its reader through a few such tasks, on the same threads. */
+  @Test
+  @ExpectedToFail(
+      value = "An event loop takes every batch that has arrived before it runs another task",
+      withExceptions = AssertionError.class)
+  void aFloodOfTinyBatchesLetsOtherWorkIn() throws Exception {
+    int sendersEach = 20;
+    int batchesEach = 200;
+    List<EventExecutor> threads = ImmutableList.copyOf(loops.group());
+    List<Socket> senders = new ArrayList<>();
+    while (senders.size() < sendersEach * threads.size()) {
+      Socket sender = say(connect(), Frames.opening());
+      read(sender);
+      senders.add(sender);
+    }
+    ByteArrayOutputStream flood = new ByteArrayOutputStream();
+    for (int i = 0; i < batchesEach; i++) {
+      flood.writeBytes(frame(batch(i, 1)));
+    }
+    AtomicInteger taken = new AtomicInteger();
+    CompletableFuture<Integer> takenBeforeTheTask = new CompletableFuture<>();
+    EventExecutor watched = threads.get(0);
+    backend.saver =
+        batch -> {
+          if (watched.inEventLoop() && taken.getAndIncrement() == 0) {
+            watched.execute(() -> takenBeforeTheTask.complete(taken.get()));
+          }
+          return CompletableFuture.completedFuture(ONE);
+        };
+
+    CompletableFuture<Void> busy = new CompletableFuture<>();
+    CompletableFuture<Void> free = new CompletableFuture<>();
+    watched.execute(
+        () -> {
+          busy.complete(null);
+          free.join();
+        });
+    busy.join();
+    try {
+      for (Socket sender : senders) {
+        say(sender, flood.toByteArray());
+      }
+    } finally {
+      free.complete(null);
+    }
+
+    assertThat(takenBeforeTheTask.join()).isLessThanOrEqualTo(Limits.MAX_IN_FLIGHT);
   }
 
   private Socket open() throws IOException {

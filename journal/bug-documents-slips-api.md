@@ -1,0 +1,24 @@
+# Three sentences in the documents were wrong
+
+Status: fixed.
+
+## How it showed
+
+`docs/security.md` said that a token cannot be limited to a rate, and that open connections with large headers can fill the heap. `docs/monitoring.md` said that `magpie_published_windows_total`
+is the same on each node, but two nodes gave 9 and 1.
+
+## Cause
+
+The first two sentences were older than the limits that they denied. The counter begins at a node's first scrape, so only its increases agree, and those are what Prometheus uses.
+
+## Fix
+
+The sentences are corrected. No behaviour changed.
+
+## Cost
+
+None.
+
+## Test
+
+None, since only text changed.
