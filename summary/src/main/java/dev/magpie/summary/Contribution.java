@@ -204,6 +204,11 @@ public final class Contribution {
         settings, window, shards, counters, latencies.with(latencies().withoutRanks()));
   }
 
+  /** The least that its latencies can take as bytes. It makes no copy of them to find out. */
+  public long histogramBytes() {
+    return latencies().histogramBytes();
+  }
+
   public FoldSettings settings() {
     return settings;
   }

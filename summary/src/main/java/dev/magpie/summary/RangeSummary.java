@@ -179,6 +179,11 @@ public final class RangeSummary {
     return latencies().answer(quantiles);
   }
 
+  /** Whether every region has kept its GK summary. */
+  public boolean hasAllRanks() {
+    return latencies().allHaveRanks();
+  }
+
   /** The same with histograms alone: far smaller, and with the value guarantee only. */
   public RangeSummary withoutRanks() {
     return new RangeSummary(

@@ -168,6 +168,14 @@ final class RegionLatencies {
     return smaller;
   }
 
+  boolean allHaveRanks() {
+    return byName.values().stream().allMatch(held -> held.get().settings().parts() == Parts.BOTH);
+  }
+
+  long histogramBytes() {
+    return byName.values().stream().mapToLong(held -> pack(held.get().withoutRanks()).length).sum();
+  }
+
   long events() {
     return events;
   }

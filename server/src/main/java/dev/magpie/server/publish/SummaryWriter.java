@@ -37,6 +37,10 @@ public final class SummaryWriter {
 
   /** A tuple takes about two bytes, so it is often plain that {@link #fit} would drop them. */
   public static RangeSummary summaryOf(Contribution root, long redated) {
+    if (root.heapBytes() > MAX_BYTES && root.histogramBytes() > MAX_BYTES) {
+      // It could not be stored, and to make it would take several copies of the root.
+      return RangeSummary.unknown(root.settings(), root.window());
+    }
     return RangeSummary.of(
         2 * root.tuples() > MAX_BYTES_WITH_RANKS ? root.withoutRanks() : root, redated);
   }

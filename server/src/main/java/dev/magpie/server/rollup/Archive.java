@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.publish.ResultFeed;
@@ -88,6 +90,12 @@ final class Archive {
   CompletableFuture<List<Optional<RangeSummary>>> find(List<Block> blocks) {
     return Futures.valuesOf(blocks.stream().map(this::find).toList())
         .thenApplyAsync(found -> found, loop);
+  }
+
+  /** The window must be published. */
+  CompletableFuture<WindowResult> resultOf(long window) {
+    return feed.read(window, window)
+        .thenApplyAsync(results -> Json.read(results.get(0), WindowResult.class), loop);
   }
 
   /** The one way in which a block is made, by the publisher and by readers alike. */

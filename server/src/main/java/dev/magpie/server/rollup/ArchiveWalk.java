@@ -3,6 +3,7 @@ package dev.magpie.server.rollup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.summary.RangeSummary;
 import java.util.ArrayList;
@@ -35,6 +36,10 @@ final class ArchiveWalk {
   /** Gives each block's summary in turn. One that is not stored is folded from its children. */
   CompletableFuture<Void> forEach(List<Block> blocks, Consumer<RangeSummary> sink) {
     return archive.lookOutFor(blocks).thenCompose(known -> walk(blocks, sink));
+  }
+
+  CompletableFuture<WindowResult> resultOf(long window) {
+    return archive.resultOf(window);
   }
 
   private CompletableFuture<Void> walk(List<Block> blocks, Consumer<RangeSummary> sink) {

@@ -17,7 +17,23 @@ record RangeQuestion(Span span) implements Question<Rollup> {
   public CompletableFuture<Rollup> answer(Context context, ArchiveWalk walk) {
     RangeMerger merger = new RangeMerger(context);
     return walk.forEach(span.blocks(context.firstWindow(), Block.MAX_LEVEL), merger::add)
-        .thenApply(done -> rollupOf(context, merger));
+        .thenCompose(
+            done -> {
+              boolean empty = merger.isEmpty();
+              RangeSummary root =
+                  empty ? RangeSummary.unknown(context.foldSettings(), span.from()) : merger.fold();
+              List<Missing> missing = span.missing(empty ? List.of() : root.gaps());
+              return regionsOf(root, walk)
+                  .thenApply(regions -> rollupOf(context, root, missing, regions));
+            });
+  }
+
+  /** A range of one window says what its result does, even if its summary was stored with less. */
+  private CompletableFuture<List<WindowResult.Region>> regionsOf(
+      RangeSummary root, ArchiveWalk walk) {
+    return span.from() == span.to() && !root.hasAllRanks()
+        ? walk.resultOf(span.from()).thenApply(WindowResult::regions)
+        : CompletableFuture.completedFuture(Results.regionsOf(root));
   }
 
   @Override
@@ -25,11 +41,11 @@ record RangeQuestion(Span span) implements Question<Rollup> {
     return answer.missing();
   }
 
-  private Rollup rollupOf(Context context, RangeMerger merger) {
-    boolean empty = merger.isEmpty();
-    RangeSummary root =
-        empty ? RangeSummary.unknown(context.foldSettings(), span.from()) : merger.fold();
-    List<Rollup.Missing> missing = span.missing(empty ? List.of() : root.gaps());
+  private Rollup rollupOf(
+      Context context,
+      RangeSummary root,
+      List<Missing> missing,
+      List<WindowResult.Region> regions) {
     TopKeys top = root.top(WindowResult.TOP);
     Layout layout = context.layout();
     return new Rollup(
@@ -44,6 +60,6 @@ record RangeQuestion(Span span) implements Question<Rollup> {
         root.redated(),
         Results.merchantsOf(top.entries()),
         top.unlistedUpper(),
-        Results.regionsOf(root));
+        regions);
   }
 }

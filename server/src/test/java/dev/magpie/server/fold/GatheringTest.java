@@ -86,6 +86,16 @@ class GatheringTest {
         .matches(GatheringTest::isExact);
   }
 
+  /** A fold holds its inputs and its output together, and the groups may have 60% of the heap. */
+  @Test
+  @Tag("slow")
+  void whatARootGathersFitsItsHeapTwiceBesideTheGroups() {
+    giveEachGroupRegions(500);
+    finish();
+
+    assertThat(2 * mostBytes).isLessThan(context.heap().heapBytes() * 4 / 10);
+  }
+
   private static boolean isExact(Answer.Region region) {
     return region.percentiles().get(0).lower() == region.percentiles().get(0).upper();
   }
@@ -140,7 +150,11 @@ class GatheringTest {
     public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
       NodeFold.Fetch fetch = (NodeFold.Fetch) request;
       byte[] part = parts.get(fetch.groups().get(0));
-      byte[] sent = part.length <= fetch.maxBytes() ? part : null;
+      if (fetch.large() && part.length > fetch.maxBytes()) {
+        // As an owner does.
+        part = WindowPart.fromBytes(part).shrunkTo(fetch.maxBytes()).toBytes();
+      }
+      byte[] sent = fetch.large() || part.length <= fetch.maxBytes() ? part : null;
       return CompletableFuture.completedFuture(
           request.replyType().cast(new NodeFold.Fetched(sent, part.length, List.of())));
     }

@@ -3,13 +3,19 @@ package dev.magpie.server.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Retry;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Crowds of readers. The random runs judge the answers themselves. */
@@ -31,6 +37,36 @@ class RollupScenariosTest {
     assertThat(answers).allMatch(CompletableFuture::isDone);
     assertThat(answers.stream().map(RollupScenariosTest::statusOf))
         .containsOnly(200, Refusal.OVERLOADED);
+  }
+
+  @Test
+  @Tag("slow")
+  void aRangeOfOneWindowSaysWhatItsResultDoesThoughItsSummaryIsStoredWithoutRanks() {
+    Simulation wide = Scenario.settled(1, Plan.of(3, 10_000, 8000));
+    wide.scheduler.runFor(11_000 - wide.scheduler.timeOfDayMs() % 10_000);
+    long nowMs = wide.scheduler.timeOfDayMs();
+    Source source = new Source(wide, "wide", "t", 0);
+    wide.sources.add(source);
+    SplittableRandom dice = new SplittableRandom(0);
+    for (int batch = 0; batch < 8; batch++) {
+      source.send(
+          IntStream.range(0, 40_000)
+              .mapToObj(i -> new Event(nowMs, "m", "r" + i % 400, dice.nextLong(1L << 40)))
+              .toList());
+      wide.scheduler.runFor(200);
+    }
+    long window = wide.plan.layout().windowOf(nowMs);
+    wide.await("it is published", 15_000, () -> wide.model.latest() >= window);
+
+    Rollups rollups = requireNonNull(wide.hosts.get(0).core()).rollups();
+    CompletableFuture<Rollup> rollup =
+        rollups.rollup(window, window).thenApply(RangeReaders.as(Rollup.class));
+    wide.await("the rollup is made", 10_000, rollup::isDone);
+
+    WindowResult result =
+        wide.model.published().get((int) (window - wide.model.firstWindow)).result();
+    assertThat(result.regions()).hasSizeGreaterThanOrEqualTo(400);
+    assertThat(rollup.join().regions()).isEqualTo(result.regions());
   }
 
   private List<CompletableFuture<Rollups.Answer>> askAtOnce(LongUnaryOperator length) {
