@@ -149,6 +149,31 @@ class SpaceTest extends StorageFixture {
   }
 
   @Test
+  void aFullStoreThatCannotOpenStillDeletesWhatHasExpired() throws Exception {
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    written.append(writeToThree(client, 1), 10);
+    long expired = client.manifest(LOG).openLedger();
+    written.append(writeToThree(client, 2), 10);
+    long kept = client.manifest(LOG).openLedger();
+    await(() -> ledgersOn("a").filter(id -> id == expired || id == kept).count() == 2);
+    Node full = cluster.node("a");
+    full.stop();
+    // No room, and a file in the way of the journal, stand for a disk without a byte to spare.
+    full.maxStoredBytes = 1;
+    Path journals = full.disk.resolve("cluster-" + StorageCluster.ID + "/store/journal");
+    Files.move(journals, journals.resolveSibling("journal-aside"));
+    Files.createFile(journals);
+    full.start();
+
+    client.store.trim(LOG, written.end() - 1).join();
+
+    await(() -> ledgersOn("a").noneMatch(id -> id == expired), () -> "the ledger's deletion");
+    assertThat(ledgersOn("a")).contains(kept);
+    assertThat(full.storage().waitingFor()).anyMatch(reason -> reason.contains("cannot run"));
+  }
+
+  @Test
   void oneFullNodeLeavesTwoCopies() throws Exception {
     cluster.add("a", "b", "c");
     cluster.node("a").maxStoredBytes = 10 * MB;

@@ -12,6 +12,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -43,6 +45,7 @@ public final class Disk implements AutoCloseable {
   private final AtomicLong freeBytes = new AtomicLong();
   private final AtomicLong failedReads = new AtomicLong();
   private final AtomicLong storedBytes = new AtomicLong();
+  private final Set<Long> discarded = ConcurrentHashMap.newKeySet();
   private volatile long files;
   private volatile boolean hasRoom = true;
 
@@ -76,6 +79,21 @@ public final class Disk implements AutoCloseable {
     return folder.resolve("store");
   }
 
+  Path ledgers() {
+    return store().resolve("ledgers");
+  }
+
+  /** Deletes a ledger while no store is open. A replay will not bring it back from the journal. */
+  void discard(long ledger) throws IOException {
+    discarded.add(ledger);
+    new LedgerFiles(ledgers(), ledger).delete();
+  }
+
+  /** The ledgers that were discarded since a store last opened, which then clears them. */
+  Set<Long> discarded() {
+    return discarded;
+  }
+
   /** Has a folder for the journal of each run, until the next run has replayed it. */
   Path journals() {
     return store().resolve("journal");
@@ -96,7 +114,7 @@ public final class Disk implements AutoCloseable {
    */
   void keepLedgers() throws IOException {
     Path kept = Files.createDirectories(folder.resolve("kept"));
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(store().resolve("ledgers"))) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(ledgers())) {
       for (Path file : files) {
         if (Files.notExists(kept.resolve(file.getFileName()))) {
           Files.createLink(kept.resolve(file.getFileName()), file);

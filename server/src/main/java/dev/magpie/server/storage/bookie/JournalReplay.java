@@ -50,6 +50,7 @@ final class JournalReplay implements Closeable {
 
   private final long tag;
   private final Path ledgers;
+  private final Set<Long> discarded;
   private final boolean givesUpReading;
   // By ledger, the bytes that its roll-back dropped, less those of its entries in the journal.
   private final Map<Long, Long> owed = new HashMap<>();
@@ -64,10 +65,11 @@ final class JournalReplay implements Closeable {
   private boolean unreadable;
   private boolean keeping;
 
-  private JournalReplay(long tag, Path ledgers, boolean givesUpReading) {
+  private JournalReplay(long tag, Disk disk, boolean givesUpReading) {
     this.givesUpReading = givesUpReading;
     this.tag = tag;
-    this.ledgers = ledgers;
+    this.ledgers = disk.ledgers();
+    this.discarded = disk.discarded();
   }
 
   /**
@@ -75,9 +77,9 @@ final class JournalReplay implements Closeable {
    *
    * @param givesUpReading what cannot be read is taken for damage, and not for a passing failure
    */
-  static Outcome replay(Path journal, long tag, Path ledgers, boolean givesUpReading)
+  static Outcome replay(Path journal, long tag, Disk disk, boolean givesUpReading)
       throws IOException {
-    try (JournalReplay replay = new JournalReplay(tag, ledgers, givesUpReading);
+    try (JournalReplay replay = new JournalReplay(tag, disk, givesUpReading);
         Stream<Path> files = Files.list(journal)) {
       List<Path> inOrder = files.sorted().toList();
       replay.scan(inOrder);
@@ -90,7 +92,7 @@ final class JournalReplay implements Closeable {
       for (LedgerFiles.Appender appender : replay.appenders.values()) {
         appender.commit();
       }
-      Disk.sync(ledgers);
+      Disk.sync(disk.ledgers());
       if (replay.unreadable) {
         return Outcome.UNREADABLE;
       }
@@ -172,7 +174,7 @@ final class JournalReplay implements Closeable {
       return HEADER_BYTES + record.entryBytes();
     }
     ByteBuf entry = Unpooled.wrappedBuffer(read(file, at + HEADER_BYTES, record.entryBytes()));
-    if (record.entryBytes() == 0) {
+    if (record.entryBytes() == 0 || discarded.contains(record.ledger())) {
       found.add(record.number());
     } else if (LedgerEntry.isIntact(entry)
         || !isTorn(file, at + HEADER_BYTES, record.entryBytes())) {

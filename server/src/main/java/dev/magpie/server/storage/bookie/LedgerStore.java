@@ -111,10 +111,11 @@ final class LedgerStore implements AutoCloseable {
   /** Replays the journals of earlier runs, and begins its own. */
   LedgerStore(Disk disk) throws IOException {
     this.disk = disk;
-    folder = Files.createDirectories(disk.store().resolve("ledgers"));
+    folder = Files.createDirectories(disk.ledgers());
     checkpointBytes = (2L * disk.fileMegabytes()) << 20;
     Files.createDirectories(disk.journals());
     replayJournals();
+    disk.discarded().clear();
     ledgers.addAll(LedgerFiles.ledgersIn(folder));
     // The tag is in the folder's name, where damage to a file's bytes cannot change it.
     Path own = disk.journals().resolve(HexFormat.of().toHexDigits(tag));
@@ -277,7 +278,7 @@ final class LedgerStore implements AutoCloseable {
   /** A read that fails may work at a later start. After several such starts, it is damage. */
   private JournalReplay.Outcome replay(Path journal, long itsTag) throws IOException {
     try {
-      JournalReplay.Outcome outcome = JournalReplay.replay(journal, itsTag, folder, false);
+      JournalReplay.Outcome outcome = JournalReplay.replay(journal, itsTag, disk, false);
       if (outcome == JournalReplay.Outcome.UNREADABLE && !disk.keepsFailingReads()) {
         throw new IOException("its journal cannot be read");
       }
@@ -287,7 +288,7 @@ final class LedgerStore implements AutoCloseable {
         throw e;
       }
       LOG.error("A ledger's file cannot be read; what is lost will be fetched from other nodes");
-      return JournalReplay.replay(journal, itsTag, folder, true);
+      return JournalReplay.replay(journal, itsTag, disk, true);
     }
   }
 

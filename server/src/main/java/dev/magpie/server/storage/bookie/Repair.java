@@ -35,7 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -321,18 +320,9 @@ public final class Repair {
 
   /** Runs on a worker. */
   private void collectGarbage(List<Manifest> manifests) throws IOException {
-    List<LongPredicate> garbage = manifests.stream().map(Manifest::garbage).toList();
     Set<Long> ledgers = new TreeSet<>(disk.ledgers());
     ledgers.addAll(guard.ledgers());
-    ledgers.removeIf(
-        ledger -> {
-          int log = LedgerIds.logNumberOf(ledger);
-          return log >= garbage.size() || !garbage.get(log).test(ledger);
-        });
-    if (!ledgers.isEmpty()) {
-      disk.checkMetadata();
-    }
-    for (long ledger : ledgers) {
+    for (long ledger : Garbage.among(ledgers, manifests, disk::checkMetadata)) {
       if (ledger < manifests.get(LedgerIds.logNumberOf(ledger)).openLedger()) {
         guard.forget(ledger);
       } else {

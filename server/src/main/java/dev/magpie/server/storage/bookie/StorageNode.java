@@ -8,11 +8,13 @@ import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.LedgerLogStore;
 import dev.magpie.server.storage.fleet.OwnFleet;
+import dev.magpie.server.storage.manifest.Manifest;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -128,12 +130,33 @@ public final class StorageNode implements AutoCloseable {
           runOnce();
         } catch (IOException | RuntimeException e) {
           report("cannot run: " + Futures.messageOf(e));
+          makeRoomWhileStopped();
         }
         backOffMs = Futures.millisSince(began) > 30_000 ? WATCH_MS : 2 * backOffMs;
         backOffMs = Math.min(backOffMs, MAX_BACK_OFF_MS);
       } while (!closing.await(backOffMs, MILLISECONDS));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** A store needs room to open, and repair, which deletes what has expired, needs the store. */
+  private void makeRoomWhileStopped() throws InterruptedException {
+    disk.measure();
+    if (disk.hasRoom() || closing.getCount() == 0) {
+      return;
+    }
+    try {
+      List<Manifest> manifests = new ArrayList<>();
+      for (String log : fleet.ids().read(false).get().logs()) {
+        manifests.add(store.manifests().read(log).get().manifest());
+      }
+      for (long ledger :
+          Garbage.among(LedgerFiles.ledgersIn(disk.ledgers()), manifests, metadata::check)) {
+        disk.discard(ledger);
+      }
+    } catch (IOException | ExecutionException | RuntimeException e) {
+      LOG.debug("Could not delete what has expired", e);
     }
   }
 

@@ -35,4 +35,21 @@ class JournalReplayTest {
       assertThat(bookie.ask(LIVE, 0, SIZE)).isEqualTo(Knows.HAS_IT);
     }
   }
+
+  /** A full disk would have to find room for it again, before the store could open. */
+  @Test
+  void aLedgerThatWasDiscardedWhileTheStoreWasClosedStaysDeleted(@TempDir Path folder)
+      throws Exception {
+    try (TestBookie bookie = new TestBookie(folder)) {
+      assertThat(bookie.add(DELETED, 0, SIZE).get()).isTrue();
+      assertThat(bookie.add(LIVE, 0, SIZE).get()).isTrue();
+      bookie.run.close();
+      bookie.disk.discard(DELETED);
+
+      try (LedgerStore next = new LedgerStore(bookie.disk)) {
+        assertThat(next.ledgers()).containsExactly(LIVE);
+        assertThat(bookie.disk.hasSetAside()).isFalse();
+      }
+    }
+  }
 }
