@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What a bridge is told. docs/kafka.md describes each value.
  *
  * @param sinceMs where a partition begins that the group has never read; null for its start
+ * @param inDoubt for the partitions that have no decision of their own
  * @param properties for Kafka's clients
  */
 public record BridgeSettings(
@@ -17,6 +18,7 @@ public record BridgeSettings(
     @Nullable Long sinceMs,
     @Nullable String deadLetterTopic,
     InDoubt inDoubt,
+    Map<Integer, InDoubt> inDoubtByPartition,
     EventFormat format,
     Map<String, String> properties) {
   /** What to do with a batch of which the cluster can no longer say whether it is saved. */
@@ -46,6 +48,7 @@ public record BridgeSettings(
 
   public BridgeSettings {
     properties = Map.copyOf(properties);
+    inDoubtByPartition = Map.copyOf(inDoubtByPartition);
     for (Map.Entry<String, String> fixed : FIXED.entrySet()) {
       if (!properties.getOrDefault(fixed.getKey(), fixed.getValue()).equals(fixed.getValue())) {
         throw new IllegalArgumentException("the bridge needs the property " + fixed);
@@ -60,6 +63,10 @@ public record BridgeSettings(
     if (topic.equals(deadLetterTopic)) {
       throw new IllegalArgumentException("--dead-letter-topic must differ from --topic");
     }
+  }
+
+  InDoubt inDoubtFor(int partition) {
+    return inDoubtByPartition.getOrDefault(partition, inDoubt);
   }
 
   Map<String, Object> forConsumer() {

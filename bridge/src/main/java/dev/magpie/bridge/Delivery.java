@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * other at most once. A record is set aside, or gets another name, only after the cluster has
  * confirmed a withdrawal without it.
  */
-record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters) {
+record Delivery(
+    ClusterApi cluster, ClusterClock clock, EventFormat format, DeadLetters deadLetters) {
   private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
 
   private static final long PAUSE_MS = 200;
@@ -69,17 +70,32 @@ record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters)
         post("/v1/events", body);
       }
     } catch (Refusal refusal) {
-      // A 409 may only mean that another bridge has withdrawn the batch.
-      boolean conflict = refusal.status() == Refusal.TOO_OLD;
-      boolean tooLarge = canHalve(refusal, body);
-      if (tooLarge) {
-        LOG.warn("{} sends {} events in halves: {}", body.source, events.size(), refusal.detail());
-      }
-      String region = conflict || tooLarge ? null : regionBlamedBy(refusal, events);
-      return withdraw(body, offsets, region, tooLarge);
+      return resolve(refusal, body, offsets);
     }
     deadLetters.setAside(bad);
     return new Outcome.Settled(new Counts(records.size() - bad.size(), bad.size(), 0));
+  }
+
+  /** A refusal that is no batch's fault, such as that of a token, ends the bridge. */
+  private Outcome resolve(Refusal refusal, Body body, List<Long> offsets)
+      throws InterruptedException {
+    if (refusal.status() == Refusal.TOO_OLD) {
+      // Another bridge has withdrawn the batch, or its number is far from the cluster's time.
+      if (!clock.synchronize()) {
+        Thread.sleep(PAUSE_MS);
+      }
+      return withdraw(body, offsets, null, false);
+    }
+    if (canHalve(refusal, body)) {
+      LOG.warn("{} sends {} events in halves: {}", body.source, offsets.size(), refusal.detail());
+      return withdraw(body, offsets, null, true);
+    }
+    if (refusal.status() != Refusal.INVALID || !"region".equals(refusal.field())) {
+      throw refusal;
+    }
+    // Halving finds a region that the refusal does not name.
+    String region = regionBlamedBy(refusal, body.events);
+    return withdraw(body, offsets, region, region == null);
   }
 
   /** A refusal speaks for one try. A paused bridge may still make another, which could succeed. */
@@ -141,14 +157,14 @@ record Delivery(ClusterApi cluster, EventFormat format, DeadLetters deadLetters)
     }
   }
 
-  /** Any other refusal, such as that of a token, is no record's fault, and ends the bridge. */
-  private static String regionBlamedBy(Refusal refusal, List<Event> events) {
-    return events.stream()
-        .map(Event::region)
-        .distinct()
-        .filter(region -> refusal.detail().startsWith("region '" + region + "' is "))
+  /** The only one, or the one that the refusal names, if it names any. */
+  private static @Nullable String regionBlamedBy(Refusal refusal, List<Event> events) {
+    List<String> regions = events.stream().map(Event::region).distinct().toList();
+    return regions.stream()
+        .filter(
+            name -> regions.size() == 1 || refusal.detail().startsWith("region '" + name + "' is "))
         .max(Comparator.comparingInt(String::length))
-        .orElseThrow(() -> refusal);
+        .orElse(null);
   }
 
   /** It need not be unique, since the session is. */

@@ -52,7 +52,9 @@ public final class KafkaBridge {
     reporter.report(counts());
     ExecutorService senders = Executors.newCachedThreadPool();
     try (DeadLetters deadLetters = new DeadLetters(settings)) {
-      Delivery delivery = new Delivery(cluster, settings.format(), deadLetters);
+      ClusterClock clock = new ClusterClock(cluster);
+      clock.synchronize();
+      Delivery delivery = new Delivery(cluster, clock, settings.format(), deadLetters);
       while (!stopping) {
         try (Membership member = new Membership(newConsumer(), settings, delivery, senders)) {
           serve(member, reporter);

@@ -107,9 +107,8 @@ final class Lane {
   @Nullable List<ConsumerRecord<byte[], byte[]>> committed() {
     if (stuck) {
       throw new IllegalStateException(
-          doubt()
-              + ". `magpie replay` shows which. Then start once with --in-doubt skip if they are,"
-              + " or with --in-doubt resend if they are not");
+          "%s. `magpie replay` shows which. Then start once with --in-doubt %s=skip if they are, or with --in-doubt %s=resend if they are not"
+              .formatted(doubt(), partition.partition(), partition.partition()));
     }
     markCommitted = true;
     state = mark.hasPlan() ? State.SENDING : State.READY;

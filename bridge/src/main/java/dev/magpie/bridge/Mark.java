@@ -38,6 +38,9 @@ record Mark(
   /** A plan spans no more, so that its bits fit the 4,096 characters that a broker takes. */
   static final int MAX_OFFSETS = 8_000;
 
+  /** A session that is further ahead was numbered by a wrong clock, and could not go on. */
+  private static final long MAX_AHEAD_MS = 12 * 3_600_000;
+
   Mark {
     // Earlier builds did not write it.
     spent = requireNonNullElse(spent, "");
@@ -87,7 +90,9 @@ record Mark(
     long next = Math.max(sequence + 1, nowMs);
     List<Long> rest = withdrawn.rest();
     long newEnd = withdrawn.tooLarge() && rest.size() > 1 ? rest.get(rest.size() / 2) : end;
-    return new Mark(offset, newEnd, session, next, encode(nowRefused), encode(nowSpent), counts);
+    Mark after =
+        new Mark(offset, newEnd, session, next, encode(nowRefused), encode(nowSpent), counts);
+    return next - nowMs > MAX_AHEAD_MS ? after.renamed(nowMs) : after;
   }
 
   /** Counted from {@code offset}. */

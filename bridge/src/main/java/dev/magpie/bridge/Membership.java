@@ -125,7 +125,7 @@ final class Membership implements AutoCloseable {
       OffsetAndMetadata stored = committed.get(partition);
       Mark mark = stored == null ? Mark.startingAt(firstOffsetOf(partition)) : Mark.of(stored);
       consumer.seek(partition, mark.offset());
-      lanes.put(partition, new Lane(partition, mark, settings.inDoubt()));
+      lanes.put(partition, new Lane(partition, mark, settings.inDoubtFor(partition.partition())));
     }
     LOG.info("Feeding {}", unopened.stream().map(TopicPartition::toString).sorted().toList());
     unopened.clear();
@@ -176,7 +176,7 @@ final class Membership implements AutoCloseable {
       if (outcome != null && outcome.isDone()) {
         sending.remove(lane);
         try {
-          lane.delivered(outcome.get(), System.currentTimeMillis());
+          lane.delivered(outcome.get(), delivery.clock().nowMs());
         } catch (ExecutionException e) {
           throw e.getCause() instanceof RuntimeException known
               ? known
@@ -190,7 +190,7 @@ final class Membership implements AutoCloseable {
     Map<TopicPartition, OffsetAndMetadata> marks = new HashMap<>();
     List<Lane> waiting = new ArrayList<>();
     for (Lane lane : lanes.values()) {
-      Mark mark = lane.nextCommit(System.currentTimeMillis(), mayPlan);
+      Mark mark = lane.nextCommit(delivery.clock().nowMs(), mayPlan);
       if (mark != null) {
         marks.put(lane.partition(), mark.toCommit());
         waiting.add(lane);

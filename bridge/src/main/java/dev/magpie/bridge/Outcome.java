@@ -12,7 +12,8 @@ sealed interface Outcome {
    *
    * @param refused those of a region that the cluster refuses
    * @param rest those to send again, in order
-   * @param tooLarge whether the cluster wants fewer of them at once
+   * @param tooLarge whether to send fewer of them at once, because the cluster wants that, or to
+   *     find which it refuses
    */
   record Withdrawn(List<Long> refused, List<Long> rest, boolean tooLarge) implements Outcome {}
 

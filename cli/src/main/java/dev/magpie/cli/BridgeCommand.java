@@ -15,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
@@ -88,10 +90,11 @@ final class BridgeCommand {
 
     @Option(
         names = "--in-doubt",
-        paramLabel = "ACTION",
+        paramLabel = "[P=]ACTION",
         description =
-            "If the cluster cannot tell whether a batch is saved: stop, skip or resend (stop).")
-    private String inDoubt = "stop";
+            "If the cluster cannot tell whether a batch is saved: stop, skip or resend (stop)."
+                + " With P, for that partition alone.")
+    private List<String> inDoubt = new ArrayList<>();
 
     @Option(
         names = "--properties",
@@ -109,6 +112,16 @@ final class BridgeCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+      InDoubt otherwise = InDoubt.STOP;
+      Map<Integer, InDoubt> byPartition = new HashMap<>();
+      for (String decision : inDoubt) {
+        if (decision.matches("\\d{1,9}=.*")) {
+          String[] parts = decision.split("=", 2);
+          byPartition.put(Integer.parseInt(parts[0]), parseAction(parts[1]));
+        } else {
+          otherwise = parseAction(decision);
+        }
+      }
       KafkaBridge bridge =
           new KafkaBridge(
               new BridgeSettings(
@@ -116,7 +129,8 @@ final class BridgeCommand {
                   group == null ? "magpie-" + topic : group,
                   since == null ? null : parseTimeMs(since),
                   deadLetterTopic,
-                  parseAction(inDoubt),
+                  otherwise,
+                  byPartition,
                   new EventFormat(fields),
                   kafkaProperties()));
       if (onlyCounts) {
@@ -185,7 +199,8 @@ final class BridgeCommand {
       try {
         return InDoubt.valueOf(text.toUpperCase(Locale.ROOT));
       } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException("--in-doubt takes stop, skip or resend", e);
+        throw new IllegalArgumentException(
+            "--in-doubt takes stop, skip or resend, or for one partition such as 3=skip", e);
       }
     }
   }

@@ -8,5 +8,8 @@ public final class Headers {
    */
   public static final String CLUSTER = "Magpie-Cluster";
 
+  /** In the answer of a node that is ready, the cluster's time in ms. */
+  public static final String TIME = "Magpie-Time";
+
   private Headers() {}
 }

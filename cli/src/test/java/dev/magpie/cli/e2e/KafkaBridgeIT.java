@@ -273,26 +273,52 @@ class KafkaBridgeIT {
     bridge.waitFor();
 
     // Far later batches of the same session make the cluster answer 409 to the next one.
+    saveFarLaterBatch();
+    produce("b", 10);
+    assertStopsInDoubt("offsets 50 to 59 of requests-0");
+    withholdAnAnswerAndSignal(() -> bridge("--in-doubt", "resend"), "KILL");
+
+    // That batch is saved, and the cluster forgets it in the same way.
+    saveFarLaterBatch();
+    assertStopsInDoubt("offsets 50 to 59 of requests-0");
+    assertStopsInDoubt("--in-doubt 0=skip", "--in-doubt", "1=skip");
+    bridge("--in-doubt", "skip");
+    produce("c", 5);
+
+    awaitCounts(new Counts(25, 0, 10));
+    assertSavedOnce();
+  }
+
+  private void saveFarLaterBatch() throws Exception {
     List<Event> later = Stream.generate(this::nextEvent).limit(200).toList();
     long farLater = System.currentTimeMillis() + 3_600_000;
     BatchId id = new BatchId("kafka:requests:0", mark().path("session").asText(), farLater);
     rig.save(rig.node(1), id, later);
     expected.addAll(later);
-    produce("b", 10);
-    assertStopsInDoubt("offsets 50 to 59 of requests-0");
-    withholdAnAnswerAndSignal(() -> bridge("--in-doubt", "resend"), "KILL");
+  }
 
-    // The plan is two hours old and its session unknown, as if the cluster had forgotten it.
-    ObjectNode old =
-        ((ObjectNode) mark())
-            .put("session", BatchId.TIMED + "forgotten")
-            .put("sequence", System.currentTimeMillis() - 7_200_000);
-    commit(old);
-    assertStopsInDoubt("offsets 50 to 59 of requests-0");
-    bridge("--in-doubt", "skip");
-    produce("c", 5);
+  /** Such plans are left by a long outage, and by a bridge that had a wrong clock. */
+  @Test
+  void anUnsentPlanIsNeverInDoubtHoweverFarItsNumberIsFromNow() throws Exception {
+    broker.createTopic(TOPIC, 1, Map.of());
+    for (long hours : List.of(-2L, 48L)) {
+      int offset = expected.size();
+      produce("a", 40);
+      ObjectNode plan =
+          Json.MAPPER.createObjectNode().put("offset", offset).put("end", offset + 30);
+      plan.put("session", BatchId.TIMED + hours).put("refused", "");
+      plan.put("sequence", System.currentTimeMillis() + hours * 3_600_000);
+      plan.set("counts", Json.MAPPER.valueToTree(new Counts(offset, 0, 0)));
+      OffsetAndMetadata planned = new OffsetAndMetadata(offset, MARK_PREFIX + plan);
+      broker.admin.alterConsumerGroupOffsets(GROUP, Map.of(FIRST, planned)).all().get();
+      url = rig.node(1).url().toString();
+      Process bridge = bridge("--in-doubt", "skip");
 
-    awaitCounts(new Counts(25, 0, 10));
+      awaitCounts(new Counts(offset + 40, 0, 0));
+      bridge.destroy();
+      bridge.waitFor();
+      awaitMembers(0);
+    }
     assertSavedOnce();
   }
 
@@ -440,8 +466,8 @@ class KafkaBridgeIT {
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
   }
 
-  private void assertStopsInDoubt(String records) throws Exception {
-    Cli run = Cli.run(arguments());
+  private void assertStopsInDoubt(String records, Object... options) throws Exception {
+    Cli run = Cli.run(arguments(options));
     assertThat(run.exit()).as(run.err()).isOne();
     assertThat(run.err()).contains(records, "--in-doubt");
   }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
@@ -74,6 +75,17 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
 
   public ClusterSettings settings() throws IOException {
     return Objects.requireNonNull(joinedStatus().settings());
+  }
+
+  /** The cluster's time. It needs no token, and a node that is not ready refuses. */
+  public long timeMs() throws IOException {
+    HttpURLConnection connection = connect("/-/ready", Map.of());
+    wholeAnswer(connection, null);
+    long timeMs = connection.getHeaderFieldLong(Headers.TIME, -1);
+    if (timeMs < 0) {
+      throw new IOException(url + " does not tell the cluster's time");
+    }
+    return timeMs;
   }
 
   /** Empty before the first result. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Backend;
@@ -181,7 +182,8 @@ public final class Routes {
     if (!backend.ready()) {
       throw Refusal.unavailable("this node is not ready; /v1/status says what it waits for");
     }
-    return text("ready");
+    String timeMs = Long.toString(backend.timeMs());
+    return text("ready").thenApply(answer -> answer.with(Headers.TIME, timeMs));
   }
 
   private static CompletableFuture<Response> json(CompletableFuture<?> value) {

@@ -147,6 +147,11 @@ public final class Sessions {
     }
     Session session = sessions.get(new Key(id));
     if (session == null) {
+      // A tombstone keeps no digest, so it can only vouch for a try that may differ.
+      OpenWindows last = label.mayDiffer() ? tombstones.datingOf(id) : null;
+      if (last != null) {
+        return last;
+      }
       checkNotForgotten(
           id,
           label,
@@ -226,12 +231,19 @@ public final class Sessions {
       return;
     }
     Session session = sessions.get(new Key(id));
-    if (isFarAhead(label.madeMs(), open)
-        && (label.stamped() || !mayLast(session, label.token(), open))) {
-      throw tooFarAhead(id, label);
+    // A withdrawal saves nothing, and is how the sender of an untimely batch learns that it is safe
+    // to send the events again.
+    if (isFarAhead(label.madeMs(), open)) {
+      if (label.withdrawal() && !mayLast(session, label.token(), open)) {
+        throw Refusal.overloaded("too many sessions are dated far ahead")
+            .because(Reason.SESSIONS_FULL);
+      }
+      if (!label.withdrawal() && (label.stamped() || !mayLast(session, label.token(), open))) {
+        throw tooFarAhead(id, label);
+      }
     }
     if (session == null) {
-      if (id.isTimed() && id.sequence() < horizonMs(open.oldest())) {
+      if (id.isTimed() && !label.withdrawal() && id.sequence() < horizonMs(open.oldest())) {
         throw tooOld(id, "sequence");
       }
       checkRoomForSession(id.source(), label.token(), batch.limits());
@@ -502,9 +514,13 @@ public final class Sessions {
       session.untrackedWindow =
           session.untrackedWindow < liveFrom ? NOT_LIVE : session.untrackedWindow;
       long idleSeals = session.age();
-      keepLatest(session, idleSeals >= shrinkAfterSeals ? 0 : Session.REMEMBERED);
+      // A timed session sends one batch at a time, so only its last can be in doubt.
+      int keptWhenIdle = key.session.startsWith(BatchId.TIMED) ? 1 : 0;
+      keepLatest(session, idleSeals >= shrinkAfterSeals ? keptWhenIdle : Session.REMEMBERED);
       if (idleSeals >= expireAfterSeals && session.newestMs() < horizonMs(oldestOpen)) {
-        tombstones.add(key.source, key.session, session);
+        int last = session.find(session.highest());
+        OpenWindows dating = last == Session.ABSENT ? null : datings.get(session.datingAt(last));
+        tombstones.add(key.source, key.session, session, dating);
         chargeSession(session.source, key.session, -1);
         liveSessions -= session.progress == null ? 0 : 1;
         all.remove();

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -359,7 +360,11 @@ class SessionsTest {
     sessions.add(first, OPEN);
     age(20);
     for (int minute = 0; minute < 400; minute++) {
-      assertRefused(() -> offer(first), Refusal.TOO_OLD);
+      if (sessions.usage().all() > 0) {
+        assertThat(datingOf(first)).isEqualTo(OpenWindows.ALL);
+      } else {
+        assertRefused(() -> offer(first), Refusal.TOO_OLD);
+      }
       age(1);
     }
     assertThat(sessions.usage().all()).as("the session has expired").isZero();
@@ -368,6 +373,39 @@ class SessionsTest {
 
     offer(batch("timed:s", oldestOpen * WINDOW_MS, 0, oldestOpen));
     assertRefused(() -> offer(first), Refusal.TOO_OLD);
+  }
+
+  @Test
+  void theOutcomeOfATimedSessionsLastBatchIsKnownAtAnyAge() {
+    Batch earlier = batch("timed:saved", 10 * WINDOW_MS - 1, 0, 10);
+    Batch saved = batch("timed:saved", 10 * WINDOW_MS, 0, 10);
+    Batch redated = batch("timed:redated", 10 * WINDOW_MS, 0, 3);
+    Batch withdrawn = withdrawalOf(batch("timed:withdrawn", 10 * WINDOW_MS, 0, 10));
+    List.of(earlier, saved, redated, withdrawn).forEach(this::offer);
+    Function<Batch, @Nullable OpenWindows> retry =
+        batch -> sessions.datingOf(batch.id(), batch.label().allowedToDiffer());
+
+    for (int minute = 0; minute < 200; minute++) {
+      age(1);
+      assertThat(retry.apply(saved)).isEqualTo(OpenWindows.ALL);
+      assertThat(retry.apply(redated)).isEqualTo(OPEN);
+      assertThat(retry.apply(withdrawn)).isEqualTo(OpenWindows.WITHDRAWN);
+    }
+    assertThat(sessions.usage().all()).as("the sessions have expired").isZero();
+    assertRefused(() -> retry.apply(earlier), Refusal.TOO_OLD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-20, 1500})
+  void anUntimelyBatchIsRefusedButCanBeWithdrawn(long skewMinutes) {
+    age(100);
+    Batch untimely = batch("timed:s", (oldestOpen + skewMinutes) * WINDOW_MS, 0, oldestOpen);
+    assertRefused(() -> offer(untimely), Refusal.TOO_OLD);
+
+    offer(withdrawalOf(untimely));
+    age(200);
+    assertThat(sessions.datingOf(untimely.id(), untimely.label().allowedToDiffer()))
+        .isEqualTo(OpenWindows.WITHDRAWN);
   }
 
   @Test

@@ -1,0 +1,119 @@
+package dev.magpie.bridge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.magpie.bridge.BridgeSettings.InDoubt;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Headers;
+import dev.magpie.protocol.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** One partition's plans, against a node that is scripted. */
+class DeliveryTest {
+  private static final TopicPartition PARTITION = new TopicPartition("t", 0);
+  private static final long HOUR_MS = 3_600_000;
+
+  private final HttpServer node =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final List<String> savedRegions = new CopyOnWriteArrayList<>();
+  private volatile long clusterAheadMs;
+
+  DeliveryTest() throws IOException {
+    node.createContext("/", this::answer);
+    node.start();
+  }
+
+  @AfterEach
+  void stop() {
+    node.stop(0);
+  }
+
+  @Test
+  void aRegionThatIsRefusedWithoutBeingNamedCostsOnlyItsOwnRecords() throws Exception {
+    assertThat(deliver("eu", "odd1", "us", "odd2", "odd1", "eu")).isEqualTo(new Counts(3, 3, 0));
+    assertThat(savedRegions).containsExactly("eu", "us", "eu");
+  }
+
+  @Test
+  void plansAreNumberedByTheClustersTime() throws Exception {
+    for (long hours : List.of(100L, -100L)) {
+      clusterAheadMs = hours * HOUR_MS;
+      assertThat(deliver("eu", "us")).isEqualTo(new Counts(2, 0, 0));
+    }
+  }
+
+  /** The first plan is made before any node has told the time. */
+  private Counts deliver(String... regions) throws InterruptedException {
+    URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+    ClusterApi cluster = new ClusterApi(List.of(url));
+    EventFormat format = new EventFormat(Map.of());
+    Map<String, String> kafka = Map.of("bootstrap.servers", "unused:1");
+    BridgeSettings settings =
+        new BridgeSettings("t", "g", null, null, InDoubt.SKIP, Map.of(), format, kafka);
+    ClusterClock clock = new ClusterClock(cluster);
+    Delivery delivery = new Delivery(cluster, clock, format, new DeadLetters(settings));
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    for (String region : regions) {
+      byte[] value = Json.toBytes(new Event(1, "m", region, 1));
+      records.add(new ConsumerRecord<>("t", 0, records.size(), new byte[0], value));
+    }
+    Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.SKIP);
+    lane.read(records, records.size());
+    for (int plans = 0; plans < 50 && lane.mark().offset() < records.size(); plans++) {
+      Mark plan = requireNonNull(lane.nextCommit(clock.nowMs(), true));
+      Outcome outcome = delivery.deliver(PARTITION, plan, requireNonNull(lane.committed()));
+      lane.delivered(outcome, clock.nowMs());
+    }
+    return lane.mark().counts();
+  }
+
+  private void answer(HttpExchange request) throws IOException {
+    long nowMs = System.currentTimeMillis() + clusterAheadMs;
+    String path = request.getRequestURI().getPath();
+    if (path.equals("/-/ready")) {
+      request.getResponseHeaders().set(Headers.TIME, Long.toString(nowMs));
+      send(request, 200, "{}");
+      return;
+    }
+    JsonNode batch = Json.MAPPER.readTree(request.getRequestBody());
+    List<String> regions = batch.findValuesAsText("region");
+    if (path.equals("/v1/withdrawals")) {
+      send(request, 200, "{\"saved\": []}");
+    } else if (Math.abs(batch.path("sequence").asLong() - nowMs) > 24 * HOUR_MS) {
+      send(request, 409, "{\"field\": \"sequence\"}");
+    } else if (regions.stream().anyMatch(region -> region.startsWith("odd"))) {
+      send(
+          request,
+          400,
+          "{\"field\": \"region\", \"detail\": \"region names would take too much\"}");
+    } else {
+      savedRegions.addAll(regions);
+      send(request, 200, "{}");
+    }
+  }
+
+  private static void send(HttpExchange request, int status, String json) throws IOException {
+    try (request) {
+      request.getResponseHeaders().set("Content-Type", "application/json");
+      request.sendResponseHeaders(status, json.length());
+      request.getResponseBody().write(json.getBytes(UTF_8));
+    }
+  }
+}
