@@ -26,14 +26,15 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Node processes on this machine, each of which counts as a machine of its own. They outlive this
  * object and its JVM; see {@link TemporaryCluster} for ones that do not.
  *
- * <p>The nodes are the folders n1, n2, ... that hold a configuration. {@code cluster.json} is
- * written for other programs and never read.
+ * <p>The nodes are the folders n1, n2, ... that hold a configuration. One that is lost is made
+ * again from a sibling's. {@code cluster.json} is written for other programs and never read.
  */
 public final class LocalCluster {
   public static final int PORTS_PER_NODE = 6;
@@ -59,6 +60,7 @@ public final class LocalCluster {
 
   private LocalCluster(Path dir) throws IOException {
     this.dir = dir.toRealPath();
+    restoreLostConfigs();
     while (Files.exists(nextFolder().resolve(LocalNode.CONFIG))) {
       nodes.add(new LocalNode(this, nextFolder()));
     }
@@ -68,7 +70,61 @@ public final class LocalCluster {
   }
 
   public static boolean existsIn(Path dir) {
-    return Files.exists(dir.resolve("n1").resolve(LocalNode.CONFIG));
+    return !configuredIn(dir).isEmpty();
+  }
+
+  /** The numbers of the nodes that have their configuration, in order. */
+  private static List<Integer> configuredIn(Path dir) {
+    String[] names = dir.toFile().list();
+    return Stream.of(names == null ? new String[0] : names)
+        .filter(name -> name.matches("n[1-9]\\d{0,3}"))
+        .filter(name -> Files.exists(dir.resolve(name).resolve(LocalNode.CONFIG)))
+        .map(name -> Integer.valueOf(name.substring(1)))
+        .sorted()
+        .toList();
+  }
+
+  /** The first voter's ports tell how many nodes there were at first, and so every node's ports. */
+  private void restoreLostConfigs() throws IOException {
+    List<Integer> numbers = configuredIn(dir);
+    if (numbers.isEmpty()) {
+      return;
+    }
+    NodeConfig sibling =
+        NodeConfig.read(dir.resolve("n" + numbers.get(0)).resolve(LocalNode.CONFIG));
+    List<Endpoint> voters = sibling.voters();
+    Ports first = voters.isEmpty() ? sibling.ports() : voters.get(0).ports();
+    int firstNodes = first.peer() - first.client();
+    if (voters.isEmpty() || !voters.get(0).equals(endpoint("n1", first.client(), firstNodes))) {
+      // It has been edited, so the ports cannot be known.
+      if (numbers.get(numbers.size() - 1) != numbers.size()) {
+        throw new IOException(
+            "a node in "
+                + dir
+                + " has lost its "
+                + LocalNode.CONFIG
+                + "; write it again like a sibling's");
+      }
+      return;
+    }
+    for (int i = 0; i < Math.max(firstNodes, numbers.get(numbers.size() - 1)); i++) {
+      if (!numbers.contains(i + 1)) {
+        String id = "n" + (i + 1);
+        Endpoint self =
+            i < firstNodes
+                ? endpoint(id, first.client() + i, firstNodes)
+                : endpoint(id, first.client() + i * PORTS_PER_NODE, 1);
+        Path folder = Files.createDirectories(dir.resolve(id));
+        NodeConfig config = sibling.forSibling(self, folder.resolve("data"));
+        write(
+            folder.resolve(LocalNode.CONFIG),
+            config.security() == null ? config : config.withSecurity(securityFilesOf(id)));
+      }
+    }
+  }
+
+  private static SecurityFiles securityFilesOf(String id) {
+    return SecurityFiles.in(Path.of("..", SECRETS), id);
   }
 
   public static LocalCluster open(Path dir) throws IOException {
@@ -126,9 +182,7 @@ public final class LocalCluster {
       NodeConfig config = node.config();
       if (config.security() == null) {
         secrets.certify(node.id(), List.of(config.self().host(), "localhost"));
-        write(
-            node.configFile(),
-            config.withSecurity(SecurityFiles.in(Path.of("..", SECRETS), node.id())));
+        write(node.configFile(), config.withSecurity(securityFilesOf(node.id())));
       }
     }
     presentAdminToken();

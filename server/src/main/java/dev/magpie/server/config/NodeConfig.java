@@ -121,6 +121,31 @@ public record NodeConfig(
         null);
   }
 
+  /** Another local node with all of this one's settings. */
+  public NodeConfig forSibling(Endpoint sibling, Path itsDataDir) {
+    return new NodeConfig(
+        sibling,
+        sibling.id(),
+        zone,
+        possibleRoles(sibling, voters, bookkeeper),
+        small,
+        failover,
+        itsDataDir,
+        listen,
+        insecure,
+        voters,
+        zookeeper,
+        bookkeeper,
+        copies,
+        maxStoredBytes,
+        replaceAfterMs,
+        settings,
+        otlp,
+        resultsRetentionMs,
+        regionLimit,
+        security);
+  }
+
   /** The same node with TLS and tokens, which needs no leave to be insecure. */
   public NodeConfig withSecurity(SecurityFiles files) {
     return new NodeConfig(
