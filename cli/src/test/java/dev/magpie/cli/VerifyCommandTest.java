@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,8 +19,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code verify} says of windows that it cannot check, against a node that is scripted. */
 class VerifyCommandTest {
@@ -73,12 +77,46 @@ class VerifyCommandTest {
             "999998 not checked");
   }
 
-  private int verify(long from, long to) {
+  /** Window 3 is published, so each of these reasons may be a lie. */
+  @ParameterizedTest
+  @ValueSource(strings = {"not_published", "expired", "not_stored", "before_first"})
+  void aRollupThatLeavesOutAWindowIsNoPass(String reason) {
+    publishRollup(2, List.of());
+    assertThat(verify(2, 2, "--rollup")).as(out.toString()).isZero();
+
+    publishRollup(3, List.of(new Rollup.Missing(3, 3, reason, List.of())));
+    assertThat(verify(2, 3, "--rollup")).isEqualTo(1);
+    assertThat(out.toString()).containsSubsequence("FAILED", "not checked: window 3");
+  }
+
+  private void publishRollup(long to, List<Rollup.Missing> missing) {
+    documents.put(
+        "/v1/rollup",
+        new Rollup(
+            2,
+            to,
+            LAYOUT.startOf(2),
+            LAYOUT.endOf(to),
+            Rollup.statusOf(missing),
+            1,
+            missing,
+            0,
+            0,
+            List.of(),
+            0,
+            List.of()));
+  }
+
+  private int verify(long from, long to, String... options) {
     String url = "http://127.0.0.1:" + node.getAddress().getPort();
     return Magpie.commandLine()
         .setOut(new PrintWriter(out))
         .setErr(new PrintWriter(new StringWriter()))
-        .execute("verify", "--url", url, "--from", "" + from, "--to", "" + to);
+        .execute(
+            Stream.concat(
+                    Stream.of("verify", "--url", url, "--from", "" + from, "--to", "" + to),
+                    Stream.of(options))
+                .toArray(String[]::new));
   }
 
   private void publishEmpty(long window, int missingShards) {

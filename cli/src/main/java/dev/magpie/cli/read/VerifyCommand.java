@@ -18,6 +18,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -146,11 +147,17 @@ public final class VerifyCommand implements Callable<Integer> {
     try (Activity activity = new Activity("Replaying " + answer.windows() + " windows")) {
       verdict = verifier.verify(answer);
     }
+    // Nothing but the rollup's own word says that it had to leave these out.
+    List<Rollup.Missing> leftOut = answer.missing().stream().filter(Rollup.Missing::whole).toList();
+    boolean ok = verdict.holds() && leftOut.isEmpty();
     json.print(
-        Map.of("ok", verdict.holds(), "verdict", verdict, "missing", answer.missing()),
-        describe("rollup of " + answer.windows() + " windows", verdict)
+        Map.of("ok", ok, "verdict", verdict, "missing", answer.missing()),
+        describe("rollup of " + answer.windows() + " windows", verdict, ok)
             + indented(answer.missing().stream().map(run -> "not checked: " + run.describe())));
-    return verdict.holds() ? 0 : 1;
+    if (!leftOut.isEmpty()) {
+      throw new IOException("not every window was checked: " + leftOut.get(0).describe());
+    }
+    return ok ? 0 : 1;
   }
 
   /** Ends at the first window that does not pass, if it would otherwise run for ever. */
@@ -196,7 +203,7 @@ public final class VerifyCommand implements Callable<Integer> {
         "not checked: shards " + ResultView.runs(result.missingShards()) + ", which it lacks";
     json.print(
         data,
-        describe("window " + result.window(), verdict)
+        describe("window " + result.window(), verdict, verdict.holds())
             + indented(result.complete() ? Stream.empty() : Stream.of(gap)));
   }
 
@@ -213,12 +220,12 @@ public final class VerifyCommand implements Callable<Integer> {
             + TextTable.printable(run.notChecked()));
   }
 
-  private static String describe(String subject, Verdict verdict) {
+  private static String describe(String subject, Verdict verdict, boolean ok) {
     return String.format(
             Locale.ROOT,
             "%s %s: %s, %,d events, %d certain, widest count bound %.3f%%, latency %.3f%%%n",
             subject,
-            Terminal.OUT.verdict(verdict.holds(), "ok", "FAILED"),
+            Terminal.OUT.verdict(ok, "ok", "FAILED"),
             verdict.complete() ? WindowResult.COMPLETE : WindowResult.PARTIAL,
             verdict.events(),
             verdict.certain(),
