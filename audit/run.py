@@ -175,6 +175,8 @@ def collect(cluster, load, record, folder):
         outputs = pool.map(lambda command: magpie(*command[0]), commands)
         record["replay"] = traffic.parse_replay(fetch(cluster, urls[0], f"/v1/replay?from={first}&to={last}"))
     for (command, expected), done in zip(commands, outputs):
+        if command[0] == "status" and done.stdout.startswith(b"NOT READY"):  # It must then fail, so that a script stops.
+            expected = 1
         record["surface"]["magpie " + " ".join(map(str, command))] = (done.returncode, expected)
         if command[0] == "replay" and done.returncode == 0:
             record["replays"].append({"url": "magpie replay", "asked": (first, last), "rows": traffic.parse_replay(done.stdout)})

@@ -1,6 +1,9 @@
 package dev.magpie.cli.lab;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.magpie.cli.options.LayoutOptions;
+import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.lab.csv.Progress;
 import dev.magpie.lab.offline.FileFold;
 import dev.magpie.protocol.Json;
@@ -49,7 +52,8 @@ public final class FoldCommand implements Callable<Integer> {
         layout,
         settings,
         result -> {
-          out.write(Json.toBytes(result));
+          out.write(
+              TextTable.printableJson(new String(Json.toBytes(result), UTF_8)).getBytes(UTF_8));
           out.write('\n');
           out.flush();
         },

@@ -1,5 +1,6 @@
 package dev.magpie.cli.options;
 
+import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.protocol.Json;
 import java.io.PrintWriter;
 import picocli.CommandLine.Model.CommandSpec;
@@ -18,7 +19,8 @@ public final class JsonOption {
   /** The text is ended with a line break unless it has one, or is empty. */
   public void print(Object data, String text) {
     PrintWriter out = spec.commandLine().getOut();
-    String shown = wanted ? Json.MAPPER.valueToTree(data).toString() : text;
+    String shown =
+        wanted ? TextTable.printableJson(Json.MAPPER.valueToTree(data).toString()) : text;
     out.print(shown.isEmpty() || shown.endsWith("\n") ? shown : shown + "\n");
     out.flush();
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
+import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.protocol.Durations;
@@ -85,7 +86,7 @@ public final class RollupCommand implements Callable<Integer> {
                     + query);
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
-      out.println(new String(answer, UTF_8));
+      out.println(TextTable.printableJson(new String(answer, UTF_8)));
     } else if (merchant == null) {
       out.print(RollupView.render(Json.read(answer, Rollup.class), rows));
     } else {

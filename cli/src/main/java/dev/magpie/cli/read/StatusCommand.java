@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.cli.terminal.TextTable;
-import dev.magpie.client.http.NodeApi;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.ClusterStatus.Group;
 import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -29,7 +29,10 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "status",
-    description = "Shows nodes, roles, shards, lag, and what the cluster is waiting for.",
+    description = {
+      "Shows nodes, roles, shards, lag, and what the cluster is waiting for.",
+      "Exits with 1 unless the cluster is ready."
+    },
     footer = {
       "  magpie status --url https://n1:7401 --ca ca.pem --token-file read.token",
       "  magpie status --json | jq .waiting_for"
@@ -45,13 +48,15 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
+    byte[] answer = url.named().readOnce(node -> node.get("/v1/status"));
+    ClusterStatus status = Json.read(answer, ClusterStatus.class);
     if (json) {
-      out.println(new String(url.named().readOnce(node -> node.get("/v1/status")), UTF_8).strip());
+      out.println(TextTable.printableJson(new String(answer, UTF_8).strip()));
     } else {
-      print(url.named().readOnce(NodeApi::status), out);
+      print(status, out);
     }
     out.flush();
-    return 0;
+    return status.ready() ? 0 : 1;
   }
 
   static void print(ClusterStatus status, PrintWriter out) {

@@ -6,9 +6,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Columns of text for a terminal. */
 public final class TextTable {
+  private static final Pattern UNESCAPED_CONTROL = Pattern.compile("[\\x7f-\\x9f\\p{Cf}]");
+
   private final List<String[]> rows = new ArrayList<>();
   private final Map<Integer, Terminal.Style> styles = new HashMap<>();
   private final boolean[] rightAligned;
@@ -26,6 +30,19 @@ public final class TextTable {
   /** Names come from outside, and must not be able to steer the terminal. */
   public static String printable(String text) {
     return text.replaceAll("[\\p{Cc}\\p{Cf}]", "?");
+  }
+
+  /** The same JSON, with the control characters that its strings may hold written as escapes. */
+  public static String printableJson(String json) {
+    return UNESCAPED_CONTROL
+        .matcher(json)
+        .replaceAll(
+            control ->
+                control
+                    .group()
+                    .chars()
+                    .mapToObj("\\\\u%04x"::formatted)
+                    .collect(Collectors.joining()));
   }
 
   public static String number(long value) {

@@ -48,7 +48,9 @@ class ClusterCommandIT {
     assertThat(listed().get(0).get("url").asText()).isEqualTo(url.toString());
     assertThat(listed().get(2).get("data_dir").asText()).isEqualTo(dir + "/n3/data");
     assertThat(new NodeApi(url).settings().layout()).isEqualTo(new Layout(1000, 256, 4, 8));
-    assertThat(Cli.ok("status", "--url", url).out()).contains("n1", "n2", "n3", "spread 4");
+    Cli status = Cli.run("status", "--url", url);
+    assertThat(status.out()).contains("n1", "n2", "n3", "spread 4");
+    assertThat(status.exit()).isEqualTo(status.out().startsWith("ready") ? 0 : 1);
     assertThat(Cli.run("give-up", "n3", "--url", url))
         .matches(run -> run.exit() == 2 && run.err().contains("--yes"));
     assertThat(Cli.run("cluster", "start", "--dir", dir, "--window", "2s"))

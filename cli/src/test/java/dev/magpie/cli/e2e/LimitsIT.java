@@ -127,6 +127,7 @@ class LimitsIT {
       }
       assertThat(sequence).isGreaterThan(5);
       assertThat(String.join("\n", rig.status().waitingFor())).containsAnyOf("full", "room");
+      assertThat(rig.status().ready()).isFalse();
       rig.awaitPublished(rig.now());
 
       rig.cluster.kill();

@@ -106,7 +106,9 @@ class WaitingIT {
       rig.node(2).start();
       URI url = rig.node(1).url();
       eventually(() -> assertThat(String.join("\n", rig.status().waitingFor())).contains("n3"));
-      assertThat(Cli.ok("status", "--url", url).out()).contains("NOT READY", "waiting for", "n3");
+      Cli status = Cli.run("status", "--url", url);
+      assertThat(status.exit()).isOne();
+      assertThat(status.out()).contains("NOT READY", "waiting for", "n3");
 
       Cli.ok("give-up", "n3", "--yes", "--url", url);
       rig.save(rig.node(2), new BatchId("api", "s", 1), IngestIT.events(500, "eu"));

@@ -167,6 +167,8 @@ final class StatusSurvey {
     String trouble;
     if (state == null) {
       trouble = owner == null ? "no owner yet" : "not served by " + owner.id() + ", its owner";
+    } else if (state.trouble() == null && state.full() && !log.equals(Context.RESULTS_LOG)) {
+      trouble = "storage is full, so new events are refused";
     } else if (state.trouble() == null && state.copies() < possibleCopies) {
       trouble = "moving back to " + possibleCopies + " copies";
     } else {

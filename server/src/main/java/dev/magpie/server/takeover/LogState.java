@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param serving false while the owner fences and replays the log
  * @param stalledMs for how long the owner's own machine has held the log up. Time spent waiting for
  *     disks or for the voters does not count, since any owner would wait as long
+ * @param full whether its disks have no room for new events
  * @param trouble why it is not being served well, if it is not
  * @param mark absent until the log is taken over
  */
@@ -18,5 +19,6 @@ public record LogState(
     boolean serving,
     long stalledMs,
     int copies,
+    boolean full,
     @Nullable String trouble,
     @Nullable DurableMark mark) {}

@@ -127,6 +127,7 @@ final class OwnedLogs {
         tenure.isServing(),
         stalledMs,
         tenure.copies(),
+        tenure.isServing() && !tenure.hasRoom(),
         trouble,
         tenure.mark());
   }
