@@ -10,11 +10,14 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Local nodes, and so those of every test, run with the JVM flags of a production node. */
 class LauncherTest {
@@ -49,6 +52,37 @@ class LauncherTest {
       assertThat(localFlagsOf(temporary.cluster().node("n1")))
           .contains("-XX:+ExitOnOutOfMemoryError", "-XX:MaxHeapSize=" + (128 << 20));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rwx------, rwx------, parent/cache, true",
+    "rwx------, rwxrwxrwx, parent/cache, false",
+    "rwxrwxrwx, rwx------, parent/cache, false",
+    "rwx------, rwx------, link, true",
+    "rwxrwxrwx, rwx------, link, false"
+  })
+  void aCacheThatOthersCouldFillIsNotUsed(
+      String parentMode, String mode, String named, boolean used, @TempDir Path folder)
+      throws Exception {
+    Path cache = Files.createDirectories(folder.resolve("parent/cache"));
+    Files.setPosixFilePermissions(cache, PosixFilePermissions.fromString(mode));
+    Files.setPosixFilePermissions(
+        folder.resolve("parent"), PosixFilePermissions.fromString(parentMode));
+    Files.createSymbolicLink(folder.resolve("link"), cache);
+    // This "JVM" only prints its options.
+    Files.createSymbolicLink(
+        Files.createDirectory(folder.resolve("bin")).resolve("java"), Path.of("/bin/echo"));
+    Path config = Files.createFile(folder.resolve("node.toml"));
+    ProcessBuilder launcher =
+        new ProcessBuilder("src/release/magpie", "node", "--config", config.toString());
+    launcher.environment().put("JAVA_HOME", folder.toString());
+    launcher.environment().put("CACHE_DIRECTORY", folder.resolve(named).toString());
+    launcher.environment().remove("MAGPIE_JAVA_OPTS");
+
+    String options = new String(launcher.start().getInputStream().readAllBytes(), UTF_8);
+    assertThat(options).contains("dev.magpie.cli.Magpie");
+    assertThat(options.contains("DumpLoadedClassList")).isEqualTo(used);
   }
 
   private static List<String> localFlagsOf(LocalNode node) throws Exception {

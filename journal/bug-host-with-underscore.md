@@ -1,0 +1,23 @@
+# A host name with _ was accepted by the node, and by no caller
+
+Status: fixed.
+
+## How it showed
+
+With `host = "magpie_1"` the node ran, but `top`, `verify` and `drain` failed with "is not a URL", even when they were given its address.
+
+## Cause
+
+The configuration allowed a character that host names may not hold, and that Java's URLs refuse.
+
+## Fix
+
+The configuration refuses any host that cannot be part of a URL, and says why.
+
+## Cost
+
+Such a node needs another name, or its IP address.
+
+## Test
+
+`NodeConfigTest.aMistakeIsNamed`.
