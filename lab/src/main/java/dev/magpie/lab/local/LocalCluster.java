@@ -95,7 +95,7 @@ public final class LocalCluster {
     List<Endpoint> voters = sibling.voters();
     Ports first = voters.isEmpty() ? sibling.ports() : voters.get(0).ports();
     int firstNodes = first.peer() - first.client();
-    if (voters.isEmpty() || !voters.get(0).equals(endpoint("n1", first.client(), firstNodes))) {
+    if (!voters.equals(votersOf(first.client(), firstNodes))) {
       // It has been edited, so the ports cannot be known.
       if (numbers.get(numbers.size() - 1) != numbers.size()) {
         throw new IOException(
@@ -121,6 +121,12 @@ public final class LocalCluster {
             config.security() == null ? config : config.withSecurity(securityFilesOf(id)));
       }
     }
+  }
+
+  private static List<Endpoint> votersOf(int basePort, int nodes) {
+    return IntStream.range(0, nodes < VOTERS ? 1 : VOTERS)
+        .mapToObj(i -> endpoint("n" + (i + 1), basePort + i, nodes))
+        .toList();
   }
 
   private static SecurityFiles securityFilesOf(String id) {
@@ -153,7 +159,7 @@ public final class LocalCluster {
         throw new IOException("port " + port + " is in use; choose another base port");
       }
     }
-    List<Endpoint> voters = all.subList(0, nodes < VOTERS ? 1 : VOTERS);
+    List<Endpoint> voters = votersOf(basePort, nodes);
     LocalCluster cluster = new LocalCluster(Files.createDirectories(dir));
     for (Endpoint self : all) {
       cluster.add(self, voters, voters.size(), settings);
