@@ -332,9 +332,10 @@ final class Sender implements Host.Guest, EventLoop.Client {
     if (refusal.status() == Refusal.TOO_LARGE && batch.size() > 1) {
       return new Outcome.Split(refusal);
     }
+    boolean withdrawn = Batch.WITHDRAWN_REGIONS.equals(refusal.field());
     // Any other refusal speaks for one attempt. Another may have been saved, so to send those
     // events under a new sequence could count them twice.
-    if (refusal.status() == Refusal.TOO_OLD || batch.attempts > 1) {
+    if (refusal.status() == Refusal.TOO_OLD || (batch.attempts > 1 && !withdrawn)) {
       return new Outcome.Unknown(refusal.detail());
     }
     boolean oneRegionMayBeBad =

@@ -455,6 +455,21 @@ class SenderTest {
   }
 
   @Test
+  void aBadRegionLosesOnlyItsOwnEventsAlsoInARetryThatTheNodeHasWithdrawn() {
+    World world = new World();
+    world.refuseAll(Refusal.overloaded("busy"));
+    List.of("r", "bad", "q").forEach(world::record);
+    world.host.run(1_000);
+    Refusal withdrawn = new Refusal(Refusal.INVALID, Batch.WITHDRAWN_REGIONS, "'bad' is new");
+    for (Node node : world.host.nodes.values()) {
+      node.refuse = batch -> batch.regions().contains("bad") ? withdrawn : null;
+    }
+    world.host.run(10_000);
+    assertThat(world.storedEvents()).extracting(Event::region).containsExactlyInAnyOrder("r", "q");
+    assertThat(world.sender.stats().refused()).isOne();
+  }
+
+  @Test
   void aRefusedRetryIsNotSentAgainUnderANewSequence() {
     World world = new World();
     world.a.saveMs = 60_000;

@@ -30,6 +30,9 @@ public final class Batch implements BatchHead {
   /** The field that a refusal names when the stamp is too old or too far ahead. */
   public static final String STAMP = "stamp";
 
+  /** The field that a refusal of regions names if the node has withdrawn the batch first. */
+  public static final String WITHDRAWN_REGIONS = "withdrawn_regions";
+
   public static final long NO_STAMP = Long.MIN_VALUE;
   public static final long NO_WATERMARK = Long.MIN_VALUE;
 

@@ -229,15 +229,37 @@ public final class Ingest {
               }
               List<Piece> asked = pieces.stream().filter(Piece::hasEvents).toList();
               return Futures.valuesOf(asked.stream().map(this::askIfSaved).toList())
-                  .thenAccept(answers -> checkRetry(asked, answers, refusal));
+                  .thenCompose(
+                      answers -> {
+                        if (answers.stream().noneMatch(Groups.Saved::saved)) {
+                          return refuseRegions(batch, refusal);
+                        }
+                        checkRetry(asked, answers, refusal);
+                        return CompletableFuture.completedFuture(null);
+                      });
+            });
+  }
+
+  /**
+   * The Java client, which stamps its batches, wants to send the other regions again. But an
+   * earlier try may yet be saved, so it can do that only once the batch is withdrawn.
+   */
+  private CompletableFuture<Void> refuseRegions(Batch batch, Refusal refusal) {
+    if (!batch.label().stamped() || batch.id().isTimed() || Fingerprint.of(batch.id()) != null) {
+      throw refusal;
+    }
+    return withdrawPieces(batch)
+        .thenAccept(
+            withdrawal -> {
+              throw withdrawal.saved().isEmpty()
+                  ? new Refusal(
+                      refusal.status(), Batch.WITHDRAWN_REGIONS, refusal.detail(), refusal.reason())
+                  : Refusal.unavailable("an earlier try has just been saved; ask again");
             });
   }
 
   /** One group's word proves nothing about the pieces of the others, so those are checked here. */
   private void checkRetry(List<Piece> pieces, List<Groups.Saved> answers, Refusal refusal) {
-    if (answers.stream().noneMatch(Groups.Saved::saved)) {
-      throw refusal;
-    }
     for (int i = 0; i < pieces.size(); i++) {
       if (!answers.get(i).saved() && !regions.knewAllLately(pieces.get(i).batch().regions())) {
         String advice = "; some of the batch is saved, and POST /v1/withdrawals tells which events";

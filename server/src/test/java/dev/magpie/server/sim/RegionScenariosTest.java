@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.BatchSplitter;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.node.Core;
@@ -49,6 +51,27 @@ class RegionScenariosTest {
     world.regions.retired.lastFor(60_000);
 
     assertThat(answerTo(batch)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void aStampedBatchIsWithdrawnBeforeItsRegionIsRefused() {
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(eventIn(0, "eu"));
+    builder.add(eventIn(1, Regions.NEVER_LISTED));
+    BatchId id = new BatchId(SOURCE, "session", 0);
+    Batch batch = Batch.parse(builder.toBytes(id, 0, world.scheduler.timeOfDayMs()));
+    var field =
+        core().ingest().save(batch).handle((receipt, failure) -> ((Refusal) failure).field());
+    world.scheduler.runFor(FRESH_MS);
+    assertThat(field).isCompletedWithValue(Batch.WITHDRAWN_REGIONS);
+
+    // A piece of an earlier try arrives late.
+    int group = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE));
+    Core owner = requireNonNull(world.ownerOf(Context.groupLog(group)).core());
+    var late =
+        owner.groups().save(group, new BatchSplitter(batch, 2, Batch.Cursor::index).piece(0));
+    world.scheduler.runFor(FRESH_MS);
+    assertThat(late).isCompletedWithValue(OpenWindows.WITHDRAWN);
   }
 
   @Test
