@@ -383,7 +383,7 @@ class SessionsTest {
     Batch withdrawn = withdrawalOf(batch("timed:withdrawn", 10 * WINDOW_MS, 0, 10));
     List.of(earlier, saved, redated, withdrawn).forEach(this::offer);
     Function<Batch, @Nullable OpenWindows> retry =
-        batch -> sessions.datingOf(batch.id(), batch.label().allowedToDiffer());
+        batch -> sessions.datingOf(batch.id(), batch.allowedToDiffer().label());
 
     for (int minute = 0; minute < 200; minute++) {
       age(1);
@@ -404,7 +404,7 @@ class SessionsTest {
 
     offer(withdrawalOf(untimely));
     age(200);
-    assertThat(sessions.datingOf(untimely.id(), untimely.label().allowedToDiffer()))
+    assertThat(sessions.datingOf(untimely.id(), untimely.allowedToDiffer().label()))
         .isEqualTo(OpenWindows.WITHDRAWN);
   }
 
