@@ -245,7 +245,7 @@ public final class Ingest {
    * earlier try may yet be saved, so it can do that only once the batch is withdrawn.
    */
   private CompletableFuture<Void> refuseRegions(Batch batch, Refusal refusal) {
-    if (!batch.label().stamped() || batch.id().isTimed() || Fingerprint.of(batch.id()) != null) {
+    if (!batch.id().isStamped()) {
       throw refusal;
     }
     return withdrawPieces(batch)

@@ -58,7 +58,8 @@ class RegionScenariosTest {
     BatchBuilder builder = new BatchBuilder();
     builder.add(eventIn(0, "eu"));
     builder.add(eventIn(1, Regions.NEVER_LISTED));
-    BatchId id = new BatchId(SOURCE, "session", 0);
+    BatchId id = new BatchId(SOURCE, "stamped:session", 0);
+    world.model.withdrawn.add(id);
     Batch batch = Batch.parse(builder.toBytes(id, 0, world.scheduler.timeOfDayMs()));
     var field =
         core().ingest().save(batch).handle((receipt, failure) -> ((Refusal) failure).field());
