@@ -13,7 +13,8 @@ The whole answer was written to the connection at once, and all that the socket 
 ## Fix
 
 An answer or a piece of a stream over 256 KiB is written in slices, as its reader takes them. Its array is charged once for all its readers, and the largest such array is always allowed.
-Without room, the answer is 429 before any byte.
+Without room, readers that have taken over a second are broken off, oldest first. If that is not enough, the answer is 429 before any byte.
+My first version only refused, which let a few slow readers keep out every prompt one.
 
 ## Cost
 
@@ -21,4 +22,4 @@ A large answer is copied once more. A node may hold one answer beyond its shares
 
 ## Test
 
-`ResultsTest.aResultThatIsLargerThanThePortsBufferReachesAllItsReaders` and `aSecondSuchResultIsRefusedUntilTheFirstIsRead`.
+`ResultsTest.aResultThatIsLargerThanThePortsBufferReachesAllItsReaders` and `aSecondSuchResultIsRefusedUntilTheFirstIsRead`, and `LargeAnswersTest`.

@@ -157,7 +157,7 @@ class ResultsTest extends ServedApi {
 
   @Test
   void aSecondSuchResultIsRefusedUntilTheFirstIsRead() throws Exception {
-    restartWith(new Limits(100, 1, 2 << 20, LONG_MS, LONG_MS, LONG_MS));
+    restartWith(new Limits(100, 1, 2 << 20, 60 * LONG_MS, LONG_MS, LONG_MS));
     backend.results = window -> new byte[15_000_000];
     backend.publish(1, 2);
     Socket slow = connectAndSay(rawGet("/v1/windows/1"));

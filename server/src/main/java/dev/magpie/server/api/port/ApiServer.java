@@ -83,7 +83,9 @@ public final class ApiServer implements AutoCloseable {
     arrivingRequests = new FairBudget(limits.bufferBytes(), 7);
     unreadAnswers = new Budget(limits.bufferBytes());
     strangersAnswers = new Budget(limits.bufferBytes() / 4);
-    largeAnswers = new LargeAnswers(limits.bufferBytes());
+    largeAnswers =
+        new LargeAnswers(
+            limits.bufferBytes(), MILLISECONDS.toNanos(limits.patienceMs()) / 60, System::nanoTime);
     workers =
         Executors.newFixedThreadPool(
             Math.min(4, Runtime.getRuntime().availableProcessors()),
@@ -171,11 +173,7 @@ public final class ApiServer implements AutoCloseable {
         context.pipeline().addLast(new BinarySession(connection, backend, buffer));
       } else {
         HttpSession session =
-            new HttpSession(
-                connection,
-                router,
-                buffer,
-                body -> new SlicedBody(body, largeAnswers, limits.patienceMs()));
+            new HttpSession(connection, router, buffer, body -> new SlicedBody(body, largeAnswers));
         connection.add(session);
         context.pipeline().addLast(session.decoder(), session.encoder(), session);
       }

@@ -1,40 +1,118 @@
 package dev.magpie.server.api.port;
 
+import dev.magpie.protocol.Refusal;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the large answers that wait for their readers. An array that many read counts once. The
- * largest does not count at all, so that any result can be read from a node of any size.
- * Thread-safe.
+ * largest does not count at all, so that any result can be read from a node of any size. When room
+ * is short, slow readers give way to a new one. Thread-safe.
  */
 final class LargeAnswers {
+  private static final int SLICE_BYTES = 64 << 10;
+
+  /** Smaller parts are the lines around the results, which are not worth counting. */
+  private static final int COUNTED_BYTES = 256;
+
+  /** One reader's way through some arrays. */
+  final class Reading {
+    private final long beganNanos = nanos.getAsLong();
+    private final Queue<byte[]> unsent;
+    private int offset;
+    private boolean evicted;
+
+    private Reading(List<byte[]> parts) {
+      unsent = new ArrayDeque<>(parts);
+    }
+
+    boolean isDone() {
+      synchronized (LargeAnswers.this) {
+        return unsent.isEmpty() && !evicted;
+      }
+    }
+
+    /** Throws a {@link Refusal} if the reading has had to give way. */
+    byte[] nextSlice() {
+      synchronized (LargeAnswers.this) {
+        if (evicted) {
+          throw Refusal.overloaded("the reader is too slow");
+        }
+        byte[] part = unsent.element();
+        byte[] slice =
+            Arrays.copyOfRange(part, offset, Math.min(part.length, offset + SLICE_BYTES));
+        offset += slice.length;
+        if (offset == part.length) {
+          offset = 0;
+          release(unsent.remove());
+        }
+        if (unsent.isEmpty()) {
+          readings.remove(this);
+        }
+        return slice;
+      }
+    }
+
+    void end() {
+      synchronized (LargeAnswers.this) {
+        evicted = true;
+        unsent.forEach(LargeAnswers.this::release);
+        unsent.clear();
+        readings.remove(this);
+      }
+    }
+  }
+
   private final long limit;
+  private final long slowNanos;
+  private final LongSupplier nanos;
+  // Oldest first.
+  private final Set<Reading> readings = new LinkedHashSet<>();
   // Invariant: the counts are positive, and the arrays' lengths add up to total.
   private final IdentityHashMap<byte[], Integer> readers = new IdentityHashMap<>();
   private long total;
 
-  LargeAnswers(long limit) {
+  /** A reader counts as slow once it has taken {@code slowNanos}. */
+  LargeAnswers(long limit, long slowNanos, LongSupplier nanos) {
     this.limit = limit;
+    this.slowNanos = slowNanos;
+    this.nanos = nanos;
   }
 
-  /** Takes all of the parts or none. */
-  synchronized boolean tryHold(List<byte[]> parts) {
+  /** Throws a {@link Refusal} if readers that are not slow have all the room. */
+  synchronized Reading begin(List<byte[]> parts) {
+    Reading reading = new Reading(parts);
     long before = total;
-    for (byte[] part : parts) {
-      total += readers.merge(part, 1, Integer::sum) == 1 ? part.length : 0;
+    parts.forEach(this::hold);
+    boolean adds = total > before;
+    readings.add(reading);
+    while (adds && readings.size() > 1 && total > limit && total - largest() > limit) {
+      Reading oldest = readings.iterator().next();
+      if (reading.beganNanos - oldest.beganNanos < slowNanos) {
+        reading.end();
+        throw Refusal.overloaded("too many large answers wait for their readers");
+      }
+      oldest.end();
     }
-    boolean fits = before == 0 || total <= limit || total - largest() <= limit;
-    if (!fits) {
-      release(parts);
-    }
-    return fits;
+    return reading;
   }
 
-  synchronized void release(List<byte[]> parts) {
-    for (byte[] part : parts) {
-      Integer left = readers.computeIfPresent(part, (same, count) -> count == 1 ? null : count - 1);
-      total -= left == null ? part.length : 0;
+  private void hold(byte[] part) {
+    if (part.length > COUNTED_BYTES && readers.merge(part, 1, Integer::sum) == 1) {
+      total += part.length;
+    }
+  }
+
+  private void release(byte[] part) {
+    if (part.length > COUNTED_BYTES
+        && readers.computeIfPresent(part, (same, count) -> count == 1 ? null : count - 1) == null) {
+      total -= part.length;
     }
   }
 
