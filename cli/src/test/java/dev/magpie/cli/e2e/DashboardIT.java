@@ -151,6 +151,8 @@ class DashboardIT {
         rig.node(3).kill();
         rig.node("n6".equals(rig.status().publisher()) ? 5 : 6).kill();
         page.await("#tiles", "true counts may be higher", "for the included events only");
+        page.await("#ranking", "Everything else");
+        assertThat(page.text("#ranking")).doesNotContain("exact");
         page.photograph("partial-tiles");
       }
     }

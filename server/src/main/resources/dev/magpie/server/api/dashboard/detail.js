@@ -76,7 +76,7 @@ function merchantPanel(name) {
     const now = boundsIn(scene.answer, name);
     return now.unlisted
       ? `Not in the top 100: at most ${counted(now.upper, "request")}`
-      : `${counted(now.count, "request")} (${interval(now)})`;
+      : `${counted(now.count, "request")} (${interval(now, scene.answer)})`;
   };
   return { charts: [chart], draw };
 }
@@ -92,7 +92,7 @@ function regionPanel(name) {
       show(
         figures[i].caption,
         h(`span.key.${colour}`, label),
-        at && [h("b", latency(at.value)), h("span.muted", interval(at, exactLatency))],
+        at && [h("b", latency(at.value)), h("span.muted", interval(at, scene.answer, exactLatency))],
       );
       figures[i].chart.draw(scene);
     });

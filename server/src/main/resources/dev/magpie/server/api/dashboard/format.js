@@ -21,8 +21,11 @@ export const latency = (us) => inUnits(us, rounded);
 /** For the ends of an interval, which would no longer be bounds if they were rounded. */
 export const exactLatency = (us) => inUnits(us, unrounded);
 
-export const interval = ({ lower, upper }, format = whole) =>
-  lower === upper ? "exact" : `${format(lower)} – ${format(upper)}`;
+/** Bounds that meet say nothing of what is missing, so only a complete answer's are exact. */
+export function interval({ lower, upper }, answer, format = whole) {
+  if (lower !== upper) return `${format(lower)} – ${format(upper)}`;
+  return answer?.status === "complete" ? "exact" : "±0 as included";
+}
 
 export function duration(ms) {
   const s = Math.max(0, Math.round(ms / 1000));

@@ -46,13 +46,13 @@ function restOf({ events, top_merchants }) {
 }
 
 /** The interval around the count. Its two ends in full would leave no room for names. */
-const margins = ({ count, lower, upper }) =>
-  lower === upper ? "exact" : `−${whole(count - lower)} +${whole(upper - count)}`;
+const margins = ({ count, lower, upper }, answer) =>
+  lower === upper ? interval({ lower, upper }, answer) : `−${whole(count - lower)} +${whole(upper - count)}`;
 
-const figures = (counts, events) => [
+const figures = (counts, answer) => [
   [whole(counts.count), counts.lower < counts.upper && h("small.narrow", margins(counts))],
-  h("span", { title: interval(counts) }, margins(counts)),
-  share(counts.count / events),
+  h("span", { title: interval(counts, answer) }, margins(counts, answer)),
+  share(counts.count / answer.events),
 ];
 
 /** Drawn behind the name: firm up to the lower bound, and faint from there to the upper. */
@@ -81,7 +81,7 @@ function ranking(scene) {
           rank + 1,
           // The list is one stop for the Tab key. J, K and the arrows move within it.
           open(now.merchant, [bar(now, largest), nameOf(now.merchant)], shown === 0 ? 0 : -1),
-          ...figures(now, answer.events),
+          ...figures(now, answer),
           change(now, scene, before.get(now.merchant)),
           now.certain
             ? h(
@@ -121,7 +121,7 @@ function ranking(scene) {
       row(COLUMNS, [
         "",
         restLabel,
-        ...figures(rest, answer.events),
+        ...figures(rest, answer),
         change(rest, scene, previous && restOf(previous)),
       ]),
     ),

@@ -31,7 +31,7 @@ export const latencyChart = (host, name, percentiles, options) =>
       ...line,
       read: (point) => line.of(regionIn(point, name)),
     })),
-    describe: (at) => [latency(at.value), interval(at, exactLatency)],
+    describe: (at) => [latency(at.value), interval(at, null, exactLatency)],
     ...options,
   });
 
@@ -90,7 +90,7 @@ function headingOf(name, scene) {
         const at = of(region);
         return h(
           "div",
-          { title: at && `${label}: ${interval(at, exactLatency)}` },
+          { title: at && `${label}: ${interval(at, answer, exactLatency)}` },
           h(`dt.key.${colour}`, h("span.unseen", label)),
           h("dd", at ? latency(at.value) : "–"),
         );
