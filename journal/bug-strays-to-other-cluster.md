@@ -17,6 +17,8 @@ The greeting of the binary protocol ends with the cluster's id. The client remem
 It sends no batch before a greeting, so the stranger gets none.
 
 Over HTTP, answers name the cluster in the header `Magpie-Cluster`. `ClusterPin` remembers the first id and sends it with every later request, and `Router` refuses a request for another cluster before it does anything.
+At first that check came after the token's, so a secured stranger's 401 would have ended a bridge; it now comes first. The first fix also missed the streams that `top` and `verify` follow, which now share their command's pin,
+and `magpie load`, which handed its clients the addresses of nodes that were down as if the user had given them.
 
 The id holds for the given URLs too, since those addresses can be reused just as well. Two cases cannot be helped from the node's side. The client of 0.2 is still served, but it does not read the id.
 And a process that is started with a URL of the wrong cluster has no way to know that.
@@ -28,3 +30,4 @@ A running client or bridge no longer follows when its cluster is replaced by a n
 ## Test
 
 `SenderTest.anAddressThatHasPassedToAnotherClusterGetsNoEvents`, `ClusterApiTest.aLearntAddressThatHasPassedToAnotherClusterIsNotBelieved` and `HttpTest.aRequestForAnotherClusterIsRefusedAndSavesNothing`.
+The later parts have `SecuredApiTest.aRequestForAnotherClusterIsSentOnAndNotBlamedForItsToken`, `ClusterApiTest.aFeedOfResultsTakesNoneFromAnotherCluster` and `TargetTest`.

@@ -59,7 +59,7 @@ public final class ReplayCommand implements Callable<Integer> {
 
   private static NodeApi joined(NodeApi node) throws IOException {
     node.settings();
-    return new NodeApi(node.url());
+    return node.patient();
   }
 
   private void write(SavedBatch saved, Layout layout, EventCsv.Writer csv) {

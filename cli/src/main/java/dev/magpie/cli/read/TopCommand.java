@@ -57,8 +57,8 @@ public final class TopCommand implements Callable<Integer> {
     long patienceMs = settings.layout().windowMs() + OVERDUE_MS;
     try (ResultFeed feed =
         latest
-            .map(result -> ResultFeed.from(cluster.urls(), result.window()))
-            .orElseGet(() -> ResultFeed.live(cluster.urls()))) {
+            .map(result -> ResultFeed.from(cluster, result.window()))
+            .orElseGet(() -> ResultFeed.live(cluster))) {
       // Asking for errors also flushes, and a closed pipe ends the command.
       while (!out.checkError()) {
         Optional<ResultFeed.Arrival> next = feed.next(patienceMs);

@@ -163,7 +163,7 @@ public final class VerifyCommand implements Callable<Integer> {
   /** Ends at the first window that does not pass, if it would otherwise run for ever. */
   private void follow(ClusterApi cluster, ReplayVerifier verifier, long first, long last)
       throws IOException, InterruptedException {
-    try (ResultFeed feed = ResultFeed.from(cluster.urls(), first)) {
+    try (ResultFeed feed = ResultFeed.from(cluster, first)) {
       for (long window = first;
           window <= last && (to != null || wrong + unchecked == 0);
           window++) {

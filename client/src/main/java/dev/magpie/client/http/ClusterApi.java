@@ -92,7 +92,7 @@ public final class ClusterApi {
     throw new IOException(String.join("; ", reasons));
   }
 
-  private synchronized List<NodeApi> inOrder() {
+  synchronized List<NodeApi> inOrder() {
     return List.copyOf(nodes);
   }
 

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
   private static final int CONNECT_MS = 2_000;
+  private static final int LONG_SILENCE_MS = 30_000;
 
   /** With these a proxy says that it got no answer, so the node may have acted or not. */
   private static final Set<Integer> PROXY_FAILURES = Set.of(408, 500, 502, 504);
@@ -56,7 +57,12 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
   }
 
   public NodeApi(URI url) {
-    this(url, 30_000);
+    this(url, LONG_SILENCE_MS);
+  }
+
+  /** The same node of the same cluster, for an answer that is too long to start again. */
+  public NodeApi patient() {
+    return new NodeApi(url, LONG_SILENCE_MS, pin);
   }
 
   public ClusterStatus status() throws IOException {

@@ -35,9 +35,9 @@ public final class ResultFeed implements AutoCloseable {
   private volatile String trouble = "";
   private boolean begun;
 
-  private ResultFeed(List<URI> nodes, @Nullable Long lastWindow) {
+  private ResultFeed(ClusterApi cluster, @Nullable Long lastWindow) {
     this.lastWindow = lastWindow;
-    for (NodeApi node : nodes.stream().map(NodeApi::new).toList()) {
+    for (NodeApi node : cluster.inOrder().stream().map(NodeApi::patient).toList()) {
       Thread listener = new Thread(() -> keepListening(node), "results-" + node.url());
       listener.setDaemon(true);
       listeners.add(listener);
@@ -46,13 +46,23 @@ public final class ResultFeed implements AutoCloseable {
   }
 
   /** Begins with what the nodes send to a new reader. */
+  public static ResultFeed live(ClusterApi cluster) {
+    return new ResultFeed(cluster, null);
+  }
+
+  /** Of the cluster whose node answers first. */
   public static ResultFeed live(List<URI> nodes) {
-    return new ResultFeed(nodes, null);
+    return live(new ClusterApi(nodes));
   }
 
   /** Begins with this window, or with the oldest that is kept if that is a later one. */
+  public static ResultFeed from(ClusterApi cluster, long window) {
+    return new ResultFeed(cluster, window - 1);
+  }
+
+  /** Of the cluster whose node answers first. */
   public static ResultFeed from(List<URI> nodes, long window) {
-    return new ResultFeed(nodes, window - 1);
+    return from(new ClusterApi(nodes), window);
   }
 
   /** The next result, or empty if none comes in time. */

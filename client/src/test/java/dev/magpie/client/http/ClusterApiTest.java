@@ -21,9 +21,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -128,6 +131,33 @@ class ClusterApiTest {
         .isInstanceOf(IOException.class)
         .hasMessageContaining("another cluster");
     assertThat(named).containsExactly("ours");
+  }
+
+  @Test
+  @Timeout(60)
+  void aFeedOfResultsTakesNoneFromAnotherCluster() throws Exception {
+    URI ours =
+        serve(
+            exchange -> {
+              exchange.getResponseHeaders().add(Headers.CLUSTER, "ours");
+              exchange.sendResponseHeaders(200, -1);
+              exchange.close();
+            });
+    BlockingQueue<String> named = new LinkedBlockingQueue<>();
+    URI stranger =
+        serve(
+            exchange -> {
+              named.add(String.valueOf(exchange.getRequestHeaders().getFirst(Headers.CLUSTER)));
+              exchange.sendResponseHeaders(503, -1);
+              exchange.close();
+            });
+    ClusterApi cluster = new ClusterApi(List.of(ours, stranger));
+    cluster.readOnce(node -> node.get("/"));
+
+    try (ResultFeed feed = ResultFeed.live(cluster)) {
+      assertThat(named.take()).isEqualTo("ours");
+      assertThat(feed.next(0)).isEmpty();
+    }
   }
 
   @Test

@@ -27,8 +27,17 @@ public record Target(List<URI> given, ClusterSettings settings, List<ClusterStat
     return new Target(List.copyOf(urls), Objects.requireNonNull(status.settings()), status.nodes());
   }
 
+  /**
+   * A client trusts the URLs that it is given. So a node that is down is left out if there is any
+   * other, unless the user named it: its address may have passed to another cluster.
+   */
   public List<URI> ingestUrls() {
-    return urlsFor("ingest");
+    List<URI> down =
+        nodes.stream().filter(node -> !node.up()).map(node -> URI.create(node.url())).toList();
+    List<URI> all = urlsFor("ingest");
+    List<URI> trusted =
+        all.stream().filter(url -> given.contains(url) || !down.contains(url)).toList();
+    return trusted.isEmpty() ? all : trusted;
   }
 
   public List<URI> readerUrls() {

@@ -152,6 +152,14 @@ class SecuredApiTest extends ServedApi {
     }
   }
 
+  /** A 401 would end a bridge, though its own cluster takes its token. */
+  @Test
+  void aRequestForAnotherClusterIsSentOnAndNotBlamedForItsToken() throws Exception {
+    String headers = bearer("magpie_of_another_cluster") + "Magpie-Cluster: another\r\n";
+
+    assertThat(ask("POST /v1/events", headers)).startsWith("HTTP/1.1 503");
+  }
+
   @Test
   void everyAdministrativeActIsLoggedAndCounted() throws Exception {
     Logger logger = (Logger) LoggerFactory.getLogger(AuditLog.class);

@@ -80,16 +80,24 @@ public final class Router {
     return method.equals("GET") ? Scope.READ : Scope.ADMIN;
   }
 
+  /**
+   * Throws if the request is meant for another cluster. Call it before the token is looked at, or
+   * the caller would take this cluster's refusal of it for its own cluster's.
+   */
+  public void checkCluster(Request request) {
+    String meant = request.headers().get(Headers.CLUSTER);
+    if (meant != null && !meant.equals(clusterId.get())) {
+      throw Refusal.unavailable("this node has not joined the cluster that the request names");
+    }
+  }
+
   /** Throws, or fails its future with, whatever should become a problem document. */
   public CompletableFuture<Response> answer(Request request) {
     String ours = clusterId.get();
-    String meant = request.headers().get(Headers.CLUSTER);
-    if (meant != null && !meant.equals(ours)) {
-      throw Refusal.unavailable("this node has not joined the cluster that the request names");
-    }
+    boolean named = request.headers().contains(Headers.CLUSTER);
     CompletableFuture<Response> answer = route(request);
     // What anyone may ask tells nothing of the cluster that the caller did not know.
-    return ours == null || (meant == null && scopeFor(request) == null)
+    return ours == null || (!named && scopeFor(request) == null)
         ? answer
         : answer.thenApply(response -> response.with(Headers.CLUSTER, ours));
   }

@@ -155,7 +155,9 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
     idle = false;
     lastRequest |= !HttpUtil.isKeepAlive(request);
     // Before any of the body is taken, so that strangers cannot use up the room for bodies.
-    Scope scope = router.scopeFor(Request.of(request, StreamedBody.END, Grant.ANYONE, caller));
+    Request bare = Request.of(request, StreamedBody.END, Grant.ANYONE, caller);
+    router.checkCluster(bare);
+    Scope scope = router.scopeFor(bare);
     if (scope != null) {
       connection.gate().admit(request.headers(), scope);
     }
