@@ -1,6 +1,6 @@
 # Two disks that go back together lose events without a sign
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
@@ -15,8 +15,12 @@ A receipt follows two syncs, so two disks are all that knows of an entry.
 The entries cannot be saved: after the fault, every disk holds exactly what it would hold had they never been sent. For the same reason no sign can be certain, unless a third machine syncs something before each receipt. That
 would stop all writes whenever one of three machines is down.
 
-A partial sign is possible. Each bookie could record with [its mark](../docs/storage.md#storage-does-not-trust-the-metadata) how far it has synced each open ledger, and a takeover could then refuse to end a log below that. It
-would catch losses of over a second while the voters' quorum survives. With three machines, two old disks are also two old voters, and the third node's marks then show the step back if it was running. The record for each ledger was not built.
+A standby does hear from the writer how far the log is durable. A takeover on such a node now never ends the log below that point. The missing entries keep their places, `status` says that every
+copy of them is lost, and the log waits until they are [given up](../docs/storage.md#entries-that-are-given-up). With three machines, two old disks are also two old voters, and the third node's
+[marks](bug-second-line.md) then show the step back.
+
+There is still no sign if the node that takes over has not heard of the entries, as after a restart of all. Each bookie could record with its mark how far it has synced each open ledger, which would
+show losses of over a second. That was not built.
 
 ## Cost
 
@@ -24,4 +28,4 @@ None.
 
 ## Test
 
-`BadDiskTest.twoDisksThatGoBackTogetherLoseNothingWithoutASign`, which is expected to fail.
+`BadDiskTest.aStandbyThatHeardOfTheEntriesReportsTheirLossToTwoOldDisks`. `twoDisksThatGoBackTogetherLoseNothingWithoutASign` shows what remains, and is expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.Folders;
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.StorageCluster.Node;
@@ -127,21 +128,18 @@ class BadDiskTest extends StorageFixture {
       value = "two old disks look as if the last entries had never been written",
       withExceptions = AssertionError.class)
   void twoDisksThatGoBackTogetherLoseNothingWithoutASign() throws Exception {
-    cluster.start("a", "b", "c");
-    try (Client client = cluster.client()) {
-      LogWriter writer = writeToThree(client, 1);
-      written.append(writer, 10);
-      client.documents.out = true;
-      cluster.stop("c");
-      cluster.node("a").snapshot();
-      cluster.node("b").snapshot();
-      written.append(writer, 10);
-    }
-    cluster.stop("a", "b");
-    cluster.node("a").rollBack();
-    cluster.node("b").rollBack();
-    cluster.start("a", "b", "c");
+    loseTheLastEntriesToTwoOldDisks();
     assertThat(cluster.client().takeOver(LOG, 2).start()).isEqualTo(written.end());
+  }
+
+  @Test
+  void aStandbyThatHeardOfTheEntriesReportsTheirLossToTwoOldDisks() throws Exception {
+    DurableMark last = loseTheLastEntriesToTwoOldDisks();
+    Client standby = cluster.client();
+    standby.store.expectReads(LOG, last);
+
+    assertThat(standby.takeOver(LOG, 2).start()).isEqualTo(written.end());
+    assertThatThrownBy(standby.store.read(LOG, 19, 20)::join).hasMessageContaining("entry 19");
   }
 
   @Test
@@ -275,6 +273,28 @@ class BadDiskTest extends StorageFixture {
     Path foreign = Files.createDirectories(cluster.node("a").disk.resolve("cluster-other"));
     assertThatThrownBy(cluster.node("a")::start).hasMessageContaining("another cluster");
     assertThat(foreign).exists();
+  }
+
+  /** Gives the writer's last word. */
+  private DurableMark loseTheLastEntriesToTwoOldDisks() throws Exception {
+    cluster.start("a", "b", "c");
+    DurableMark last;
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      client.documents.out = true;
+      cluster.stop("c");
+      cluster.node("a").snapshot();
+      cluster.node("b").snapshot();
+      written.append(writer, 10);
+      await(() -> writer.mark().end() == written.end());
+      last = writer.mark();
+    }
+    cluster.stop("a", "b");
+    cluster.node("a").rollBack();
+    cluster.node("b").rollBack();
+    cluster.start("a", "b", "c");
+    return last;
   }
 
   /** Entries 10 to 19 go to a and b alone. Then a loses them, and only a and c return. */
