@@ -24,4 +24,4 @@ Ledgers can hold tombstones, and checkpoints have a new item. The intact events 
 
 ## Test
 
-`DamagedCopiesTest.anEntryThatIsLostInTheMiddleCanBeGivenUpAndHidesNoOther`, and three tests of lost entries in `FollowerTest`.
+`DamagedCopiesTest.anEntryThatIsLostInTheMiddleCanBeGivenUpAndHidesNoOther`, and four tests of lost entries in `FollowerTest`.

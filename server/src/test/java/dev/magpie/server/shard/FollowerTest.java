@@ -87,6 +87,28 @@ class FollowerTest {
   }
 
   @Test
+  void aWindowThatMayHaveLostEventsHasNoPartAndTheNextOneHas() {
+    log.writer++;
+    save("lost");
+    save("later");
+    log.lost = log.entries.size() - 2;
+    GroupState state = stateAfterTakeOver();
+    Tenure tenure = new Tenure("group-0", 4, new DirectLoop());
+    tenure.takeOver(log, () -> {});
+    GroupMemory memory = new GroupMemory(1 << 30, () -> 0, 0);
+    SealedParts parts = new SealedParts(context, tenure, new GroupLog(context, 0), state, memory);
+    CompletableFuture<WindowPart> askedEarly = parts.partOf(0);
+
+    state
+        .sealBelow(2, log.start(), true, Long.MAX_VALUE)
+        .forEach(entry -> log.append(entry.toBytes()));
+    parts.sealBelow(2, log.start());
+    assertThat(askedEarly).isCompletedExceptionally();
+    assertThat(parts.partOf(0)).isCompletedExceptionally();
+    assertThat(parts.partOf(1)).isCompleted();
+  }
+
+  @Test
   void aLostLastEntrySpoilsEveryWindowThatWasOpen() {
     log.writer++;
     save("lost");
