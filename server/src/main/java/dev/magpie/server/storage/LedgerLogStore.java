@@ -62,8 +62,6 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private final SegmentWriter.Shared shared;
   // The logs whose last recovery has not succeeded.
   private final Set<String> unrecovered = ConcurrentHashMap.newKeySet();
-  // By log, the last word of a writer on another node.
-  private final Map<String, DurableMark> heard = new ConcurrentHashMap<>();
   private final Map<String, Problem> problems = new ConcurrentHashMap<>();
 
   /**
@@ -179,7 +177,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
 
   @Override
   public void expectReads(String log, DurableMark mark) {
-    heard.put(log, mark);
+    fleet.hear(mark);
     manifests.settleByWordOf(log, mark);
   }
 
@@ -322,7 +320,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
    */
   private CompletableFuture<@Nullable LogWriter> succeed(String log, long epoch, Manifest old) {
     Segment open = old.open();
-    CompletableFuture<Long> end = open == null ? completedFuture(0L) : recover(log, open);
+    CompletableFuture<Long> end = open == null ? completedFuture(0L) : fleet.recover(open);
     BiPredicate<Manifest, List<String>> admission = fleet.admission();
     // Opening beside the recovery saves time. But a recovery that keeps failing would leave a
     // ledger behind at each try.
@@ -347,16 +345,6 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
                                   : now)
                       .thenApplyAsync(now -> writerOf(log, old, now, segment, ledger), loop);
                 }));
-  }
-
-  /**
-   * Two old disks look as if their last entries had never come. If this node has heard that those
-   * were durable, they keep their places, so that readers report the loss.
-   */
-  private CompletableFuture<Long> recover(String log, Segment open) {
-    DurableMark mark = heard.get(log);
-    long durable = mark != null && mark.segment() == open.ledger() ? mark.end() : 0;
-    return fleet.recover(open).thenApply(end -> Math.max(end, durable));
   }
 
   private @Nullable LogWriter writerOf(

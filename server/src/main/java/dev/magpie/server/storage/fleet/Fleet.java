@@ -1,5 +1,6 @@
 package dev.magpie.server.storage.fleet;
 
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.storage.manifest.History.Mark;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Segment;
@@ -77,6 +78,9 @@ public interface Fleet extends AutoCloseable {
    * is durable, and the writer will never be told that of an entry from it on.
    */
   CompletableFuture<Long> recover(Segment open);
+
+  /** Tells it how far a writer on another node has called its log durable. */
+  default void hear(DurableMark mark) {}
 
   /** Where to look for a segment's entries. */
   CompletableFuture<List<String>> holders(Segment segment);

@@ -9,6 +9,7 @@ import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
@@ -170,7 +171,18 @@ public final class OwnFleet implements Fleet {
 
   @Override
   public CompletableFuture<Long> recover(Segment open) {
-    return ids.learnRunsBefore(open.ledger()).thenCompose(unused -> findEnd(open));
+    Witnesses heeded = witnesses;
+    return ids.learnRunsBefore(open.ledger())
+        .thenCompose(unused -> findEnd(open))
+        .thenApply(end -> heeded == null ? end : Math.max(end, heeded.heardEndOf(open)));
+  }
+
+  @Override
+  public void hear(DurableMark mark) {
+    Witnesses heeded = witnesses;
+    if (heeded != null) {
+      heeded.hear(mark);
+    }
   }
 
   @Override

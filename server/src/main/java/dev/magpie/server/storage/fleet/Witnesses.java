@@ -2,17 +2,24 @@ package dev.magpie.server.storage.fleet;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.storage.fleet.Fleet.Site;
 import dev.magpie.server.storage.manifest.Histories;
 import dev.magpie.server.storage.manifest.Histories.Objection;
 import dev.magpie.server.storage.manifest.History.Mark;
+import dev.magpie.server.storage.manifest.LedgerIds;
+import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** What the storage nodes say of the metadata on which a takeover is about to act. Thread-safe. */
+/**
+ * What other nodes say of the metadata and the disks on which a takeover is about to act. It
+ * matters only once the voters' guard has failed, or more than one disk is bad. Thread-safe.
+ */
 public final class Witnesses {
   /** The objections that count: those of members that have not been given up. */
   private record Dispute(List<Site> objectors, Map<String, Objection> objections) {
@@ -31,6 +38,8 @@ public final class Witnesses {
 
   private final OwnFleet fleet;
   private final Histories histories;
+  // By log number, the last word of a writer on another node.
+  private final Map<Integer, DurableMark> heard = new ConcurrentHashMap<>();
 
   Witnesses(OwnFleet fleet, Histories histories) {
     this.fleet = fleet;
@@ -48,6 +57,19 @@ public final class Witnesses {
             dispute ->
                 dispute.spansMachines()
                     && dispute.nodesWith(Objection.OTHER_BRANCH).indexOf(fleet.self()) == 0);
+  }
+
+  void hear(DurableMark mark) {
+    heard.put(LedgerIds.logNumberOf(mark.segment()), mark);
+  }
+
+  /**
+   * How far this node has heard the segment to be durable. Two old disks look as if their last
+   * entries had never come; those must keep their places, so that readers report the loss.
+   */
+  long heardEndOf(Segment open) {
+    DurableMark mark = heard.get(LedgerIds.logNumberOf(open.ledger()));
+    return mark != null && mark.segment() == open.ledger() ? mark.end() : open.first();
   }
 
   /** Fails while more machines object to the metadata than one bad disk can explain. */
