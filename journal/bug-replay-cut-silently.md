@@ -18,7 +18,7 @@ Each streamed body must now say how a cut would show to such a caller, and is re
 - The binary replay ends in a zero, and the event stream has no end. Both are sent as before.
 - The CSV replay is refused, with a message that names the setting for nginx. It can take gigabytes, so a proxy would give up while the node measured it.
 
-A CSV file that a killed node leaves behind still has no mark, although the transfer now always fails. Any start of a CSV file that ends with a row is a valid CSV file,
+A CSV file that a stopped or killed node leaves behind still has no mark, although the transfer now always fails. Any start of a CSV file that ends with a row is a valid CSV file,
 so only an extra last row could tell, and every program that reads the file would take that row for an event.
 
 ## Cost
