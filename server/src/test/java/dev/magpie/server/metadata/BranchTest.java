@@ -1,9 +1,11 @@
 package dev.magpie.server.metadata;
 
 import static dev.magpie.server.metadata.Rig.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.metadata.voter.Voter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A voter returns with a history that is no earlier state of the others'. */
@@ -50,8 +54,9 @@ class BranchTest {
     assertKeptOut(foreign);
   }
 
-  @Test
-  void theDiskOfARestoreDrillIsKeptOut() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theDiskOfARestoreDrillIsKeptOut(boolean withAHandover) throws Exception {
     cluster.found().stopAll();
     List<Path> backups = new ArrayList<>();
     for (String voter : ALL) {
@@ -59,6 +64,13 @@ class BranchTest {
     }
     for (int election = 0; election < 3; election++) {
       cluster.restart(ALL);
+    }
+    if (withAHandover) {
+      cluster.handOver("v0", "x");
+      Path seats = cluster.dataDir("v2").resolve("voters");
+      await(
+          "v2 has noted it",
+          () -> Files.exists(seats) && Files.readString(seats, ISO_8859_1).contains("\"x\""));
     }
     cluster.stopAll();
     Path drill = cluster.backUp("v2");
@@ -122,6 +134,8 @@ class BranchTest {
     cluster.start("v2");
 
     cluster.awaitWaiting("v2", CONFLICT);
+    // A node that has not joined asks all that it lists for their seats once a second.
+    Thread.sleep(1500);
     cluster.assertNothingLost("v0", "v1");
     assertThat(cluster.node("v2").seatKeeper.hasAnotherHistory()).isTrue();
     assertThat(cluster.node("v0").seatKeeper.hasAnotherHistory()).isFalse();

@@ -68,7 +68,7 @@ final class Database extends ZKDatabase {
     this(new FailStopFiles(dir, writeFailed), historyFileIn(dir));
   }
 
-  private Database(FailStopFiles files, Path historyFile) throws IOException {
+  private Database(FailStopFiles files, Path historyFile) {
     super(files);
     this.files = files;
     this.historyFile = historyFile;

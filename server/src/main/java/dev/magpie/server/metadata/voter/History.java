@@ -40,9 +40,13 @@ record History(int seats, List<Epoch> epochs, long committed) {
     epochs = List.copyOf(epochs);
   }
 
-  /** A damaged file counts as none. */
-  static History read(Path file) throws IOException {
-    return ListFile.read(file, History[].class).stream().findFirst().orElse(EMPTY);
+  /** A file that is damaged or cannot be read counts as none, which no data fits. */
+  static History read(Path file) {
+    try {
+      return ListFile.read(file, History[].class).stream().findFirst().orElse(EMPTY);
+    } catch (IOException unreadable) {
+      return EMPTY;
+    }
   }
 
   long lastEpoch() {

@@ -198,12 +198,14 @@ public final class SeatKeeper implements AutoCloseable {
     return seating.seats();
   }
 
-  /** Empty if the node is silent, has no seat, or is of another cluster. */
+  /** Empty if the node is silent, has no seat, or is of another history. */
   private CompletableFuture<Optional<Standing>> ask(String address) {
+    Voter now = voter;
+    History ours = now == null ? History.EMPTY : now.history();
     return peers
         .ask(
             address,
-            new Standing.Ask(clusterId, seating.seats(), List.of(), History.EMPTY, false),
+            new Standing.Ask(clusterId, seating.seats(), List.of(), ours, false),
             ASK_MS)
         .thenApply(Optional::of)
         .exceptionally(silence -> Optional.empty())
@@ -212,6 +214,7 @@ public final class SeatKeeper implements AutoCloseable {
                 answer.filter(
                     its ->
                         !OtherVoters.isStranger(clusterId, its.clusterId())
+                            && !ours.conflictsWith(its.history())
                             && seating.learn(its.seats(), its.proven())));
   }
 

@@ -216,7 +216,7 @@ public final class Voter implements AutoCloseable {
     return !isProven() && anyProven.test(otherVoters.conflicting());
   }
 
-  private History history() {
+  History history() {
     return history.get();
   }
 
