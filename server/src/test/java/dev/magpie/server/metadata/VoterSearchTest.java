@@ -99,6 +99,9 @@ class VoterSearchTest {
         }
         default -> {
           told.add(spare + " replaces " + one);
+          if (random.nextBoolean()) {
+            stopAllDuringHandoverOf(one);
+          }
           cluster.handOver(one, spare);
           voters.set(0, spare);
           spare = one;
@@ -107,6 +110,17 @@ class VoterSearchTest {
       startAll();
       write();
       backUp();
+    }
+
+    private void stopAllDuringHandoverOf(String leaver) throws Exception {
+      int afterMs = random.nextInt(400);
+      told.add("all stop " + afterMs + " ms after that was asked for");
+      cluster.start(spare);
+      cluster.node(spare).join();
+      cluster.node(spare).askToReplace(leaver);
+      Thread.sleep(afterMs);
+      cluster.stopAll();
+      cluster.start(voters.toArray(String[]::new));
     }
 
     void loseADisk() throws Exception {

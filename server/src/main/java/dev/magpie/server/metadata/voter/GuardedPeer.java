@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
@@ -40,6 +42,7 @@ final class GuardedPeer extends QuorumPeer {
   private static final int TICK_MS = 100;
   private static final int LEADER_SILENCE_MS = 500;
   private static final int FOLLOWERS_SILENCE_MS = 1500;
+  private static final int STALLS_IN_A_SILENCE = 4;
   private static final long PROOF_NANOS = (FOLLOWERS_SILENCE_MS + 500) * 1_000_000L;
   private static final int SLOW_DISK_MS = 10_000;
   private static final int SETTLE_MS = 5000;
@@ -191,6 +194,25 @@ final class GuardedPeer extends QuorumPeer {
     watchedOffsetMs = guard.clockOffsetMs();
   }
 
+  /** Call now and then. */
+  void adjustPatience() {
+    Follower following = follower;
+    try {
+      if (following != null && serving() && following.getSocket() != null) {
+        following.getSocket().setSoTimeout(leaderSilenceMs(fitness.usualStallMs()));
+      }
+    } catch (SocketException closed) {
+      LOG.debug("The connection to the leader has just closed", closed);
+    }
+  }
+
+  /** On busy processors a live leader falls silent too, and an election would add to the load. */
+  static int leaderSilenceMs(long usualStallMs) {
+    return (int)
+        Math.min(
+            FOLLOWERS_SILENCE_MS, Math.max(LEADER_SILENCE_MS, STALLS_IN_A_SILENCE * usualStallMs));
+  }
+
   /** Ends this voter's term, if it leads. */
   void resign() {
     ZooKeeperServer server = getActiveServer();
@@ -271,7 +293,7 @@ final class GuardedPeer extends QuorumPeer {
           || promised.epoch() != promisedEpoch) {
         term = new Term(leaderRun, promisedEpoch, position());
       }
-      follower.getSocket().setSoTimeout(LEADER_SILENCE_MS);
+      follower.getSocket().setSoTimeout(leaderSilenceMs(fitness.usualStallMs()));
     } else {
       LOG.info("This voter leads the metadata, in epoch {}", promisedEpoch);
     }

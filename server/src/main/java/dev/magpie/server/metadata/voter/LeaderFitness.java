@@ -27,11 +27,14 @@ final class LeaderFitness implements AutoCloseable {
   private static final int LAST_TWENTY_TICKS = (1 << 20) - 1;
   private static final int LATE_TICKS_OF_A_POOR_LINK = 7;
   private static final int TICKS_THAT_AN_ECHO_COUNTS = 30;
+  // A probe waits for a processor here and at the other end.
+  private static final int STALLS_OF_A_PROBE = 2;
 
   private final class Link {
     final long seat;
     CompletableFuture<Echo> probe = CompletableFuture.completedFuture(new Echo(false));
     int lateTicks;
+    int ticksUnderWay;
     int ticksSinceEcho;
     boolean fit;
 
@@ -42,7 +45,10 @@ final class LeaderFitness implements AutoCloseable {
     void tick() {
       boolean done = probe.isDone();
       boolean answered = done && !probe.isCompletedExceptionally();
-      lateTicks = (lateTicks << 1 | (answered ? 0 : 1)) & LAST_TWENTY_TICKS;
+      ticksUnderWay = done ? 0 : ticksUnderWay + 1;
+      boolean late =
+          done ? !answered : ticksUnderWay * TICK_MS > STALLS_OF_A_PROBE * stalls.usualMs();
+      lateTicks = (lateTicks << 1 | (late ? 1 : 0)) & LAST_TWENTY_TICKS;
       ticksSinceEcho = answered ? 0 : ticksSinceEcho + 1;
       fit = answered ? probe.join().fit() : fit && ticksSinceEcho < TICKS_THAT_AN_ECHO_COUNTS;
       // The seat is gone if the configuration listed too many. This voter then starts again.
@@ -59,6 +65,8 @@ final class LeaderFitness implements AutoCloseable {
   private final int quorum;
   private final Runnable whileOutclassed;
   private final ScheduledExecutorService thread = Threads.scheduler("voter-links");
+  private final Stalls stalls = new Stalls();
+  private long lastTickNanos = System.nanoTime();
   private volatile boolean wellConnected;
   private volatile boolean outclassed;
 
@@ -76,7 +84,7 @@ final class LeaderFitness implements AutoCloseable {
   }
 
   void start() {
-    thread.scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
+    thread.scheduleWithFixedDelay(this::onTimer, 0, TICK_MS, MILLISECONDS);
   }
 
   /** This voter's links are poor, and a quorum of others can do without it. */
@@ -84,12 +92,24 @@ final class LeaderFitness implements AutoCloseable {
     return outclassed;
   }
 
+  /** How long this process has lately had to wait for a processor. */
+  long usualStallMs() {
+    return stalls.usualMs();
+  }
+
   @Override
   public void close() {
     thread.shutdownNow();
   }
 
-  private void tick() {
+  private void onTimer() {
+    long nowNanos = System.nanoTime();
+    tick((nowNanos - lastTickNanos) / 1_000_000 - TICK_MS);
+    lastTickNanos = nowNanos;
+  }
+
+  void tick(long latenessMs) {
+    stalls.tickWasLateBy(latenessMs);
     links.forEach(Link::tick);
     long good =
         links.stream()

@@ -368,6 +368,7 @@ public final class Voter implements AutoCloseable {
     for (long round = 1; ; round++) {
       running.followSeats();
       running.renewProof();
+      running.adjustPatience();
       database.saveCommitted();
       noteMembership();
       if (running.serving()) {

@@ -1,0 +1,81 @@
+package dev.magpie.server.metadata.voter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.runtime.Peers;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every probe takes four ticks, and the other voters say that they hear each other well. */
+class LeaderFitnessTest {
+  private record Verdict(boolean resigns, int leaderSilenceMs) {}
+
+  @TempDir Path dir;
+  private final Map<Integer, List<Runnable>> answersByTick = new TreeMap<>();
+  private int tick;
+  private boolean resigned;
+
+  @Test
+  void withProcessorsToSpareTheLinksAreToBlame() throws IOException {
+    assertThat(after(tick -> 5)).isEqualTo(new Verdict(true, 500));
+  }
+
+  @Test
+  void aPauseIsNoExcuse() throws IOException {
+    assertThat(after(tick -> tick == 1 ? 10_000 : 5)).isEqualTo(new Verdict(true, 500));
+  }
+
+  @Test
+  void aVoterThatKeepsWaitingForAProcessorNeitherResignsNorLeavesItsLeaderSoSoon()
+      throws IOException {
+    assertThat(after(tick -> tick % 2 * 250)).isEqualTo(new Verdict(false, 1000));
+  }
+
+  private Verdict after(IntUnaryOperator latenessMs) throws IOException {
+    StringBuilder toml = new StringBuilder("id = 'v1'\nmachine = 'm'\ndata_dir = 'd'\n");
+    for (int voter = 1; voter <= 3; voter++) {
+      toml.append("[[voters]]\nid = 'v%d'\nhost = '127.0.0.%d'\n".formatted(voter, voter));
+    }
+    Peers peers = new SlowPeers();
+    OtherVoters others =
+        new OtherVoters(
+            new Seating(NodeConfig.parse(toml.toString(), dir)),
+            1,
+            peers,
+            () -> History.EMPTY,
+            new Roster(dir, Runnable::run, voter -> {}));
+    try (LeaderFitness fitness =
+        new LeaderFitness(others, peers, () -> true, () -> resigned = true)) {
+      for (tick = 0; tick < 60; tick++) {
+        answersByTick.getOrDefault(tick, List.of()).forEach(Runnable::run);
+        fitness.tick(latenessMs.applyAsInt(tick));
+      }
+      return new Verdict(resigned, GuardedPeer.leaderSilenceMs(fitness.usualStallMs()));
+    }
+  }
+
+  private final class SlowPeers implements Peers {
+    @Override
+    public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
+      CompletableFuture<R> reply = new CompletableFuture<>();
+      answersByTick
+          .computeIfAbsent(tick + 4, none -> new ArrayList<>())
+          .add(() -> reply.complete(request.replyType().cast(new LeaderFitness.Echo(true))));
+      return reply;
+    }
+
+    @Override
+    public <R, Q extends Request<R>> void serve(
+        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {}
+  }
+}
