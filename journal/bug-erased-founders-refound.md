@@ -12,7 +12,7 @@ Empty founders asked only each other. Their voters had no cluster id, so they be
 
 ## Fix
 
-- The real leader tells every absent member that once had a seat who votes now, ten times a second. An erased founder hears that long before it could found anything, and joins as an ordinary node.
+- The real leader tells every member that once had a seat who votes now, ten times a second. An erased founder hears that long before it could found anything, and joins as an ordinary node. At first it told only absent members, and founders that were back before their sessions had expired still founded a cluster.
 - A voter [knows its cluster](bug-foreign-disk-replaces-metadata.md) from its first election on.
 - `SessionGate` holds back every request of a new session until that session has read the node's own charter. A node that finds another stops.
 
@@ -20,7 +20,7 @@ Founders that were removed, or that the leader cannot reach, still found a clust
 
 ## Cost
 
-A new session begins with one more read. The leader keeps dialling a former voter that is down, until it is removed.
+A new session begins with one more read. The leader sends each former voter ten small requests a second, until that node is removed or restarts without the role `voter`.
 
 ## Test
 

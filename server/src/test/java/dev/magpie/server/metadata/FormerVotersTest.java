@@ -57,12 +57,15 @@ class FormerVotersTest {
       for (int seat = 0; seat < 3; seat++) {
         cluster.handOver("v" + seat, "heir" + seat);
       }
-      String clusterId = cluster.node("v0").join().clusterId();
-      cluster.stop("v0", "v1", "v2");
-      Rig.delete(cluster.dataDir("v0"));
-      cluster.start("v0");
+      cluster.stop("v1", "v2");
+      String clusterId;
+      try (Metadata lingering = cluster.crash("v0")) {
+        clusterId = lingering.clusterId();
+        Rig.delete(cluster.dataDir("v0"));
+        cluster.start("v0");
 
-      await("it knows", () -> !cluster.node("v0").hasSeat());
+        await("it knows", () -> !cluster.node("v0").hasSeat());
+      }
       assertThat(cluster.node("v0").join().clusterId()).isEqualTo(clusterId);
     }
   }

@@ -146,6 +146,14 @@ final class VoterCluster implements AutoCloseable {
     }
   }
 
+  /** Stops a node but not its session, which the caller must close. */
+  Metadata crash(String id) throws Exception {
+    Metadata session = node(id).join();
+    node(id).metadata = null;
+    stop(id);
+    return session;
+  }
+
   void stopAll() {
     stop(running.keySet().toArray(String[]::new));
   }

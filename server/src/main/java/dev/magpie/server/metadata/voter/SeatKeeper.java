@@ -176,14 +176,14 @@ public final class SeatKeeper implements AutoCloseable {
 
   /**
    * A member whose configuration makes it a voter takes its first seat again if it returns with an
-   * empty or old disk. It would ask only the other founders, so we tell it who votes now.
+   * empty or old disk. It would ask only the other founders, so we tell it who votes now. That it
+   * seems present proves nothing, since the entry outlasts a crash.
    */
   private void remindFormerVoters(ClusterView view) {
     if (leads()) {
       reminders.values().removeIf(CompletableFuture::isDone);
       view.members().values().stream()
           .filter(member -> member.has(Role.VOTER) && !seating.isVoter(member.id()))
-          .filter(member -> !view.present().contains(member.id()))
           .forEach(member -> reminders.computeIfAbsent(member.peerAddress(), this::ask));
     }
   }
