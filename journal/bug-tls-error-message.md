@@ -4,15 +4,15 @@ Status: fixed.
 
 ## How it showed
 
-A wrong authority and a wrong host name were both logged as "General OpenSslEngine problem".
+A wrong authority and a wrong host name were logged as "General OpenSslEngine problem", or as "the node closed the connection".
 
 ## Cause
 
-The client dropped the exception's cause.
+The client dropped the exception's cause. And BoringSSL throws that exception only in the call after the one that writes its alert, which the client often never made.
 
 ## Fix
 
-It looks for a `CertificateException` among the causes, and says what to check.
+The client makes that call, looks for a `CertificateException` among the causes, and says what to check. A first attempt only looked at the causes, and against a real node still said that the connection was closed.
 
 ## Cost
 
@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`SocketLinkTest.aCertificateIsNamedAlsoWhereItIsOnlyTheCause`.
+`BoringSslTest`, and `SocketLinkTest.aCertificateIsNamedAlsoWhereItIsOnlyTheCause`.

@@ -48,6 +48,7 @@ final class Tls {
   }
 
   void encrypt(ByteBuffer plain) throws IOException {
+    boolean more;
     do {
       ByteBuffer wire = loop.wireOut.clear();
       SSLEngineResult result = engine.wrap(plain, wire);
@@ -55,7 +56,9 @@ final class Tls {
         throw new SSLException("TLS cannot go on: " + result);
       }
       toNode.accept(wire.flip());
-    } while (plain.hasRemaining());
+      // After an alert, only this result says that BoringSSL has more: the reason, which it throws.
+      more = result.getHandshakeStatus() == NEED_WRAP && result.bytesProduced() > 0;
+    } while (plain.hasRemaining() || more);
   }
 
   /** Begins the buffer for the next {@link #decrypt} with what the last one left over. */
