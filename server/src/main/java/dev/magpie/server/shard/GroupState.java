@@ -31,6 +31,9 @@ final class GroupState {
   /** A checkpoint of up to this size is written at every seal. The reference load's is smaller. */
   private static final int SMALL_CHECKPOINT_BYTES = 32 << 10;
 
+  /** A seal that comes this long after its grace was held up by more than a busy thread. */
+  private static final long LATE_SEAL_MS = 200;
+
   /** While the disks are full, a checkpoint waits for this multiple of the sessions' heap bytes. */
   private static final int RARITY_WITHOUT_ROOM = 64;
 
@@ -132,7 +135,7 @@ final class GroupState {
         case SEAL, UNTIMELY_SEAL -> {
           bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
           if (entry.kind() == GroupEntry.Kind.SEAL) {
-            sessions.age(oldestOpen);
+            ageSessions(entry.timeMs());
           }
           // A new owner seals first, so this follows every checkpoint that is torn and not redone.
           parts.clear();
@@ -243,7 +246,7 @@ final class GroupState {
       // time is behind. That must not pass for time.
       long due = context.layout().windowOf(context.timeMs() - context.settings().graceMs());
       if (window >= due && window <= context.currentWindow()) {
-        sessions.age(window);
+        ageSessions(context.timeMs());
         seal = GroupEntry.Kind.SEAL;
       }
     }
@@ -268,6 +271,15 @@ final class GroupState {
       entries.add(newEntry(kind, open, behind, List.of(part)));
     }
     return entries;
+  }
+
+  private void ageSessions(long sealedMs) {
+    long dueMs = context.layout().startOf(oldestOpen) + context.settings().graceMs();
+    if (sealedMs > dueMs + LATE_SEAL_MS) {
+      sessions.ageAfterWaiting(oldestOpen);
+    } else {
+      sessions.age(oldestOpen);
+    }
   }
 
   /**

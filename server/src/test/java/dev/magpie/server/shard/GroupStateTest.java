@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Fingerprint;
@@ -11,6 +12,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.session.Fingerprints;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +61,42 @@ class GroupStateTest {
     }
     assertThatThrownBy(() -> state.sessions().datingOf(export.id(), export.label()))
         .hasMessageContaining("too old");
+  }
+
+  @Test
+  @SuppressWarnings("NullAway")
+  void aLateSenderBecomesPunctualOnlyByMeetingASealThatWasOnTime() {
+    Layout layout = Layout.of(10_000, 16, 16);
+    ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 3_600_000);
+    Context context =
+        new Context(
+            "n",
+            settings,
+            0,
+            null,
+            null,
+            null,
+            () -> nowMs,
+            Runnable::run,
+            new HeapShares(2L << 30));
+    GroupState state = new GroupState(context, 0, 0);
+    List<Boolean> punctual = new ArrayList<>();
+    long slowMs = 4000;
+    long sequence = 0;
+    for (nowMs = 5500; nowMs < 62_000; nowMs += 1000) {
+      BatchId id = new BatchId("api-1", "s", sequence++);
+      // An outage keeps window 1 open for six more seconds, and later the sender's clock is mended.
+      long window = layout.windowOf(nowMs - (layout.windowOf(nowMs) == 2 ? 6500 : 500));
+      slowMs = nowMs > 45_000 ? 0 : slowMs;
+      if (window > state.oldestOpen()) {
+        state.sealBelow(window, 0, true, Long.MAX_VALUE);
+        punctual.add(state.sessions().wasPunctual(id));
+      }
+      Event event = new Event(nowMs - slowMs, "m", "r", 1);
+      state.sessions().add(Batch.of(id, List.of(event)), state.openWindows());
+    }
+    // Before the first seal nobody can be late.
+    assertThat(punctual).containsExactly(true, false, false, false, false, true);
   }
 
   /** The others have leapt and publish without this group, whose node has not heard of the leap. */

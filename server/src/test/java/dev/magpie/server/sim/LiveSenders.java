@@ -16,7 +16,7 @@ final class LiveSenders {
     final NavigableMap<Long, Long> watermarks = new TreeMap<>();
     long heardWindow;
     long eventsSinceSeal;
-    // The batches below this are settled, too old to be taken, or have missed a seal already.
+    // The batches below this are settled, or too old to be taken.
     long awaitedFrom;
 
     boolean isWholeThrough(long sequence) {
@@ -55,7 +55,6 @@ final class LiveSenders {
   void noteSeal() {
     for (Session session : sessions.values()) {
       session.eventsSinceSeal = 0;
-      session.awaitedFrom = Math.max(session.awaitedFrom, session.watermarks.lastKey());
     }
   }
 

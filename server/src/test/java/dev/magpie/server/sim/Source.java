@@ -33,7 +33,7 @@ final class Source {
   private final Layout layout;
   private final String name;
   private final String session;
-  private final boolean saysWhatIsSettled;
+  private boolean saysWhatIsSettled;
   private final long clockErrorMs;
   // By sequence, when each was made.
   private final NavigableMap<Long, Long> unanswered = new TreeMap<>();
@@ -68,6 +68,10 @@ final class Source {
   /** Leaves sequences out, as a group sees it when most batches have nothing for it. */
   void skip(long sequences) {
     nextSequence += sequences;
+  }
+
+  void neverSaysWhatIsSettled() {
+    saysWhatIsSettled = false;
   }
 
   /** From now on it sends other events under some numbers that have their receipts. */

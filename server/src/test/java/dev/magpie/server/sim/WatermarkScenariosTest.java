@@ -252,6 +252,18 @@ class WatermarkScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
+  void aSessionWithAMissingBatchIsAwaitedInEveryWindow() {
+    addSenders(4);
+    Source source = fleet.add(10, true).source;
+    source.neverSaysWhatIsSettled();
+    source.skip(1);
+    world.scheduler.runFor(3 * WINDOW_MS);
+    List<Published> results = resultsWithin(world, 6000);
+    assertWhole(results, GRACE_MS - 50, GRACE_MS + EARLY_MS);
+    assertSources(results, 5, 1);
+  }
+
+  @RepeatedTest(SEEDS)
   void aSenderThatPretendsToCatchUpExtendsAWindowOnlyInProportionToTheOutage() {
     AtomicLong ageMs = new AtomicLong();
     addTrickle(ageMs::get);

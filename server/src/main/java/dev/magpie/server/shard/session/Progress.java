@@ -86,18 +86,16 @@ final class Progress {
     }
   }
 
-  /** Notes that the windows below this one are sealed. */
-  void sealBelow(long window, Session session, Layout layout) {
-    long markWindow = layout.windowOf(markMs);
+  void noteSeal() {
     punctual = events > 0 ? !redated : punctual;
     eventsLastWindow = events;
     events = 0;
     redated = false;
-    // A batch that has missed this seal may have been refused or skipped, and so may never come.
-    if (markWindow >= window && doneBelow < window) {
-      expected = session.firstMissingFrom(markSequence + 1);
-      doneBelow = markWindow;
-    }
+  }
+
+  /** Unless it is punctual already, it does not become so at the next seal. */
+  void doubt() {
+    redated |= !punctual;
   }
 
   void writeTo(ByteSink out, Session session) {

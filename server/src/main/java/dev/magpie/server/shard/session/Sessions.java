@@ -494,6 +494,24 @@ public final class Sessions {
     return Stream.concat(ofSessions, fingerprints.liveSources()).distinct();
   }
 
+  /**
+   * Like {@link #age}, for a seal that has waited beyond its grace. Even a late sender's events
+   * found their window open meanwhile, so neither this seal nor the next makes anyone punctual.
+   */
+  public void ageAfterWaiting(long oldestOpen) {
+    doubtAll();
+    age(oldestOpen);
+    doubtAll();
+  }
+
+  private void doubtAll() {
+    for (Session session : sessions.values()) {
+      if (session.progress != null) {
+        session.progress.doubt();
+      }
+    }
+  }
+
   /** To be called at each seal that is on time, before its checkpoint. */
   public void age(long oldestOpen) {
     long liveFrom = oldestOpen - liveWindows;
@@ -506,7 +524,7 @@ public final class Sessions {
       Key key = named.getKey();
       Session session = named.getValue();
       if (session.progress != null && session.progress.heardWindow() >= liveFrom) {
-        session.progress.sealBelow(oldestOpen, session, layout);
+        session.progress.noteSeal();
       } else if (session.progress != null) {
         liveSessions--;
         session.progress = null;

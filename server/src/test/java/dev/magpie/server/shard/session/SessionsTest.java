@@ -494,11 +494,13 @@ class SessionsTest {
   }
 
   @Test
-  void aBatchThatNeverComesHoldsUpOnlyOneWindow() {
+  void aMissingBatchIsAwaitedUntilItComes() {
     offer(marked(1, 11));
     assertThat(sessions.awaited(10).late()).isTrue();
     age(1);
     offer(marked(2, 12));
+    assertThat(sessions.awaited(11).late()).isTrue();
+    offer(marked(0, 10));
     assertThat(sessions.awaited(11).late()).isFalse();
   }
 

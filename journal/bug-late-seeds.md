@@ -1,0 +1,32 @@
+# A sender with a slow clock counted as punctual after an outage
+
+Status: fixed.
+
+## How it showed
+
+Six seeds of the simulation gave a result too late after the faults had ended: 59120669, 770021968, 59070584, 59094576, 59114473 and
+770020105, at commit `d1b29dd`.
+
+## Cause
+
+In the first two, a session became punctual because none of its events had been redated since the last seal. While an outage keeps a window
+open, nobody's are. The next window then waited for that sender.
+
+In the other four the judge was wrong. A new owner may wait 4.5 s for a sender that is behind, and `Simulation.demandRecovery` allowed less
+than that if the last takeover came just before it called the cluster well.
+
+## Fix
+
+A seal that comes over 200 ms after its grace makes no session punctual, and neither does the next one. A first attempt doubted only the
+next one, and left 59120669 failing: there the late seal was the first that the session had met.
+
+The judge keeps its limit, but lets it end no sooner than five seconds after the last takeover. All six seeds pass on `d1b29dd` with these
+two changes alone. Later changes give them other stories.
+
+## Cost
+
+A session that begins during an outage counts as punctual up to two windows later than before.
+
+## Test
+
+`GroupStateTest.aLateSenderBecomesPunctualOnlyByMeetingASealThatWasOnTime`.
