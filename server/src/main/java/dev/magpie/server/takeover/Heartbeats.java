@@ -2,6 +2,7 @@ package dev.magpie.server.takeover;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Padded;
 import dev.magpie.server.runtime.Peers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,12 +10,12 @@ import java.util.function.Supplier;
 
 /** How a standby hears an owner: directly, or through a witness, which any node may be. */
 public final class Heartbeats {
-  record Heartbeat() implements Peers.Request<Reply> {}
+  record Heartbeat() implements Peers.Request<Reply>, Padded {}
 
   /** Asks a witness to pass a heartbeat on. */
   record Relay(String address, long timeoutMs) implements Peers.Request<Reply> {}
 
-  record Reply(List<LogState> logs) {}
+  record Reply(List<LogState> logs) implements Padded {}
 
   private Heartbeats() {}
 

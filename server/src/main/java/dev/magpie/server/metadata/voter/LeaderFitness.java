@@ -2,6 +2,7 @@ package dev.magpie.server.metadata.voter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.server.runtime.Padded;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Threads;
@@ -17,10 +18,10 @@ import java.util.function.BooleanSupplier;
  * link. Every takeover then crawls through that link, just when that node's logs must move.
  */
 final class LeaderFitness implements AutoCloseable {
-  record Probe() implements Peers.Request<Echo> {}
+  record Probe() implements Peers.Request<Echo>, Padded {}
 
   /** {@code fit}: the voter is proven, and hears promptly from the rest of a quorum. */
-  record Echo(boolean fit) {}
+  record Echo(boolean fit) implements Padded {}
 
   // Lateness is counted in ticks, so that a pause of this node counts once however long it is.
   private static final long TICK_MS = 100;
