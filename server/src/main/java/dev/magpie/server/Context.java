@@ -70,6 +70,10 @@ public record Context(
     return foldSettings(settings);
   }
 
+  public Context withCompute(Executor other) {
+    return new Context(self, settings, firstWindow, directory, logs, peers, clock, other, heap);
+  }
+
   public Layout layout() {
     return settings.layout();
   }

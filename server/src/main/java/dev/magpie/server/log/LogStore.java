@@ -39,6 +39,12 @@ public interface LogStore {
    */
   long delayMs();
 
+  /**
+   * Whether enough of the log's storage nodes answer this one for a {@link #takeOver} to fence
+   * them. It goes by what is known here now, and is true if that is nothing.
+   */
+  boolean canFence(String log);
+
   /** The index of the oldest entry that is not trimmed. It may lag behind a recent trim. */
   CompletableFuture<Long> firstIndex(String log);
 

@@ -14,6 +14,7 @@ import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.WatchedExecutor;
 import dev.magpie.server.shard.Groups;
 import dev.magpie.server.shard.Replays;
 import dev.magpie.server.takeover.FailoverController;
@@ -34,6 +35,7 @@ public final class Core {
   private static final long CHEAP_MOVE_MS = 400;
 
   private final Context context;
+  private final WatchedExecutor compute;
   private final Loop control;
   private final List<Loop> groupLoops;
   private final List<String> logs;
@@ -54,7 +56,7 @@ public final class Core {
    * @param rollupLoop for long work on stored summaries, which nothing else waits for
    */
   public Core(
-      Context context,
+      Context given,
       Loop control,
       List<Loop> groupLoops,
       Loop rollupLoop,
@@ -64,7 +66,8 @@ public final class Core {
       long resultsRetentionMs,
       Processors processors,
       BooleanSupplier leadsVoters) {
-    this.context = context;
+    this.compute = new WatchedExecutor(given.compute(), control::nowMs);
+    this.context = given.withCompute(compute);
     this.control = control;
     this.leadsVoters = leadsVoters;
     this.groupLoops = groupLoops;
@@ -115,6 +118,10 @@ public final class Core {
   /** How many events this node's groups have let in. */
   long events() {
     return IntStream.range(0, context.layout().groups()).mapToLong(groups::eventsOf).sum();
+  }
+
+  boolean computeHangs() {
+    return compute.overdueMs() > 0;
   }
 
   /** Absent on a node that owns no shards. */
@@ -170,6 +177,17 @@ public final class Core {
     public CompletableFuture<Void> whenLoopsTurn() {
       return Futures.all(
           groupLoops.stream().map(loop -> CompletableFuture.runAsync(() -> {}, loop)).toList());
+    }
+
+    @Override
+    public long computeOverdueMs() {
+      return compute.overdueMs();
+    }
+
+    @Override
+    public long resultOverdueMs() {
+      long endMs = context.layout().endOf(feed.latest() + 1);
+      return context.timeMs() - endMs - context.settings().graceMs();
     }
 
     @Override

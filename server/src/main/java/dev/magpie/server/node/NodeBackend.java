@@ -229,6 +229,9 @@ final class NodeBackend implements Backend {
     if (!parts.metadata().connected()) {
       waitingFor.add("cannot reach the metadata store");
     }
+    if (parts.core().computeHangs()) {
+      waitingFor.add("its compute threads do not get through their work");
+    }
     waitingFor.addAll(parts.storage().waitingFor());
     return new StatusSurvey.Report(
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),

@@ -187,6 +187,20 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public boolean canFence(String log) {
+    Segment open = manifests.known(log).open();
+    List<String> members = open == null ? List.of() : open.members();
+    members.forEach(health::use);
+    boolean reached =
+        members.stream().filter(node -> health.of(node).isUp()).count()
+            >= Segment.quorumOf(members.size());
+    if (open == null || !reached) {
+      manifests.refresh(log);
+    }
+    return reached;
+  }
+
+  @Override
   public CompletableFuture<Long> firstIndex(String log) {
     Manifest known = manifests.known(log);
     CompletableFuture<Long> read =

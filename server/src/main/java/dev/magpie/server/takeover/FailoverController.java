@@ -69,6 +69,12 @@ public final class FailoverController {
 
     boolean leadsVoters();
 
+    /** For how long a task of the threads that replay and fold has been overdue, or 0. */
+    long computeOverdueMs();
+
+    /** How long ago the grace of the next window without a result ended. Negative if it has not. */
+    long resultOverdueMs();
+
     /** Completes when each thread that runs groups has come round, and so does not hang. */
     CompletableFuture<Void> whenLoopsTurn();
   }
@@ -113,8 +119,9 @@ public final class FailoverController {
         new Probation(
             loop,
             () -> duties.whenLoopsTurn().thenCompose(turned -> processors.trySpeed()),
+            detector::isSteadyFor,
             settings);
-    this.owned = new OwnedLogs(context, loop, settings, duties::beginTenure, probation::begin);
+    this.owned = new OwnedLogs(context, loop, settings, duties, probation::begin);
     this.placement = Placement.of(context);
     context
         .peers()
@@ -187,7 +194,7 @@ public final class FailoverController {
   }
 
   private boolean isReady() {
-    return processors.isWarm() && probation.isOver();
+    return processors.isWarm() && probation.isOver() && duties.computeOverdueMs() == 0;
   }
 
   private void announceAvailability() {
@@ -206,7 +213,8 @@ public final class FailoverController {
     detector.tick(
         standbys.values().stream().map(standby -> standby.owner).toList(),
         owned.stalledMs(),
-        states.isEmpty());
+        states.isEmpty(),
+        !probation.isOver());
     standbys.forEach(
         (log, standby) -> {
           if (standby.tick() == Standby.State.CLAIMING) {
@@ -310,7 +318,21 @@ public final class FailoverController {
     followView();
     // Two owners that planned at different moments may both have chosen this node.
     return placement.view().epochOf(offer.log()) == offer.epoch()
-        && (offer.urgent() || (isReady() && isTargetOf(offer.log())));
+        && (offer.urgent()
+            ? !isPlannedElsewhere(offer.log())
+            : isReady() && isTargetOf(offer.log()));
+  }
+
+  /** An owner that is being drained has the time to plan again. One that shuts down has not. */
+  private boolean isPlannedElsewhere(String log) {
+    Member owner = placement.view().ownerOf(log);
+    return owner != null
+        && !owner.leaving()
+        && placement
+            .targetOf(log)
+            .filter(node -> node.availability() != Availability.UNREADY)
+            .filter(node -> !node.id().equals(context.self()))
+            .isPresent();
   }
 
   private boolean isTargetOf(String log) {

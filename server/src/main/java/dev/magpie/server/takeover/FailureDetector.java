@@ -16,40 +16,42 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells how far an owner lags, and how much lag this node should bear. Fencing makes a wrong
  * verdict harmless, so this is quick rather than sure. Belongs to the controller's loop.
  *
- * <p>An owner is judged against this node, because a takeover helps only if this node would do
- * better. Its silence is set against the delays with which this node hears from anybody at all, and
- * its stalls against this node's own. So a node that is paused, cut off or as overloaded as the
- * owner takes nothing, and a failure on a calm cluster is found after one timeout.
+ * <p>An owner is judged against the cluster, because a takeover helps only if the owner alone is in
+ * trouble. Its silence counts only while most of a panel answers, and is set against the delays of
+ * this node and of the others. Its stalls are set against this node's, and against those of most
+ * owners. So a node that is paused, outnumbered or as overloaded as the owner takes nothing, and a
+ * failure on a calm cluster is found after one timeout.
  */
 final class FailureDetector {
-  /** An owner has failed only if it is this many times worse off than this node has lately been. */
+  /** An owner has failed only if it is this many times worse off than others have lately been. */
   private static final int MARGIN = 4;
 
   private static final int WITNESSES = 3;
+  private static final int PANEL = 5;
 
   /** Each time is that at which an answered heartbeat was sent, so slow replies count as lag. */
-  private static final class Peer {
-    long heardMs;
-    long heardDirectlyMs;
+  private final class Peer {
+    long heardMs = loop.nowMs();
+    long heardDirectlyMs = heardMs;
+    long hadSessionMs = heardMs;
     @Nullable Reply reply;
-
-    Peer(long sinceMs) {
-      heardMs = sinceMs;
-      heardDirectlyMs = sinceMs;
-    }
+    final Troubles slowReplies = new Troubles();
+    long slowestSinceTickMs;
   }
 
-  /** This node's recent delays of one kind. */
+  /** Recent delays of one kind. */
   private final class Troubles {
     private final long[] samples = new long[(int) (settings.memoryMs() / settings.heartbeatMs())];
     private int next;
@@ -78,7 +80,12 @@ final class FailureDetector {
   private final Map<String, Peer> peers = new HashMap<>();
   private final Troubles ownDelay;
   private final Troubles ownStall;
+  private final Troubles commonStall;
   private long heardAnyMs;
+  private long heardMostMs;
+  private long unsteadyMs = Long.MIN_VALUE / 2;
+  // When most owners had last been free of stalls for as long as those are remembered.
+  private long calmMs;
 
   FailureDetector(Context context, Loop loop, FailoverSettings settings) {
     this.context = context;
@@ -86,6 +93,7 @@ final class FailureDetector {
     this.settings = settings;
     this.ownDelay = new Troubles();
     this.ownStall = new Troubles();
+    this.commonStall = new Troubles();
   }
 
   /**
@@ -93,38 +101,99 @@ final class FailureDetector {
    *
    * @param stalledMs this node's own, as in {@link LogState}
    * @param idle whether it has no logs, and so cannot feel a stall that any owner would have
+   * @param onTrial whether it must learn how its links are, even if it watches no owner
    */
-  void tick(Collection<Member> owners, long stalledMs, boolean idle) {
+  void tick(Collection<Member> owners, long stalledMs, boolean idle, boolean onTrial) {
     if (peers.isEmpty()) {
       heardAnyMs = loop.nowMs();
     }
-    ownDelay.add(loop.nowMs() - heardAnyMs - settings.heartbeatMs());
-    ownStall.add(Math.max(stalledMs, idle ? leastStallMs() : 0));
-    List<Member> witnesses = owners.isEmpty() ? List.of() : witnesses();
+    List<Member> silent = owners.stream().distinct().filter(this::isSilent).toList();
+    List<Member> panel = silent.isEmpty() ? List.of() : panel();
+    Set<Member> witnesses =
+        new LinkedHashSet<>(owners.isEmpty() && !onTrial ? List.of() : witnesses());
+    panel.stream().filter(node -> !node.id().equals(context.self())).forEach(witnesses::add);
     Set<Member> watched = new LinkedHashSet<>(owners);
     watched.addAll(witnesses);
     peers.keySet().retainAll(watched.stream().map(Member::id).toList());
+    watched.forEach(node -> peers.computeIfAbsent(node.id(), id -> new Peer()));
+    noteDelays(panel);
+    noteStalls(stalledMs, idle);
     for (Member node : watched) {
-      Peer peer = peers.computeIfAbsent(node.id(), id -> new Peer(loop.nowMs()));
+      Peer peer = peerOf(node);
+      if (hasSession(node)) {
+        peer.hadSessionMs = loop.nowMs();
+      }
       send(node, new Heartbeat(), peer);
-      // One bad link must not look like a failure.
-      if (owners.contains(node)
-          && loop.nowMs() - peer.heardDirectlyMs >= settings.timeoutMs() / 2) {
+      // Bad links must not look like a failure.
+      if (silent.contains(node)) {
         Relay relay = new Relay(node.peerAddress(), settings.replyTimeoutMs());
         witnesses.stream().filter(other -> !other.equals(node)).forEach(w -> send(w, relay, peer));
       }
     }
   }
 
-  /** That of the log which is best off. One owner alone is no measure for itself. */
-  private long leastStallMs() {
-    LongSummaryStatistics stalls = new LongSummaryStatistics();
-    for (Peer peer : peers.values()) {
-      if (peer.reply != null && loop.nowMs() - peer.heardMs < settings.timeoutMs()) {
-        peer.reply.logs().stream().mapToLong(LogState::stalledMs).min().ifPresent(stalls);
-      }
+  private boolean isSilent(Member node) {
+    return loop.nowMs() - peerOf(node).heardDirectlyMs >= settings.timeoutMs() / 2;
+  }
+
+  private void noteDelays(List<Member> panel) {
+    // This node is not among its peers, and so counts as just heard.
+    long[] heardMs = panel.stream().mapToLong(node -> peerOf(node).heardDirectlyMs).toArray();
+    heardMostMs = panel.isEmpty() ? loop.nowMs() : reachedByMost(heardMs);
+    long delayMs = loop.nowMs() - Math.min(heardAnyMs, heardMostMs) - settings.heartbeatMs();
+    ownDelay.add(delayMs);
+    if (delayMs >= settings.timeoutMs()) {
+      unsteadyMs = loop.nowMs();
     }
-    return stalls.getCount() > 1 ? stalls.getMin() : 0;
+    for (Peer peer : peers.values()) {
+      peer.slowReplies.add(Math.min(peer.slowestSinceTickMs, settings.timeoutMs()));
+      peer.slowestSinceTickMs = 0;
+    }
+  }
+
+  private void noteStalls(long stalledMs, boolean idle) {
+    // Of each owner, that of the log which is best off.
+    long[] others =
+        peers.values().stream()
+            .filter(peer -> loop.nowMs() - peer.heardMs < settings.timeoutMs())
+            .flatMap(peer -> Stream.ofNullable(peer.reply))
+            .flatMapToLong(
+                reply -> reply.logs().stream().mapToLong(LogState::stalledMs).min().stream())
+            .sorted()
+            .toArray();
+    // One owner alone is no measure for itself.
+    ownStall.add(Math.max(stalledMs, idle && others.length > 1 ? others[0] : 0));
+    commonStall.add(
+        reachedByMost(
+            LongStream.concat(LongStream.of(stalledMs), LongStream.of(others)).toArray()));
+    if (MARGIN * commonStall.worstMs <= settings.longestStepMs()) {
+      calmMs = loop.nowMs();
+    }
+  }
+
+  /** The largest value that more than half of these reach. */
+  private static long reachedByMost(long[] values) {
+    return LongStream.of(values).sorted().skip((values.length - 1) / 2).findFirst().orElseThrow();
+  }
+
+  /** The stall that owners are measured by. One that most share counts only while it is new. */
+  private long usualStallMs() {
+    boolean mayPass = loop.nowMs() - calmMs < settings.memoryMs();
+    return Math.max(ownStall.worstMs, mayPass ? commonStall.worstMs : 0);
+  }
+
+  /** The slowest recent reply of any node but this owner, whose own would excuse a bad link. */
+  private long usualReplyMs(Member owner) {
+    return peers.entrySet().stream()
+        .filter(peer -> !peer.getKey().equals(owner.id()))
+        .mapToLong(peer -> peer.getValue().slowReplies.worstMs)
+        .max()
+        .orElse(0);
+  }
+
+  /** Whether this node has been in touch with the cluster throughout that time. */
+  boolean isSteadyFor(long ms) {
+    return loop.nowMs() - unsteadyMs >= ms;
   }
 
   /** How long ago the owner was last known to get on with the log. It must be watched. */
@@ -137,9 +206,14 @@ final class FailureDetector {
     if (peer.reply != null && (state == null || !state.serving()) && !canRecover(owner)) {
       return Long.MAX_VALUE;
     }
-    long excusedMs = Math.max(settings.longestStepMs(), MARGIN * ownStall.worstMs);
+    // A publisher without a session cannot prove which result is the latest.
+    if (log.equals(Context.RESULTS_LOG)) {
+      silenceMs = Math.max(silenceMs, loop.nowMs() - peer.hadSessionMs - settings.replyTimeoutMs());
+    }
+    long witnessedMs = Math.min(silenceMs, heardMostMs + settings.heartbeatMs() - peer.heardMs);
+    long excusedMs = Math.max(settings.longestStepMs(), MARGIN * usualStallMs());
     long stalledMs = state == null ? 0 : ownStall.sinceOutage(state.stalledMs());
-    return (hasSession(owner) ? ownDelay.sinceOutage(silenceMs) : silenceMs)
+    return (hasSession(owner) ? ownDelay.sinceOutage(Math.max(0, witnessedMs)) : silenceMs)
         + Math.max(0, stalledMs - excusedMs);
   }
 
@@ -151,7 +225,7 @@ final class FailureDetector {
     }
     // After a crash of all nodes, an owner that has joined may still be opening its storage.
     long leastMs = peerOf(owner).reply == null ? settings.memoryMs() : settings.timeoutMs();
-    return Math.max(leastMs, MARGIN * ownDelay.worstMs);
+    return Math.max(leastMs, MARGIN * Math.max(ownDelay.worstMs, usualReplyMs(owner)));
   }
 
   /** What the owner last said of the log. A deposed owner may not know it yet, and is ignored. */
@@ -184,7 +258,7 @@ final class FailureDetector {
   }
 
   private Peer peerOf(Member owner) {
-    return peers.getOrDefault(owner.id(), new Peer(loop.nowMs()));
+    return Objects.requireNonNullElseGet(peers.get(owner.id()), Peer::new);
   }
 
   private void send(Member to, Peers.Request<Reply> request, Peer about) {
@@ -195,6 +269,7 @@ final class FailureDetector {
           heardAnyMs = Math.max(heardAnyMs, sentMs);
           if (request instanceof Heartbeat) {
             about.heardDirectlyMs = Math.max(about.heardDirectlyMs, sentMs);
+            about.slowestSinceTickMs = Math.max(about.slowestSinceTickMs, loop.nowMs() - sentMs);
           }
           if (sentMs >= about.heardMs) {
             about.heardMs = sentMs;
@@ -202,6 +277,17 @@ final class FailureDetector {
           }
         },
         silence -> {});
+  }
+
+  /**
+   * The same odd number of nodes for every standby, so that only one side of a split has most of
+   * them. They are asked only while an owner is silent, or a crowd would swamp them.
+   */
+  private List<Member> panel() {
+    List<Member> up =
+        context.directory().view().members().values().stream().filter(this::hasSession).toList();
+    int size = Math.min(PANEL, (up.size() - 1) | 1);
+    return IntStream.range(0, size).mapToObj(i -> up.get(i * up.size() / size)).toList();
   }
 
   /** Evenly spaced round the cluster from this node, so that all are asked about equally often. */

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,16 +24,19 @@ final class OwnedLogs {
     // Of the tenures that have ended since one last served: when the first did, and why the last.
     long firstFailureMs;
     @Nullable String lastFailure;
+    // When the log was last fenced already, or its storage nodes were within reach.
+    long inReachMs;
 
     Owned(Tenure tenure) {
       this.tenure = tenure;
+      this.inReachMs = tenure.loop().nowMs();
     }
   }
 
   private final Context context;
   private final Loop loop;
   private final FailoverSettings settings;
-  private final BiFunction<String, Long, Tenure> starter;
+  private final FailoverController.Duties duties;
   private final Runnable onLoss;
   private final Map<String, Owned> logs = new TreeMap<>();
 
@@ -43,12 +45,12 @@ final class OwnedLogs {
       Context context,
       Loop loop,
       FailoverSettings settings,
-      BiFunction<String, Long, Tenure> starter,
+      FailoverController.Duties duties,
       Runnable onLoss) {
     this.context = context;
     this.loop = loop;
     this.settings = settings;
-    this.starter = starter;
+    this.duties = duties;
     this.onLoss = onLoss;
   }
 
@@ -66,7 +68,7 @@ final class OwnedLogs {
       owned = null;
     }
     if (owned == null && ours) {
-      logs.put(log, new Owned(starter.apply(log, ownership.epoch())));
+      logs.put(log, new Owned(duties.beginTenure(log, ownership.epoch())));
     } else if (owned != null && owned.tenure.hasBeenOverFor(settings.timeoutMs() / 2)) {
       // The pause lets a writer that was fenced learn who did it, before it tries again.
       String reason = owned.tenure.endReason();
@@ -77,7 +79,7 @@ final class OwnedLogs {
         owned.firstFailureMs = loop.nowMs();
       }
       owned.lastFailure = reason;
-      owned.tenure = starter.apply(log, ownership.epoch());
+      owned.tenure = duties.beginTenure(log, ownership.epoch());
     } else if (owned != null && owned.tenure.isServing()) {
       owned.lastFailure = null;
     }
@@ -115,7 +117,20 @@ final class OwnedLogs {
     stalledMs = Math.max(stalledMs, failingMs(owned) - settings.memoryMs());
     // A recovery may keep its loop busy, but no single step takes that long.
     stalledMs = Math.max(stalledMs, tenure.uncheckedMs() - settings.memoryMs());
+    if (tenure.isServing() || context.logs().canFence(tenure.log())) {
+      owned.inReachMs = loop.nowMs();
+    }
+    stalledMs = Math.max(stalledMs, loop.nowMs() - owned.inReachMs);
+    long hungMs = duties.computeOverdueMs();
+    if (tenure.isServing()) {
+      // Standbys make a group's late parts, and that may be enough.
+      hungMs = Math.min(hungMs, duties.resultOverdueMs() - settings.replyTimeoutMs());
+    }
+    stalledMs = Math.max(stalledMs, hungMs);
     String trouble = tenure.hasEnded() ? tenure.endReason() : tenure.hindrance();
+    if (hungMs > 0) {
+      trouble = "it waits for its owner's compute threads";
+    }
     if (trouble == null && !tenure.isServing()) {
       trouble = Objects.requireNonNullElse(owned.lastFailure, "recovering");
     } else if (trouble == null && tenure.appendDelayMs() > 2 * settings.longestStepMs()) {

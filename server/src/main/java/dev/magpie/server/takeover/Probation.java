@@ -3,11 +3,13 @@ package dev.magpie.server.takeover;
 import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.runtime.Loop;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
  * Keeps logs from a node that has lost one against its will. Without logs any node looks well, so
- * it must sit out a penalty and also show that it is fast. Belongs to the controller's loop.
+ * it must sit out a penalty and also show that it is fast and that its links are steady. Belongs to
+ * the controller's loop.
  */
 final class Probation {
   private static final int MAX_DOUBLINGS = 3;
@@ -20,15 +22,21 @@ final class Probation {
 
   private final Loop loop;
   private final Supplier<CompletableFuture<Double>> trial;
+  private final LongPredicate linksAreSteadyFor;
   private final long firstPenaltyMs;
   private int doublings;
   private long endedMs = Long.MIN_VALUE / 2;
   private boolean over = true;
 
   /** A trial gives the share of a processor that a thread got. */
-  Probation(Loop loop, Supplier<CompletableFuture<Double>> trial, FailoverSettings settings) {
+  Probation(
+      Loop loop,
+      Supplier<CompletableFuture<Double>> trial,
+      LongPredicate linksAreSteadyFor,
+      FailoverSettings settings) {
     this.loop = loop;
     this.trial = trial;
+    this.linksAreSteadyFor = linksAreSteadyFor;
     this.firstPenaltyMs = settings.memoryMs();
   }
 
@@ -57,7 +65,9 @@ final class Probation {
   }
 
   private void judge(int passed) {
-    if (passed < TRIALS) {
+    if (!linksAreSteadyFor.test(trialPauseMs())) {
+      scheduleTrial(trialPauseMs(), 0);
+    } else if (passed < TRIALS) {
       scheduleTrial(trialPauseMs(), passed);
     } else {
       over = true;

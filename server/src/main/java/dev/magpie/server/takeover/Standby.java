@@ -42,6 +42,8 @@ final class Standby {
   private int rank;
   private @Nullable DurableMark mark;
   private boolean lacksMemory;
+  // When this node was last found unable to take the log over.
+  private long unableMs = Long.MIN_VALUE / 2;
 
   Standby(
       Context context,
@@ -104,11 +106,22 @@ final class Standby {
     long patienceMs = detector.patienceMs(owner);
     long deadlineMs = patienceMs + rank * settings.timeoutMs();
     long lagMs = lagMs();
+    if (lagMs >= settings.timeoutMs() / 2 && !isAble()) {
+      unableMs = loop.nowMs();
+    }
+    // It goes last, but does go: no other standby may be able either. What has just ceased to
+    // hinder it may have hindered the owner too.
+    boolean yields =
+        loop.nowMs() - unableMs < deadlineMs && lagMs < deadlineMs + settings.memoryMs();
     // A log that does not fit here is left to the next in line, or to an owner that may return.
-    if (lagMs >= deadlineMs && !(lacksMemory && detector.hasSession(owner))) {
+    if (lagMs >= deadlineMs && !yields && !(lacksMemory && detector.hasSession(owner))) {
       return State.CLAIMING;
     }
     return lagMs >= deadlineMs - patienceMs / 2 ? State.PREPARING : State.WATCHING;
+  }
+
+  private boolean isAble() {
+    return context.logs().canFence(log) && duties.computeOverdueMs() == 0;
   }
 
   private boolean shouldReplay(State state) {

@@ -177,6 +177,11 @@ class FollowerTest {
     public void expectReads(String log, DurableMark mark) {}
 
     @Override
+    public boolean canFence(String log) {
+      return true;
+    }
+
+    @Override
     public long delayMs() {
       return 0;
     }

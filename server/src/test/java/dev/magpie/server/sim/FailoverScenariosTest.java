@@ -3,13 +3,20 @@ package dev.magpie.server.sim;
 import static dev.magpie.server.sim.Scenario.FRESH_MS;
 import static dev.magpie.server.sim.Scenario.assertCompleteFor;
 import static dev.magpie.server.sim.Scenario.settled;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.placement.Placement;
+import dev.magpie.server.takeover.FailoverController.Cause;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -78,6 +85,16 @@ class FailoverScenariosTest {
     long claims = world.metadata.claims();
     world.hosts.forEach(host -> host.paused.lastFor(1000 + 400L * host.index));
     assertCompleteFor(world, 10_000, 4000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(2)
+  void anOwnerThatWakesLastFromALongPauseOfAllKeepsItsLogs() {
+    Simulation world = cluster(5, 1000);
+    long claims = world.metadata.claims();
+    world.hosts.forEach(host -> host.paused.lastFor(3800));
+    world.ownerOf(GROUP).paused.lastFor(4500);
+    assertCompleteFor(world, 10_000, 8000);
     assertThat(world.metadata.claims()).isEqualTo(claims);
   }
 
@@ -344,6 +361,156 @@ class FailoverScenariosTest {
     leader.crash();
     world.metadata.down.lastFor(3000);
     assertCompleteFor(world, 5000, 1500);
+  }
+
+  @RepeatedTest(2)
+  void aPublisherThatHasLostItsSessionLosesItsLog() {
+    Simulation world = cluster(3, 1000);
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+    publisher.noDirectory.lastFor(60_000);
+    assertCompleteFor(world, 10_000, FRESH_MS);
+
+    Host other = world.hosts.get((publisher.index + 1) % 3);
+    CompletableFuture<Long> latest = requireNonNull(other.core()).feed().confirmedLatest();
+    assertCompleteFor(world, FRESH_MS, FRESH_MS);
+    assertThat(latest).isCompleted();
+    assertThat(requireNonNull(publisher.core()).feed().latest())
+        .as("it still learns of results")
+        .isGreaterThanOrEqualTo(world.model.latest() - 3);
+  }
+
+  @RepeatedTest(2)
+  void aPublisherWhoseComputeThreadsHangLosesItsLog() {
+    Simulation world = cluster(3, 1000);
+    world.ownerOf(Context.RESULTS_LOG).computeHangs = true;
+    assertCompleteFor(world, 30_000, 8000);
+  }
+
+  @RepeatedTest(2)
+  void aNodeWhoseComputeThreadsHangTakesNoLog() {
+    Simulation world = cluster(3, 1000);
+    int publisher = world.ownerOf(Context.RESULTS_LOG).index;
+    Host hung = world.hosts.get((publisher + 1) % 3);
+    List<String> held = logsOf(world, hung);
+    hung.computeHangs = true;
+    world.scheduler.runFor(5000);
+    world.hosts.get((publisher + 2) % 3).crash();
+    world.scheduler.runFor(3000);
+    assertThat(logsOf(world, hung)).isSubsetOf(held);
+    assertCompleteFor(world, 10_000, 8000);
+    assertThat(logsOf(world, hung)).isSubsetOf(held);
+  }
+
+  @RepeatedTest(2)
+  void aNewOwnerWhoseReplayFindsNoThreadLosesItsLog() {
+    Simulation world = cluster(5, 1000);
+    Host heir = standby(world, GROUP, 0);
+    heir.computeHangs = true;
+    world.ownerOf(GROUP).crash();
+    assertCompleteFor(world, 15_000, 11_000);
+    assertThat(world.ownerOf(GROUP)).isNotEqualTo(heir);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aSplitOfThePeerNetworkMovesOnlyTheLogsOfOneSideAndThoseOnce() {
+    int nodes = List.of(5, 4, 5, 9).get(seed - 1);
+    Simulation world = cluster(nodes, 1000);
+    List<Host> shuffled = new ArrayList<>(world.hosts);
+    Collections.shuffle(shuffled, new Random(seed));
+    List<Host> left = shuffled.subList(0, nodes / 2);
+    List<Host> right = shuffled.subList(nodes / 2, nodes);
+    int leftLogs = left.stream().mapToInt(world::logsServedBy).sum();
+    long claims = world.metadata.claims();
+    long failures = takeoversForFailure(world);
+    left.forEach(one -> right.forEach(other -> cut(world, one, other, 30_000)));
+
+    assertCompleteFor(world, 30_500, FRESH_MS);
+    long taken = takeoversForFailure(world) - failures;
+    assertThat(taken).isIn((long) leftLogs, 17L - leftLogs);
+    assertThat(world.metadata.claims() - claims).as("with balancing").isLessThan(2 * taken);
+  }
+
+  private static long takeoversForFailure(Simulation world) {
+    return world.hosts.stream()
+        .map(host -> requireNonNull(requireNonNull(host.core()).failover()))
+        .mapToLong(failover -> failover.takeovers(Cause.FAILURE))
+        .sum();
+  }
+
+  @RepeatedTest(SEEDS)
+  void anOwnerThatOneOfFiveNodesCanStillReachForItsStandbyKeepsItsLogs() {
+    Simulation world = settled(seed, Plan.onOwnMachines(5, 1000), StoragePlan.ON_EVERY_NODE);
+    long claims = world.metadata.claims();
+    IntFunction<Host> node = i -> world.hosts.get((seed + i) % 5);
+    cut(world, node.apply(3), node.apply(1), 15_000);
+    cut(world, node.apply(3), node.apply(2), 15_000);
+    cut(world, node.apply(4), node.apply(1), 15_000);
+    assertCompleteFor(world, 15_000, 6000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aStandbyThatCannotFenceLeavesTheLogToTheNext() {
+    Simulation world = cluster(5, 1000);
+    Host second = standby(world, GROUP, 1);
+    Host first = standby(world, GROUP, 0);
+    first.noLogs.lastFor(60_000);
+    world.scheduler.runFor(1100);
+    long epoch = world.metadata.truth().epochOf(GROUP);
+    world.ownerOf(GROUP).crash();
+    world.scheduler.runFor(1200);
+    assertThat(world.ownerOf(GROUP)).isEqualTo(second);
+    assertThat(world.metadata.truth().epochOf(GROUP)).isEqualTo(epoch + 1);
+  }
+
+  /** It reaches the other bookies, so its storage seems well to it. */
+  @RepeatedTest(SEEDS)
+  void aNewOwnerThatCannotFenceSoonLosesItsLog() {
+    Simulation world = settled(seed, Plan.onOwnMachines(7, 1000), StoragePlan.ON_EVERY_NODE);
+    Host owner = world.ownerOf(GROUP);
+    List<String> members = requireNonNull(world.logs.checker.manifestOf(GROUP).open()).members();
+    List<Host> storing = world.hosts.stream().filter(host -> members.contains(host.id)).toList();
+    Host taker = world.hosts.stream().filter(host -> !storing.contains(host)).findFirst().get();
+    storing.stream()
+        .filter(host -> !host.equals(owner))
+        .forEach(host -> cut(world, taker, host, 60_000));
+    long epoch = world.metadata.truth().epochOf(GROUP);
+    world.calls.ask(
+        taker, core -> core.context().directory().claim(GROUP, epoch), won -> {}, refusal -> {});
+    world.scheduler.runFor(200);
+    assertThat(world.ownerOf(GROUP)).isEqualTo(taker);
+    world.await("it is relieved", 4000, () -> !world.ownerOf(GROUP).equals(taker));
+    assertCompleteFor(world, 10_000, 8000);
+  }
+
+  @RepeatedTest(2)
+  void aNodeOnAFlappingLinkGetsNoLogBackUntilTheLinkIsSteady() {
+    Simulation world = cluster(seed == 1 ? 3 : 5, 1000);
+    Host flapping = world.ownerOf(GROUP);
+    long claims = world.metadata.claims() + logsOf(world, flapping).size();
+    for (int flap = 0; flap < 10; flap++) {
+      world.cutFromPeers(flapping, 1500);
+      assertCompleteFor(world, 3000, FRESH_MS);
+    }
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+    world.await("it has its share again", 15_000, world::isBalanced);
+  }
+
+  /** As on full processors, where each process stands still now and then, and not all at once. */
+  @RepeatedTest(SEEDS)
+  void machinesThatStallInTurnsLoseNoLog() {
+    Simulation world = cluster(seed % 2 == 0 ? 3 : 5, 1000);
+    long claims = world.metadata.claims();
+    for (int turn = 0; turn < 8; turn++) {
+      world.hosts.get(turn % world.hosts.size()).paused.lastFor(Math.min(250 + 150L * turn, 900));
+      assertCompleteFor(world, 2000, FRESH_MS);
+    }
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  private static void cut(Simulation world, Host one, Host other, long ms) {
+    world.network.link(one, other).cut.lastFor(ms);
+    world.network.link(other, one).cut.lastFor(ms);
   }
 
   private Simulation cluster(int nodes, long windowMs) {

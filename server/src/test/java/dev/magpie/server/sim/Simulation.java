@@ -41,6 +41,9 @@ final class Simulation {
   /** The scrubber must come by, to find damage that no reader has met. */
   private static final long REPAIR_MS = 30_000;
 
+  /** A new owner waits up to 4.5 s for senders that are behind, and then the result is made. */
+  private static final long HELD_AFTER_TAKEOVER_MS = 4500 + 500;
+
   private static final long HAND_OVER_MS = 4000;
 
   final Scheduler scheduler;
@@ -289,7 +292,8 @@ final class Simulation {
     scheduler.note("the cluster is well");
     long claims = metadata.claims();
     long next = plan.layout().windowOf(scheduler.timeOfDayMs() + 2000);
-    await("every node shows window " + next, 3000 + closeMs, () -> allShow(next));
+    long heldMs = logs.lastTakeoverMs + HELD_AFTER_TAKEOVER_MS - scheduler.nowMs();
+    await("every node shows window " + next, Math.max(3000 + closeMs, heldMs), () -> allShow(next));
     Model.Published last = model.published().get((int) (next - model.firstWindow));
     demand(last.result().complete(), "results are complete");
     demand(metadata.claims() == claims, "logs stay where they are");

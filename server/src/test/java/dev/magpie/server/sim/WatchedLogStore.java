@@ -58,6 +58,7 @@ final class WatchedLogStore implements LogStore {
               // A node that was paused may hear of its takeover long after the next one.
               if (writer.mark().segment() == checker.manifestOf(log).openLedger()) {
                 model.tookOver(log);
+                logs.lastTakeoverMs = scheduler.nowMs();
               }
               if (logs.flakes()) {
                 writer.close();
@@ -111,6 +112,11 @@ final class WatchedLogStore implements LogStore {
   @Override
   public void expectReads(String log, DurableMark mark) {
     store.expectReads(log, mark);
+  }
+
+  @Override
+  public boolean canFence(String log) {
+    return store.canFence(log);
   }
 
   @Override

@@ -109,7 +109,14 @@ public final class Manifests {
   public void settleByWordOf(String log, DurableMark mark) {
     if (known(log).openLedger() == mark.segment()) {
       settle(log, mark.end());
-    } else if (refreshing.add(log)) {
+    } else {
+      refresh(log);
+    }
+  }
+
+  /** Has the manifest read again, unless that is under way. */
+  public void refresh(String log) {
+    if (refreshing.add(log)) {
       read(log).whenComplete((now, failure) -> refreshing.remove(log));
     }
   }

@@ -1,0 +1,30 @@
+# A node whose compute threads hung kept its logs, and took more
+
+Status: fixed.
+
+## How it showed
+
+A publisher whose compute threads were stopped published nothing for as long as we watched, and called itself ready. A standby in that state
+claimed logs and never ended their replay, so every later result was partial.
+
+## Cause
+
+Stalls were measured on the loops and on the way to storage, but not on the pool that decodes, folds and replays.
+
+## Fix
+
+`WatchedExecutor` notes when each of the pool's tasks was handed in. A task is overdue after four seconds, or after twice the time of the
+slowest recent one, so that work which is merely slow does not send a log round for ever. A node with an overdue task is unready, stands by
+last, and says so in `status`. The overdue time is a stall of the logs that it is recovering, and of its other logs once results are late.
+
+At first we left groups that serve alone, since standbys can make their parts. With windows of one second the standbys did not keep up, and
+results were partial.
+
+## Cost
+
+One lock and one map entry for each task of the pool. A result is about six seconds late before the log moves.
+
+## Test
+
+In `FailoverScenariosTest`: `aPublisherWhoseComputeThreadsHangLosesItsLog`, `aNodeWhoseComputeThreadsHangTakesNoLog` and
+`aNewOwnerWhoseReplayFindsNoThreadLosesItsLog`.
