@@ -2,8 +2,8 @@ package dev.magpie.server.metadata.voter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.magpie.server.runtime.Padded;
 import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.runtime.Padded;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Threads;
 import java.util.List;
