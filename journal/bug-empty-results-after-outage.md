@@ -17,10 +17,15 @@ became durable just as the groups came back.
 The wait starts afresh for as long as fewer than a quorum of the results log's storage nodes answer (`LogWriter.reachesQuorum`). No reader
 could have seen a result in that time anyway.
 
+That left the same bug with two disks that hang while their bookies answer probes. So a member also does not count if it has sat on an entry
+of any of this node's logs for three seconds, and has synced none since. A publisher that writes nothing else to those members cannot know
+that, and may still give groups up for one window or more.
+
 ## Cost
 
-After such an outage, a group that really is gone is given up `partial_after` later than before.
+After such an outage, a group that really is gone is given up `partial_after` later than before. A member whose disk has recovered
+counts again at its next sync for this node, or after 60 s.
 
 ## Test
 
-`PartialResultScenariosTest.noGroupIsGivenUpWhileTheResultsLogIsOutOfReach`.
+`PartialResultScenariosTest.noGroupIsGivenUpWhileTheResultsLogIsOutOfReach` and `noGroupIsGivenUpWhileTwoOfThreeDisksHang`.

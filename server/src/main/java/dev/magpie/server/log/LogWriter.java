@@ -29,7 +29,7 @@ public interface LogWriter {
   /** How many nodes new entries reach: three, or two while one is away. */
   int copies();
 
-  /** Whether enough of the log's storage nodes answer for an entry to become durable. */
+  /** Whether enough of the log's storage nodes seem well for an entry to become durable. */
   boolean reachesQuorum();
 
   /** Whether every append would fail. A writer can fail while it is idle. Thread-safe. */

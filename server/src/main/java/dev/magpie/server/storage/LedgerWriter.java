@@ -45,6 +45,8 @@ final class LedgerWriter {
     // Another member had synced the entries below this, so many ticks ago.
     long target;
     int ticksBehind;
+    // For how long it has had entries in flight without a break.
+    int ticksAwaited;
 
     Copy(String node, Health.State health) {
       this.node = node;
@@ -134,7 +136,7 @@ final class LedgerWriter {
   }
 
   boolean reachesQuorum() {
-    return liveMembers() >= quorum;
+    return count(copy -> copy.isLive() && !copy.health.isStuck()) >= quorum;
   }
 
   int fitMembers() {
@@ -177,6 +179,9 @@ final class LedgerWriter {
   void tick() {
     for (Copy copy : copies) {
       checkPace(copy);
+      copy.ticksAwaited = copy.entriesInFlight == 0 ? 0 : copy.ticksAwaited + 1;
+      // One that is down is known to be so, and need not prove anything when it is back.
+      copy.health.noteAwaited(copy.isLive() ? copy.ticksAwaited * Writers.TICK_MS : 0);
       health.use(copy.node);
       copy.dropped |= copy.health.refuses(ledger);
       if (copy.failed && copy.entriesInFlight == 0) {

@@ -31,6 +31,18 @@ class PartialResultScenariosTest {
     assertCompleteFor(world, 45_000, 30_000);
   }
 
+  /** Their bookies still answer probes. */
+  @RepeatedTest(SEEDS)
+  void noGroupIsGivenUpWhileTwoOfThreeDisksHang() {
+    Simulation world = settled(seed, Plan.onOwnMachines(3, 10_000), StoragePlan.ON_EVERY_NODE);
+    for (Host host : othersThanThePublisher(world)) {
+      SimulatedDisk disk = world.logs.nodeNamed(host.id).disk;
+      disk.syncMs = 45_000;
+      disk.slow.lastFor(1000);
+    }
+    assertCompleteFor(world, 70_000, 60_000);
+  }
+
   @RepeatedTest(SEEDS)
   void progressThatNeverEndsDelaysEachResultByNoMoreThanTheLongestWait() {
     long maxWaitMs = 10_000;

@@ -46,6 +46,9 @@ public final class Health {
   private static final long LATE_MS = 150;
   private static final long DOWN_MS = 1000;
   private static final long SLOW_FOR_MS = 10_000;
+  private static final long STUCK_AFTER_MS = 3000;
+  // Writers soon give a stuck bookie up, and then nothing tells that it has recovered.
+  private static final long STUCK_FOR_MS = 60_000;
 
   /** One bookie's state. */
   public final class State {
@@ -64,6 +67,7 @@ public final class Health {
     private volatile long probedAt = metAt;
     private volatile long syncedAt = metAt - PROBE_MS;
     private volatile long slowUntil = loop.nowMs();
+    private volatile long stuckUntil = loop.nowMs();
 
     public boolean isUp() {
       return report != null && !isSilentFor(DOWN_MS);
@@ -102,6 +106,19 @@ public final class Health {
 
     public void noteSynced() {
       syncedAt = loop.nowMs();
+      stuckUntil = syncedAt;
+    }
+
+    /** Notes that some entry has been with the bookie, unanswered, for this long. */
+    public void noteAwaited(long ms) {
+      if (Math.min(ms, millisSince(syncedAt)) > STUCK_AFTER_MS) {
+        stuckUntil = loop.nowMs() + STUCK_FOR_MS;
+      }
+    }
+
+    /** Whether it has lately sat on this node's entries, and has synced none since. */
+    public boolean isStuck() {
+      return loop.nowMs() < stuckUntil;
     }
 
     public void markSlow() {
