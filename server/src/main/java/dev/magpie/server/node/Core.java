@@ -34,6 +34,9 @@ public final class Core {
   /** For this long after a result, little has been logged since the last checkpoint. */
   private static final long CHEAP_MOVE_MS = 400;
 
+  /** A new owner must make the part of every overdue window again, from the log. */
+  private static final long CHEAP_MOVE_WINDOWS = 32;
+
   private final Context context;
   private final WatchedExecutor compute;
   private final Loop control;
@@ -170,7 +173,8 @@ public final class Core {
 
     @Override
     public boolean isCheapToMove() {
-      return feed.hasNewsWithin(CHEAP_MOVE_MS);
+      return feed.hasNewsWithin(CHEAP_MOVE_MS)
+          && context.currentWindow() - feed.latest() <= CHEAP_MOVE_WINDOWS;
     }
 
     @Override

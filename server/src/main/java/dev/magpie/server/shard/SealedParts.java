@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,7 @@ final class SealedParts {
   // The size of each part that is done, and the charges of the windows that are being folded.
   private final NavigableMap<Long, Long> sizes = new TreeMap<>();
   private long cachedBytes;
+  private long lastPartBytes = Integer.MAX_VALUE;
   private long sealingBytes;
   private long tableBytes;
   private long sealedBelow;
@@ -104,7 +106,7 @@ final class SealedParts {
     long from = Math.max(sealedBelow, Math.min(window, state.lostBelow()));
     List<Long> lost = List.copyOf(parts.subMap(sealedBelow, from).keySet());
     for (long next = from; next < Math.min(window, sealedBelow + KEPT); next++) {
-      if (parts.containsKey(next) || parts.size() < KEPT) {
+      if (parts.containsKey(next) || parts.size() < KEPT || hasRoomToSpare()) {
         seal(next, state.release(next));
       }
     }
@@ -148,7 +150,7 @@ final class SealedParts {
       part = new CompletableFuture<>();
       parts.put(window, part);
       if (window < sealedBelow) {
-        rebuild(window);
+        rebuildAhead(window);
       }
     }
     return part;
@@ -173,8 +175,28 @@ final class SealedParts {
     }
   }
 
+  /** A part that is not kept costs a pass over the log, which can keep a backlog from shrinking. */
+  private boolean hasRoomToSpare() {
+    return cachedBytes + sealingBytes < cacheLimit() / 2;
+  }
+
   private long cacheLimit() {
     return memory.allowance() / CACHE_FRACTION;
+  }
+
+  /**
+   * The publisher asks for a few windows at a time, and each pass over the log also reads the
+   * entries of many later ones. So while parts are small, those are made before they are asked for.
+   */
+  private void rebuildAhead(long window) {
+    long end = window + 1;
+    while (end < Math.min(sealedBelow, window + KEPT)
+        && !parts.containsKey(end)
+        && KEPT * lastPartBytes <= cacheLimit() - cachedBytes) {
+      parts.put(end, new CompletableFuture<>());
+      queued.put(end++, sealEnd);
+    }
+    LongStream.range(window, end).forEach(this::rebuild);
   }
 
   /** One at a time, so that a backlog takes no more memory than one open window. */
@@ -294,6 +316,7 @@ final class SealedParts {
   /** Evicts the newest parts, since the publisher needs them last. */
   private void keep(long window, long bytes) {
     sizes.put(window, bytes);
+    lastPartBytes = bytes;
     cachedBytes += bytes;
     while (cachedBytes > cacheLimit() && sizes.size() > 1) {
       Map.Entry<Long, Long> newest = sizes.pollLastEntry();

@@ -64,7 +64,10 @@ public final class FailoverController {
     /** Whether the publisher has asked this node for a part that the log's owner is late with. */
     boolean isPartWanted(String log);
 
-    /** True just after a result, when a new owner has the least to replay. */
+    /**
+     * True just after a result and without a long backlog, when a new owner has the least to
+     * replay.
+     */
     boolean isCheapToMove();
 
     boolean leadsVoters();

@@ -119,10 +119,7 @@ final class Simulation {
     int unmarked = List.of(0, 0, 0, 1, world.sources.size()).get((int) (seed / 2 % 5));
     world.sources.stream().skip(unmarked).forEach(Source::endEachWindow);
     if (seed % 3 == 1) {
-      // Short windows hold fewer events. At the full price one cluster in 2,000 (seed 847) never
-      // works off its backlog, since a part costs more when it is made again from the log.
-      long foldMs = seed % 5 * Math.min(1000, plan.layout().windowMs()) / 1000;
-      world.hosts.forEach(host -> host.workTakes(seed % 4, foldMs));
+      world.hosts.forEach(host -> host.workTakes(seed % 4, seed % 5));
     }
     // It takes flat traffic to leave the top merchants in doubt, and that is costly to run.
     if (seed % 20 == 3) {
