@@ -1,6 +1,6 @@
 # A publisher that could store nothing gave up on every shard
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ could have seen a result in that time anyway.
 
 That left the same bug with two disks that hang while their bookies answer probes. So a member also does not count if it has sat on an entry
 of any of this node's logs for three seconds, and has synced none since. A publisher that writes nothing else to those members cannot know
-that, and may still give groups up for one window or more.
+that, and still gives the groups up for one window. What is left to try is a trial write to the results log's members before each partial result.
 
 ## Cost
 
@@ -29,3 +29,4 @@ counts again at its next sync for this node, or after 60 s.
 ## Test
 
 `PartialResultScenariosTest.noGroupIsGivenUpWhileTheResultsLogIsOutOfReach` and `noGroupIsGivenUpWhileTwoOfThreeDisksHang`.
+`OpenFailoverBugsTest.aPublisherWithoutGroupsGivesNoneUpWhileTwoOfThreeDisksHang` is expected to fail.

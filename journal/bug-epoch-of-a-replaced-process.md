@@ -16,6 +16,9 @@ each log of their id. Both could then vouch for `latest`, for a 404 or for a wit
 It now also reads the record that each run signs when it starts, and is false once a later run has signed. A run signs before it takes any
 log over.
 
+By reading, one gap remains. A twin that stops within a minute withdraws its signature, so the first run counts as current again. If that twin had
+taken a log over meanwhile, the first run learns of it only at its next entry.
+
 ## Cost
 
 Each such proof reads two entries from the voters side by side, not one.
