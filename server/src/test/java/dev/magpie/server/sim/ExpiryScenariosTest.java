@@ -39,7 +39,9 @@ class ExpiryScenariosTest {
   static Stream<Edit> bugs() {
     return Stream.of(
         new Edit(
-            SESSION + "Sessions.java", "tombstones.add(key.source, key.session, session);", ""),
+            SESSION + "Sessions.java",
+            "tombstones.add(key.source, key.session, session, dating);",
+            ""),
         new Edit(
             SESSION + "Tombstones.java",
             "oldest.source, oldest.newestMs",
