@@ -29,4 +29,4 @@ The format is now 4. Each request between nodes is 38 bytes longer.
 
 ## Test
 
-`NettyPeersTest.aNodeOfAnotherClusterDoesNothingForUs`.
+`NettyPeersTest.aNodeOfAnotherClusterDoesNothingForUs` and `SeatsTest.aNodeAtTheHeirsAddressDoesNotTakeTheSeat`.

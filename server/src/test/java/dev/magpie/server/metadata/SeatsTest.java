@@ -122,6 +122,18 @@ class SeatsTest {
   }
 
   @Test
+  void aNodeAtTheHeirsAddressDoesNotTakeTheSeat() throws Exception {
+    Node other = other("b");
+
+    var answer =
+        other.peers.ask(
+            other.config.self().peerAddress(), new SeatKeeper.TakeSeat("v0", "z"), 10_000);
+
+    assertThatThrownBy(answer::join).hasMessageContaining("b is now at the address of z");
+    assertThat(other.seatKeeper.seating().isVoter("b")).isFalse();
+  }
+
+  @Test
   void everySeatCanPassOnAndTheClusterStillRestartsFromItsOldConfigurations() throws Exception {
     Node bystander = other("b");
     List<Node> heirs = List.of(other("z"), other("y"), other("x"));
