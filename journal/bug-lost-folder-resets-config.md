@@ -12,11 +12,11 @@ A folder counted as a cluster only if it had `n1/node.toml`, and nodes were coun
 
 ## Fix
 
-Any `nX/node.toml` makes it a cluster, so none is ever overwritten. A lost file is made again from a sibling's, with all its settings. The first voter's ports give every node's ports. If they were edited by hand, the command refuses to go on with a gap.
+Any `nX/node.toml` makes it a cluster, so none is ever overwritten. A lost file is made again from a sibling's, with all its settings. The first voter's ports give every node's ports, and `cluster.json` tells of a last node that was added later. If they were edited by hand, the command refuses to go on with a gap.
 
 ## Cost
 
-A deleted folder no longer takes a node out of a local cluster, unless it was the last one added.
+A deleted folder no longer takes a node out of a local cluster.
 
 ## Test
 

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * object and its JVM; see {@link TemporaryCluster} for ones that do not.
  *
  * <p>The nodes are the folders n1, n2, ... that hold a configuration. One that is lost is made
- * again from a sibling's. {@code cluster.json} is written for other programs and never read.
+ * again from a sibling's. {@code cluster.json} is written for other programs, and read only for the
+ * number of nodes.
  */
 public final class LocalCluster {
   public static final int PORTS_PER_NODE = 6;
@@ -107,7 +108,8 @@ public final class LocalCluster {
       }
       return;
     }
-    for (int i = 0; i < Math.max(firstNodes, numbers.get(numbers.size() - 1)); i++) {
+    int known = Math.max(listedNodes(), numbers.get(numbers.size() - 1));
+    for (int i = 0; i < Math.max(firstNodes, known); i++) {
       if (!numbers.contains(i + 1)) {
         String id = "n" + (i + 1);
         Endpoint self =
@@ -120,6 +122,15 @@ public final class LocalCluster {
             folder.resolve(LocalNode.CONFIG),
             config.security() == null ? config : config.withSecurity(securityFilesOf(id)));
       }
+    }
+  }
+
+  /** Nothing else tells of the node that was added last. */
+  private int listedNodes() {
+    try {
+      return Json.MAPPER.readTree(dir.resolve("cluster.json").toFile()).path("nodes").size();
+    } catch (IOException missingOrDamaged) {
+      return 0;
     }
   }
 

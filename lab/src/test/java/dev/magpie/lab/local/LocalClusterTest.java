@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LocalClusterTest {
   /** Four nodes are made at first, and two are added. */
   @ParameterizedTest
-  @ValueSource(strings = {"n1", "n2", "n4", "n5"})
+  @ValueSource(strings = {"n1", "n2", "n4", "n5", "n6"})
   void aLostFolderGetsItsConfigurationBackAndNoOtherChanges(String lost, @TempDir Path folder)
       throws Exception {
     ClusterSettings settings =
@@ -26,6 +26,7 @@ class LocalClusterTest {
       cluster.addNode();
       cluster.addNode();
       cluster.secure();
+      cluster.writeListing();
       List<NodeConfig> before = cluster.nodes().stream().map(LocalNode::config).toList();
 
       Folders.delete(cluster.dir().resolve(lost));
