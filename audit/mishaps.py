@@ -250,7 +250,9 @@ def retire_founders(stage, old_disk):
     stage.start("n4", "n5")
     stage.wait(15, 16)
     stage.kill()
-    for node in founders:
+    stage.start(*heirs)
+    stage.until(lambda: (stage.status("n4") or {}).get("nodes"), "the list of members")
+    for node in set(founders) - {member["id"] for member in stage.status("n4")["nodes"]}:  # The others have joined as new nodes.
         del stage.nodes[node]
     stage.start()
     stage.settle()
