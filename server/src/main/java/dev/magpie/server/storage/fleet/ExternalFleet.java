@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.server.log.LogException;
+import dev.magpie.server.metadata.BookieRegistrations;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Threads;
@@ -60,7 +61,7 @@ public final class ExternalFleet implements Fleet {
   private final BookKeeper bookKeeper;
   private final LedgerIdGenerator ids;
   private final BookieConnections bookies;
-  private final Registrations registrations;
+  private final BookieRegistrations registrations;
   private final Loop loop;
   private final AtomicLong newestLedger = new AtomicLong(-1);
   // By bookie, the first of this node's ledgers since it last registered. Writers leave the others.
@@ -107,7 +108,8 @@ public final class ExternalFleet implements Fleet {
           "the BookKeeper at " + metadataUri + " must keep its metadata in ZooKeeper");
     }
     registrations =
-        new Registrations(driver.getZk(), ZKMetadataDriverBase.resolveZkLedgersRootPath(conf));
+        new BookieRegistrations(
+            driver.getZk(), ZKMetadataDriverBase.resolveZkLedgersRootPath(conf));
     RegistrationClient registry = bookKeeper.getMetadataClientDriver().getRegistrationClient();
     registry.watchWritableBookies(
         registered -> {
@@ -222,7 +224,7 @@ public final class ExternalFleet implements Fleet {
         .runOf(node)
         .thenApply(
             run ->
-                run != Registrations.UNKNOWN && Arrays.equals(first, bytesOf(run))
+                run != BookieRegistrations.UNKNOWN && Arrays.equals(first, bytesOf(run))
                     ? Knows.NEVER_HAD_IT
                     : Knows.MAY_HAVE_LOST_IT);
   }

@@ -1,4 +1,4 @@
-package dev.magpie.server.storage.fleet;
+package dev.magpie.server.metadata;
 
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.ZooKeeper;
@@ -7,19 +7,19 @@ import org.apache.zookeeper.ZooKeeper;
  * Tells the runs of an external BookKeeper's bookies apart. Each registers in ZooKeeper before it
  * listens, so the transaction that made its entry names its run. Thread-safe.
  */
-final class Registrations {
-  static final long UNKNOWN = -1;
+public final class BookieRegistrations {
+  public static final long UNKNOWN = -1;
 
   private final ZooKeeper zooKeeper;
   private final String folder;
 
-  Registrations(ZooKeeper zooKeeper, String ledgersRoot) {
+  public BookieRegistrations(ZooKeeper zooKeeper, String ledgersRoot) {
     this.zooKeeper = zooKeeper;
     this.folder = ledgersRoot + "/available/";
   }
 
   /** The run that was registered at some moment after the call, or {@link #UNKNOWN}. */
-  CompletableFuture<Long> runOf(String bookie) {
+  public CompletableFuture<Long> runOf(String bookie) {
     CompletableFuture<Long> run = new CompletableFuture<>();
     String path = folder + bookie;
     zooKeeper.sync(
