@@ -28,13 +28,26 @@ final class Inbox {
   /** Roughly what a waiting batch takes beside its bytes. */
   private static final int OVERHEAD_BYTES = 300;
 
+  /**
+   * The limit can fall below what a flood already holds, which leaves no share for anyone. So while
+   * it is lowered, small batches have this much more room to share.
+   */
+  private static final int RESERVE_BYTES = 128 << 10;
+
+  private static final int SMALL_BATCH_BYTES = 8 << 10;
+
   record Letter(
-      Batch batch, CompletableFuture<OpenWindows> answer, long postedMs, Backlog.Place place) {}
+      Batch batch,
+      CompletableFuture<OpenWindows> answer,
+      long postedMs,
+      Backlog backlog,
+      Backlog.Place place) {}
 
   private final Tenure tenure;
   private final Runnable onFirstLetter;
   private List<Letter> letters = new ArrayList<>();
   private final Backlog unanswered = new Backlog();
+  private final Backlog reserve = new Backlog();
   private long limitBytes = MAX_BYTES;
   private @Nullable Refusal closed;
 
@@ -48,13 +61,20 @@ final class Inbox {
     if (closed != null) {
       return CompletableFuture.failedFuture(closed);
     }
-    Backlog.Place place =
-        unanswered.tryAdd(
-            batch, batch.bytes().length + OVERHEAD_BYTES, Math.min(limitBytes, roomBytes));
+    int bytes = batch.bytes().length + OVERHEAD_BYTES;
+    Backlog backlog = unanswered;
+    Backlog.Place place = backlog.tryAdd(batch, bytes, Math.min(limitBytes, roomBytes));
+    if (place == null
+        && bytes <= SMALL_BATCH_BYTES
+        && limitBytes < Math.min(MAX_BYTES, roomBytes)) {
+      backlog = reserve;
+      place = backlog.tryAdd(batch, bytes, Math.min(RESERVE_BYTES, roomBytes - unanswered.bytes()));
+    }
     if (place == null) {
       return CompletableFuture.failedFuture(Refusal.overloaded("a shard has too much to save"));
     }
-    Letter letter = new Letter(batch, new CompletableFuture<>(), tenure.loop().nowMs(), place);
+    Letter letter =
+        new Letter(batch, new CompletableFuture<>(), tenure.loop().nowMs(), backlog, place);
     letters.add(letter);
     if (letters.size() == 1) {
       onFirstLetter.run();
@@ -76,7 +96,7 @@ final class Inbox {
   /** A wait from before {@code servingSinceMs} says nothing about the group's pace. */
   synchronized void answered(List<Letter> taken, long servingSinceMs) {
     long unansweredBytes = unanswered.bytes();
-    taken.forEach(letter -> unanswered.remove(letter.place()));
+    taken.forEach(letter -> letter.backlog().remove(letter.place()));
     long bytes = unansweredBytes - unanswered.bytes();
     long waitedMs = tenure.loop().nowMs() - Math.max(taken.get(0).postedMs(), servingSinceMs);
     long fitting =

@@ -9,6 +9,7 @@ import dev.magpie.server.runtime.IdleLoop;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.takeover.Tenure;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
@@ -28,6 +29,20 @@ class InboxTest {
       flood(10_000);
     }
     assertThat(flood(0)).isEqualTo(most);
+  }
+
+  @Test
+  void aLightSenderGetsInThoughTheLimitHasFallenBelowWhatAFloodHolds() {
+    inbox.post(batchOf("flood"), Long.MAX_VALUE);
+    List<Inbox.Letter> first = inbox.takeAll();
+    while (!inbox.post(batchOf("flood"), Long.MAX_VALUE).isCompletedExceptionally()) {
+      nowMs += 100;
+    }
+    inbox.answered(first, 0);
+    Batch light = Batch.of(new BatchId("light", "session", 0), List.of(new Event(0, "m", "eu", 1)));
+
+    assertThat(inbox.post(light, Long.MAX_VALUE)).isNotDone();
+    assertThat(inbox.post(batchOf("flood"), Long.MAX_VALUE)).isCompletedExceptionally();
   }
 
   @Test

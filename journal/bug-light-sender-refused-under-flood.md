@@ -1,0 +1,24 @@
+# A light sender got 429 while another source flooded its group
+
+Status: fixed.
+
+## How it showed
+
+One source flooded a slow cluster. A sender of batches with 2 and 20 events got `429 a shard has too much to save` too.
+
+## Cause
+
+A group that is slow lowers the limit of its inbox. The new limit could be less than what the flood already held, so nothing was free, and every sender was refused until the backlog had drained.
+
+## Fix
+
+While the limit is lowered, batches of up to 8 KB that find no room may use a reserve of 128 KB, which is shared by the same rule as the inbox. A larger batch still waits for the backlog to drain, whoever sends it.
+
+## Cost
+
+A slow group may have 128 KB more waiting.
+
+## Test
+
+`InboxTest.aLightSenderGetsInThoughTheLimitHasFallenBelowWhatAFloodHolds`.
+The drill that found it, `glutton`, showed no light sender refused after the fix. In that run four results were 11 to 13 s late, while another cluster ran on the same processors.
