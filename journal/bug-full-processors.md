@@ -18,6 +18,8 @@ Patience now also follows the slowest recent reply of every other node, and the 
 any machine, even one too short to cost a log, makes standbys bear longer ones of the others. The owner's own delays do not count, or a bad
 link would excuse itself.
 
+In one run of the original load, no log then moved and every result came within a second.
+
 The first long stall still looks like a failure, and so do the stalls of one machine alone. What is left to try is more patience while the
 processors are known to be full. A group whose new owner waits for the voters also still counts as missing after `partial_after`.
 
