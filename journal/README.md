@@ -109,7 +109,9 @@ Read these first:
 
 | Entry | Question | Decided |
 |---|---|---|
-| [bugs-found](bugs-found.md) | What was broken? | Each bug, with its cause, its fix and its test. |
+| [bugs](bugs.md) | What was broken in version 0.3, and what still is? | A file for each bug, with its cause, its fix, its cost and its test. |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did those fixes cost together? | Nothing that shows on the servers, and about 9% of the senders' CPU. |
+| [bugs-found](bugs-found.md) | What was broken before that? | Each bug, with its cause, its fix and its test. |
 | [checking-and-local-clusters](checking-and-local-clusters.md) | How is a full window checked exactly? | Keep every latency in four bytes, and find ranks digit by digit. |
 | [torture](torture.md) | How is a run of billions of events recorded? | As sums of hashes for each session, group and window. |
 | [common-faults](common-faults.md) | How are faults that strike all nodes alike made and checked? | A preloaded library with an undo log, hostile senders in the record, and a second replay after each fault. |

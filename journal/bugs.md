@@ -1,0 +1,124 @@
+# The bugs of version 0.3
+
+Most were found by checks from outside of commit d1b29dd. Each file tells how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it.
+Its section "Review", if it has one, tells what someone who did not write the fix did to break it. [Earlier bugs](bugs-found.md) share one file.
+The README lists what is still broken, worst first, among its [known issues](../README.md#known-issues).
+
+## Open
+
+- [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
+- [Seals and results can use up the reserve](bug-reserve-used-up.md)
+- [A flood of tiny batches delays results on their way to readers](bug-tiny-batches-delay-readers.md)
+
+## Partly fixed
+
+- [A publisher that could store nothing gave up on every shard](bug-empty-results-after-outage.md)
+- [An old disk in an external BookKeeper or ZooKeeper lost acknowledged entries](bug-external-old-disk.md)
+- [On full processors live owners lost their logs](bug-full-processors.md)
+- [After give-up, a window could be published a second time](bug-published-again-after-give-up.md)
+- [A bookie that was put back with its memory denied entries that it had taken](bug-reverted-bookie.md)
+- [A machine that is resumed from a snapshot stays trusted](bug-reverted-machine-stays-proven.md)
+- [Storage believed metadata that had gone back in time](bug-second-line.md)
+- [An export counted twice through nodes with different `[otlp]` settings](bug-span-attributes-differ.md)
+- [Spans that come again in other company count again](bug-spans-in-other-company.md)
+- [The time went back after the voters were suspended](bug-time-leaps-back.md)
+- [Two disks that go back together lose events without a sign](bug-two-bad-disks.md)
+
+## Fixed
+
+- [Requests whose callers hung up filled a node's heap](bug-abandoned-reads-fill-heap.md)
+- [The audit's judges did not know `not_stored`](bug-audit-not-stored.md)
+- [The audit broke its table, and blamed the cluster for a suspended machine](bug-audit-report.md)
+- [A long backlog of results could fail to shrink](bug-backlog-does-not-shrink.md)
+- [After a gap of 15 minutes the Kafka bridge stopped, and the way on lost or doubled records](bug-bridge-doubt.md)
+- [A 502 or 504 from a proxy ended the Kafka bridge](bug-bridge-ends-on-502.md)
+- [Records with odd region names stopped the Kafka bridge at every start](bug-bridge-poison-regions.md)
+- [With a wrong clock, --in-doubt skip discarded the whole topic](bug-bridge-skip-discards-all.md)
+- [In an outage the client's buffer took four times its size](bug-buffer-heap.md)
+- [The client's README gave its timeout as 600 ms](bug-client-timeout-in-readme.md)
+- [One valid batch of colliding merchant names stopped a group's thread](bug-colliding-merchants-stall.md)
+- [A limited token could freeze a group's thread with colliding names](bug-colliding-names-stall-groups.md)
+- [--json printed control characters as they were](bug-control-characters-in-json.md)
+- [A disk from a restore drill overwrote the good voters](bug-copied-cluster-disk-wins.md)
+- [All copies of a segment could come to lie on one machine](bug-copies-on-one-machine.md)
+- [The dashboard called the counts of a partial result exact](bug-dashboard-calls-partial-exact.md)
+- [Different batches had the same digest, and the second got a false receipt](bug-digest-shared-by-construction.md)
+- [Three sentences in the documents were wrong](bug-documents-slips-api.md)
+- [Draining several nodes at once could move one log more than it had to](bug-drain-moves-a-log-too-many.md)
+- [A jump of one clock source sealed the future](bug-elapsed-time-jump.md)
+- [Empty batches got 409 once a group had forgotten old sessions](bug-empty-batch-refused-for-good.md)
+- [A group that always reported progress delayed results beyond the longest wait](bug-endless-progress.md)
+- [A replaced process could prove that it owned a log](bug-epoch-of-a-replaced-process.md)
+- [Erased founders founded a second cluster, whose nodes then entered the first](bug-erased-founders-refound.md)
+- [Ledgers that an external BookKeeper had moved were reported lost](bug-external-moved-ledgers.md)
+- [A voter that listed five voters in a cluster of three exited](bug-five-voters-listed-exits.md)
+- [A node on a flapping link was given logs back](bug-flapping-link.md)
+- [After one failed allocation, flush() said that all was saved](bug-flush-says-saved.md)
+- [A voter with another cluster's disk replaced the metadata](bug-foreign-disk-replaces-metadata.md)
+- [A node served the result of another cluster as its own](bug-foreign-node-answers.md)
+- [A full manifest ended its log for good](bug-full-manifest.md)
+- [`give-up` made the damaged voter trust its own disk](bug-give-up-trusts-bad-disk.md)
+- [Giving up a voter could not revive two whose clocks disagreed](bug-give-up-with-clocks-apart.md)
+- [A gzip body with very many members got 503](bug-gzip-many-members.md)
+- [`replace-voter` took a lagging voter for one that had caught up](bug-handover-drops-needed-copy.md)
+- [A host name with _ was accepted by the node, and by no caller](bug-host-with-underscore.md)
+- [A node whose compute threads hung kept its logs, and took more](bug-hung-compute-keeps-logs.md)
+- [A large trace export got 429 at every try](bug-large-export-never-saved.md)
+- [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
+- [A large result could not be read from a node with a small heap](bug-large-result-unreadable.md)
+- [A sender with a slow clock counted as punctual after an outage](bug-late-seeds.md)
+- [`latest` could take over three seconds behind a relay that was cut off](bug-latest-behind-a-cut-relay.md)
+- [The launcher trusted a cache that other users could fill](bug-launcher-cache.md)
+- [The time leapt against a live voter whose clock was right](bug-leap-despite-live-voter.md)
+- [A light sender got 429 while another source flooded its group](bug-light-sender-refused-under-flood.md)
+- [One lost entry stopped its group for good](bug-lost-entry-no-way-out.md)
+- [After the loss of a node's folder, cluster start turned TLS off and reset the retention](bug-lost-folder-resets-config.md)
+- [A session with a missing batch counted as done](bug-missing-batch-counts-as-done.md)
+- [A merchant's name in a URL could be taken for another](bug-name-of-another-merchant.md)
+- [Replacing the authority locked out every running client](bug-new-authority-locks-out.md)
+- [A voter with a new epoch and an old log overwrote the good voters](bug-new-epoch-old-log.md)
+- [A retired founder's old disk revived the past under the cluster's id](bug-old-founder-revives-past.md)
+- [A node with one copy could join a cluster that keeps three](bug-one-copy-node-joins.md)
+- [One node's shorter retention deleted everybody's events](bug-one-node-shortens-retention.md)
+- [A configuration could change the number of voters](bug-one-voter-forks-cluster.md)
+- [A rollup of one window differed from its result](bug-one-window-rollup-differs.md)
+- [Receipts came from a node of another cluster](bug-other-cluster-at-address.md)
+- [One peer's word could make the publisher delete all old results](bug-peer-expiry-trims-results.md)
+- [A read could return an entry of another cluster's log](bug-plain-reads-name-no-addressee.md)
+- [A slow machine made `fold` report progress on three events](bug-progress-on-a-short-file.md)
+- [`latest` gave 503 everywhere although the voters had a quorum](bug-publisher-without-session.md)
+- [status said "ready" while the cluster refused every event](bug-ready-while-full.md)
+- [record(null) threw](bug-record-null.md)
+- [One event with a refused region could cost its whole batch](bug-refused-region-costs-batch.md)
+- [Each batch with a refused region cost the voters a vote](bug-refused-region-floods-voters.md)
+- [A retry could save events in any region](bug-region-limit-bypass.md)
+- [A replay that was cut short looked whole over HTTP/1.0](bug-replay-cut-silently.md)
+- [A sender that tried the failed node again missed its window](bug-retry-after-failover-redated.md)
+- [A very old retry in the other protocol counted twice](bug-retry-in-other-protocol-counts-twice.md)
+- [A revoked token still saved batches on an open connection](bug-revoked-token-still-saves.md)
+- [A page on another port of the same host could administer a cluster](bug-same-site-page-administers.md)
+- [An entry with a damaged slot could pass its check](bug-short-read-passes.md)
+- [A short struggle of most machines moved all their logs](bug-short-struggle-moves-logs.md)
+- [One window with many regions ended small publishers](bug-small-publisher-out-of-memory.md)
+- [One flipped bit in a voter's snapshot lost committed metadata](bug-snapshot-fallback-hole.md)
+- [The number of sources that were behind was wrong](bug-sources-behind-miscounted.md)
+- [Two sources could count as one](bug-sources-reporting-not-exact.md)
+- [Bad links made standbys take logs from healthy owners](bug-split-fight.md)
+- [magpie status always exited with 0](bug-status-exit-code.md)
+- [`status` showed no short segments while nodes gave up the role storage](bug-status-hides-dropped-storage.md)
+- [A store that stopped on a full disk never deleted what had expired](bug-stopped-store-keeps-garbage.md)
+- [Clients moved to another cluster, and counted their events as saved](bug-strays-to-other-cluster.md)
+- [A replaced process marked its successor as leaving](bug-successor-marked-as-leaving.md)
+- [A summary was dropped because its result was large too](bug-summary-crowded-out.md)
+- [A step of the machine's clock failed the end-to-end tests](bug-tests-need-a-steady-clock.md)
+- [A passing error ended the client's thread, and close() then hung](bug-thread-dies.md)
+- [With BoringSSL, the client did not say that a certificate was the trouble](bug-tls-error-message.md)
+- [With TLS, build() crashed under older versions of Netty](bug-tls-older-netty.md)
+- [A token file that was cut short was believed](bug-token-file-cut-short.md)
+- [One token could use up the room for batches that are dated ahead](bug-token-fills-room-for-batches-ahead.md)
+- [A token could run far ahead of its rate](bug-token-runs-ahead-of-rate.md)
+- [The torture failed by its own fault for about half of all seeds](bug-torture-regions-stay-full.md)
+- [The documents described `copies = 2`, which no node accepts](bug-two-copies-documented.md)
+- [One unreadable block kept a node's store down for good](bug-unreadable-index.md)
+- [verify --rollup passed windows that it did not check](bug-verify-rollup-passes-unchecked.md)
+- [On busy processors the voters kept deposing their leader](bug-voters-churn-under-load.md)

@@ -1,0 +1,25 @@
+# What the fixes cost
+
+[The bugs of version 0.3](bugs.md) each say what their fix costs in availability, formats and protocols. This page has the one measurement of all together.
+
+Commit d1b29dd, before the fixes, and commit b4d6086 ran in turn, three times each, on an otherwise idle machine with 32 cores. Each run had three nodes.
+Fixes that came after b4d6086 are not in these figures.
+
+```sh
+./magpie bench --seed 1 --rate 1M --sources 2000 --warmup 20s --duration 20s
+./magpie bench --seed 1 --mode kill --rate 200k --sources 400 --window 5s --warmup 10s --duration 40s
+```
+
+The table has the median and the range of the three runs. Every result was complete and true.
+
+| | d1b29dd | b4d6086 |
+|---|---|---|
+| Steady: the servers' CPU-seconds for a million events | 1.34 (1.34 to 1.53) | 1.40 (1.37 to 1.50) |
+| Steady: the senders' CPU-seconds for a million events | 0.58 (0.57 to 0.60) | 0.63 (0.59 to 0.65) |
+| Steady: receipts, p99, in ms | 65 (65 to 67) | 65 (65 to 65) |
+| Steady: the slower of two results, in ms after its window's end | 120 (119 to 189) | 136 (118 to 141) |
+| With kills: the slowest result, in ms | 643 (579 to 663) | 629 (617 to 645) |
+| With kills: receipts, p99, in ms | 464 (445 to 476) | 482 (471 to 488) |
+
+The servers' CPU and the results' freshness lie within the earlier range. The senders, which include the generator of the load, take about 9% more CPU,
+and receipts during a failure take about 4% longer. The runs are short, and do not cover a paused node or slow replies, where the new failure detector waits longer by design.
