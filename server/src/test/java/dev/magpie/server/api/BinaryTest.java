@@ -28,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BinaryTest extends ServedApi {
   private static final Receipt ONE = new Receipt(1, List.of());
@@ -143,9 +142,6 @@ class BinaryTest extends ServedApi {
 
   /** A result reaches its reader through a few such tasks, on the same threads. */
   @Test
-  @ExpectedToFail(
-      value = "An event loop takes every batch that has arrived before it runs another task",
-      withExceptions = AssertionError.class)
   void aFloodOfTinyBatchesLetsOtherWorkIn() throws Exception {
     int sendersEach = 20;
     int batchesEach = 200;

@@ -41,7 +41,8 @@ public final class ApiServer implements AutoCloseable {
   private static final long DRAIN_MS = 2000;
 
   /** What belongs to one event loop, which wakes once to tick all its connections. */
-  private record OnLoop(Set<Connection> connections, HeldBytes held, Handshakes handshakes) {}
+  private record OnLoop(
+      Set<Connection> connections, HeldBytes held, Handshakes handshakes, Turns turns) {}
 
   private final Backend backend;
   private final Limits limits;
@@ -97,7 +98,7 @@ public final class ApiServer implements AutoCloseable {
     loops.group().forEach(threads::add);
     for (EventExecutor loop : threads) {
       HeldBytes held = new HeldBytes(limits.heldBytes() / threads.size());
-      byLoop.put(loop, new OnLoop(new HashSet<>(), held, new Handshakes(loop)));
+      byLoop.put(loop, new OnLoop(new HashSet<>(), held, new Handshakes(loop), new Turns(loop)));
     }
     listener = loops.listen(listen, this::accept);
     long tickMs = limits.patienceMs() / 20;
@@ -150,6 +151,7 @@ public final class ApiServer implements AutoCloseable {
             unreadAnswers,
             strangersAnswers,
             own.held,
+            own.turns,
             refusals);
     own.connections.add(connection);
     channels.add(channel);
@@ -170,7 +172,9 @@ public final class ApiServer implements AutoCloseable {
       RequestBuffer buffer = new RequestBuffer(arrivingRequests, connection.gate()::caller);
       connection.add(buffer);
       if (Frames.startsOpening(first.getByte(first.readerIndex()))) {
-        context.pipeline().addLast(new BinarySession(connection, backend, buffer));
+        BinarySession session = new BinarySession(connection, backend, buffer);
+        connection.sliceBy(session::bytesToNextFrame);
+        context.pipeline().addLast(session);
       } else {
         HttpSession session =
             new HttpSession(connection, router, buffer, body -> new SlicedBody(body, largeAnswers));

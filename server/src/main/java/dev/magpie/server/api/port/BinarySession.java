@@ -66,7 +66,7 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
         payload.clear();
         lengthBytesRead = 0;
         length = 0;
-        connection.progressed(in.isReadable());
+        connection.tookRequest(in.isReadable());
         if (admitted) {
           save(frame);
         } else if (opened) {
@@ -78,6 +78,13 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
     } catch (RuntimeException failure) {
       endWith(Problems.refusalOf(failure));
     }
+  }
+
+  /** The rest of this frame, and the length of the next. It is positive. */
+  int bytesToNextFrame() {
+    return lengthBytesRead < Frames.LENGTH_BYTES
+        ? Frames.LENGTH_BYTES - lengthBytesRead
+        : Math.max(1, length - payload.size() + Frames.LENGTH_BYTES);
   }
 
   private boolean readLength(ByteBuf in) {

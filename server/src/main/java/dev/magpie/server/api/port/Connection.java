@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 
 /**
  * Keeps one caller within its {@link Limits}, whatever protocol it speaks. Only TLS stands before
@@ -34,6 +35,12 @@ final class Connection extends ChannelDuplexHandler {
   /** Input is passed on in slices, so that a hold takes effect within a few requests. */
   private static final int SLICE_BYTES = 4096;
 
+  /** After so many requests, a connection reads no more until it has had to wait for its turn. */
+  private static final int REQUESTS_PER_TURN = 8;
+
+  /** Input that waits takes memory, so requests of this size are taken once they have been read. */
+  private static final int WORTHWHILE_REQUEST_BYTES = 512;
+
   private static final int LINGER_SECONDS = 5;
 
   private final Channel channel;
@@ -42,9 +49,14 @@ final class Connection extends ChannelDuplexHandler {
   private final Budget unreadAnswers;
   private final RefusalCounts refusals;
   private final HeldBytes heldOnLoop;
+  private final Turns turns;
   private final List<HeldBytes.Holder> holders = new ArrayList<>(4);
   private final Queue<ByteBuf> backlog = new ArrayDeque<>(2);
   private final CompletableFuture<Void> ended;
+  private IntSupplier bytesToNextRequest = () -> SLICE_BYTES;
+  private int requestsInTurn;
+  private long bytesInTurn;
+  private boolean awaitingTurn;
   private int stepsUnderWay;
   private boolean held;
   private boolean feeding;
@@ -65,7 +77,9 @@ final class Connection extends ChannelDuplexHandler {
       Budget unreadAnswers,
       Budget strangersAnswers,
       HeldBytes heldOnLoop,
+      Turns turns,
       RefusalCounts refusals) {
+    this.turns = turns;
     this.heldOnLoop = heldOnLoop;
     holders.add(gate);
     this.refusals = refusals;
@@ -136,6 +150,17 @@ final class Connection extends ChannelDuplexHandler {
     }
   }
 
+  /** For a protocol that knows where its requests end, so that a slice completes at most one. */
+  void sliceBy(IntSupplier bytesToNextRequest) {
+    this.bytesToNextRequest = bytesToNextRequest;
+  }
+
+  /** A request has arrived whole. */
+  void tookRequest(boolean anotherHasBegun) {
+    requestsInTurn++;
+    progressed(anotherHasBegun);
+  }
+
   /** Restarts the clock, because a request has arrived whole or an answer has advanced. */
   void progressed(boolean anotherHasBegun) {
     midRequest = anotherHasBegun;
@@ -185,6 +210,9 @@ final class Connection extends ChannelDuplexHandler {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     context.fireChannelReadComplete();
+    if (!awaitingTurn) {
+      beginTurn();
+    }
     // TLS may have kept a part of a record, and passed nothing on.
     countHeld();
   }
@@ -211,7 +239,7 @@ final class Connection extends ChannelDuplexHandler {
     }
     feeding = true;
     try {
-      while (!backlog.isEmpty() && (finished || (!held && channel.isWritable()))) {
+      while (!backlog.isEmpty() && (finished || mayTakeMore())) {
         if (finished) {
           backlog.remove().release();
         } else {
@@ -221,9 +249,36 @@ final class Connection extends ChannelDuplexHandler {
     } finally {
       feeding = false;
     }
-    // Reading goes on until something is left over, or a caller that hangs up would go unnoticed.
-    channel.config().setAutoRead(backlog.isEmpty());
+    if (requestsInTurn >= REQUESTS_PER_TURN && !awaitingTurn && !finished) {
+      awaitingTurn = true;
+      beginWork();
+      turns.enqueue(this::takeTurn);
+    }
+    channel.config().setAutoRead(mayRead());
     countHeld();
+  }
+
+  private boolean mayTakeMore() {
+    return !held
+        && channel.isWritable()
+        && requestsInTurn < REQUESTS_PER_TURN + bytesInTurn / WORTHWHILE_REQUEST_BYTES;
+  }
+
+  /** Reading goes on during a hold, or a caller that hangs up would go unnoticed. */
+  private boolean mayRead() {
+    return backlog.isEmpty() && !awaitingTurn;
+  }
+
+  private void takeTurn() {
+    awaitingTurn = false;
+    beginTurn();
+    endWork();
+    feed();
+  }
+
+  private void beginTurn() {
+    requestsInTurn = 0;
+    bytesInTurn = 0;
   }
 
   private void feedSlice() {
@@ -231,17 +286,16 @@ final class Connection extends ChannelDuplexHandler {
       progressed(true);
     }
     ByteBuf first = backlog.element();
-    ByteBuf slice =
-        first.readableBytes() > SLICE_BYTES
-            ? first.readRetainedSlice(SLICE_BYTES)
-            : backlog.remove();
+    int most = Math.min(SLICE_BYTES, bytesToNextRequest.getAsInt());
+    ByteBuf slice = first.readableBytes() > most ? first.readRetainedSlice(most) : backlog.remove();
+    bytesInTurn += slice.readableBytes();
     channel.pipeline().context(this).fireChannelRead(slice);
   }
 
   /** A decoder asks for more whenever a read gave it nothing, which would undo a hold. */
   @Override
   public void read(ChannelHandlerContext context) {
-    if (backlog.isEmpty()) {
+    if (mayRead()) {
       context.read();
     }
   }

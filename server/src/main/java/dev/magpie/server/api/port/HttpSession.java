@@ -144,7 +144,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
     }
     if (part instanceof LastHttpContent) {
       connection.gate().checkNotRevoked();
-      connection.progressed(false);
+      connection.tookRequest(false);
       answer(
           () -> router.answer(Request.of(head, body.toBytes(), connection.gate().grant(), caller)));
     }
