@@ -188,6 +188,30 @@ class LimitsTest extends ServedApi {
     await(this::isServed);
   }
 
+  /** A save waits for as long as this node's group does, and senders give up and call again. */
+  @Test
+  void sendersThatGiveUpDuringAnOutageLeaveRoomForOperators() throws Exception {
+    restartWith(new Limits(8, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
+    CompletableFuture<Receipt> outage = new CompletableFuture<>();
+    backend.saver = batch -> outage;
+    for (int i = 0; i < 20; i++) {
+      try (Socket leaver = connectAndSay(rawPost(batchJson(i, 1)))) {
+        leaver.shutdownOutput();
+        readToEnd(leaver);
+      } catch (IOException turnedAway) {
+        // A connection beyond the limit may be reset.
+      }
+      awaitQuietLoops();
+    }
+    assertThat(backend.received).hasSize(4);
+    await(this::isServed);
+    problem(429, call("POST", "/v1/events", batchJson(20, 1)));
+
+    outage.complete(new Receipt(1, List.of()));
+    awaitQuietLoops();
+    assertThat(call("POST", "/v1/events", batchJson(20, 1)).statusCode()).isEqualTo(200);
+  }
+
   private boolean isServed() {
     return HTTP.sendAsync(at("/-/healthy").build(), BodyHandlers.discarding())
         .handle((response, failure) -> failure == null && response.statusCode() == 200)

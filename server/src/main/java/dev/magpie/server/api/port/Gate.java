@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +43,17 @@ final class Gate implements HeldBytes.Holder {
     // No scope gets every connection, so that readers cannot shut out senders, nor either an admin.
     // Nor does one token get all of a scope's.
     private final Map<Scope, FairBudget> shares = new EnumMap<>(Scope.class);
+    // Without tokens there are no shares. But a save waits for as long as an outage lasts, and
+    // senders that give up and call again must not use up the slots.
+    private final AtomicInteger abandonedSends = new AtomicInteger();
+    private final int mostAbandonedSends;
 
     Port(InetSocketAddress address, @Nullable ApiSecurity security, Limits limits) {
       this.address = address;
       this.security = security;
       int quarter = limits.connections() / 4;
       strangers = new Lobby(quarter);
+      mostAbandonedSends = Math.max(1, limits.connections() / 2);
       for (Scope scope : Scope.values()) {
         shares.put(scope, new FairBudget(limits.connections() - quarter, 31));
       }
@@ -101,8 +107,23 @@ final class Gate implements HeldBytes.Holder {
     if (tokens != null) {
       String[] words = headers.get("Authorization", "").split(" +", 2);
       admit(words.length == 2 && words[0].equalsIgnoreCase("Bearer") ? words[1] : null, scope);
-    } else if (port.address.getAddress().isLoopbackAddress()) {
+      return;
+    }
+    if (port.address.getAddress().isLoopbackAddress()) {
       requireLocal(headers.get("Host", ""));
+    }
+    if (scope == Scope.INGEST) {
+      admitSend();
+    }
+  }
+
+  private void admitSend() {
+    if (port.abandonedSends.get() >= port.mostAbandonedSends) {
+      throw Refusal.overloaded("this node has too much to save for callers that have hung up");
+    }
+    if (used.add(Scope.INGEST)) {
+      channel.closeFuture().addListener(gone -> port.abandonedSends.incrementAndGet());
+      ended.thenRun(port.abandonedSends::decrementAndGet);
     }
   }
 
