@@ -169,6 +169,34 @@ class ResultsTest extends ServedApi {
     }
   }
 
+  @Test
+  void aRangeThatFindsNoRoomIsMarkedAsBrokenOffAndNamesNoWindowThatWasNotSent() throws Exception {
+    restartWith(new Limits(100, 1, 2 << 20, 60 * LONG_MS, LONG_MS, LONG_MS));
+    backend.results = window -> window < 9 ? "{}".getBytes(UTF_8) : new byte[15_000_000];
+    backend.publish(1, 10);
+    readUntil(connectAndSay(rawGet("/v1/windows/10")), "\r\n\r\n");
+
+    assertThat(readToEnd(connectAndSay(rawGet("/v1/windows?from=1&to=9"))))
+        .contains("\n\nBROKEN OFF")
+        .doesNotContain("window 10");
+  }
+
+  @Test
+  void aRangeWhoseReaderHadToGiveWayIsMarkedAsBrokenOff() throws Exception {
+    // A reader is slow after a second.
+    restartWith(new Limits(100, 1, 2 << 20, 60_000, LONG_MS, LONG_MS));
+    backend.results = window -> new byte[30_000_000];
+    backend.publish(1, 2);
+    Socket slow = connectAndSay(rawGet("/v1/windows?from=1&to=1"));
+    readUntil(slow, "\r\n\r\n");
+    while (call("HEAD", "/v1/windows/2", "").statusCode() != 200) {
+      Thread.sleep(100);
+    }
+
+    assertThat(readToEnd(slow).replace("\0", ""))
+        .contains("\n\nBROKEN OFF: the reader is too slow");
+  }
+
   private Socket listen(String query, String headers) throws IOException {
     Socket socket = connectAndSay("GET /v1/stream" + query + " HTTP/1.1\r\n" + headers + "\r\n");
     assertThat(readUntil(socket, "retry: 1000\n\n")).contains("200 OK", "text/event-stream");

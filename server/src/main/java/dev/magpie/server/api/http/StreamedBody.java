@@ -24,6 +24,11 @@ public interface StreamedBody {
    */
   byte[] brokenOff(Refusal why);
 
+  /** The same, if the last piece was not sent whole. */
+  default byte[] brokenOffInPiece(Refusal why) {
+    return END;
+  }
+
   /**
    * Asked before the first piece, for a caller that speaks HTTP/1.0. Such a caller takes a closed
    * connection for the end, unless it is told the length. A body that knows neither that nor

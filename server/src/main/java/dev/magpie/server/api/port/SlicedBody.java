@@ -21,6 +21,7 @@ final class SlicedBody implements StreamedBody {
   private final StreamedBody body;
   private final LargeAnswers room;
   private LargeAnswers.@Nullable Reading reading;
+  private boolean refused;
   private boolean closed;
 
   SlicedBody(StreamedBody body, LargeAnswers room) {
@@ -55,7 +56,12 @@ final class SlicedBody implements StreamedBody {
     if (closed || piece.stream().mapToLong(part -> part.length).sum() <= LARGE_BYTES) {
       return piece;
     }
-    reading = room.begin(piece);
+    try {
+      reading = room.begin(piece);
+    } catch (Refusal noRoom) {
+      refused = true;
+      throw noRoom;
+    }
     return List.of(reading.nextSlice());
   }
 
@@ -64,10 +70,10 @@ final class SlicedBody implements StreamedBody {
     return body.lengthWithoutChunks();
   }
 
-  /** The body's mark belongs between two pieces. Half a piece needs none. */
   @Override
   public synchronized byte[] brokenOff(Refusal why) {
-    return reading == null || reading.isDone() ? body.brokenOff(why) : END;
+    boolean sentAll = !refused && (reading == null || reading.isDone());
+    return sentAll ? body.brokenOff(why) : body.brokenOffInPiece(why);
   }
 
   @Override

@@ -222,5 +222,10 @@ final class ResultReads {
     public byte[] brokenOff(Refusal why) {
       return ("BROKEN OFF at window " + next + ": " + why.detail()).getBytes(UTF_8);
     }
+
+    @Override
+    public byte[] brokenOffInPiece(Refusal why) {
+      return ("\nBROKEN OFF: " + why.detail()).getBytes(UTF_8);
+    }
   }
 }
