@@ -21,3 +21,7 @@ While such batches keep coming, a refusal takes up to 100 ms longer. On three re
 ## Test
 
 `RegionScenariosTest.manyRefusedBatchesShareAFewVotes`.
+
+## Review
+
+Someone else read the fix. A shared proof begins after each question that it answers, so it is as fresh as before. But the questions themselves [had no bound](bug-questions-pile-up-at-owner.md).

@@ -14,6 +14,7 @@ import dev.magpie.server.retention.ServedTime;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.SharedQuestion;
+import dev.magpie.server.runtime.Throttle;
 import dev.magpie.server.shard.Inbox.Letter;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
@@ -64,6 +65,12 @@ final class GroupOwner {
   /** A proof of ownership takes a vote, and any sender can ask for one with a refused region. */
   private static final long PROOF_PAUSE_MS = 100;
 
+  /** Of each kind that callers can cause. Those that wait out an outage outlive their askers. */
+  private static final int MAX_OPEN_QUESTIONS = 1024;
+
+  private final Throttle savedQuestions = questions();
+  private final Throttle sealedQuestions = questions();
+  private final Throttle limitQuestions = questions();
   private final Context context;
   private final Layout layout;
   private final Tenure tenure;
@@ -154,6 +161,7 @@ final class GroupOwner {
 
   CompletableFuture<Groups.Sealed> sealed() {
     return whenServing(
+        sealedQuestions,
         group ->
             CompletableFuture.completedFuture(
                 new Groups.Sealed(group.parts.sealedBelow(), group.parts.sealEnd())));
@@ -162,12 +170,14 @@ final class GroupOwner {
   /** A batch beyond it is withdrawn for good, so an owner that may never serve does not say. */
   CompletableFuture<Groups.Limit> limit() {
     return whenServing(
+        limitQuestions,
         group -> CompletableFuture.completedFuture(new Groups.Limit(memory.batchLimit())));
   }
 
   /** Fails if the batch is too old to tell, or if a later owner may have saved it. */
   CompletableFuture<Boolean> hasSaved(BatchId id, BatchLabel label) {
     return whenServing(
+        savedQuestions,
         group -> {
           try {
             return group.state.sessions().hasSaved(id, label)
@@ -199,6 +209,15 @@ final class GroupOwner {
                 throw moved();
               }
             });
+  }
+
+  private static Throttle questions() {
+    return new Throttle(MAX_OPEN_QUESTIONS, 0, "a shard has too much to answer", Runnable::run);
+  }
+
+  private <T> CompletableFuture<T> whenServing(
+      Throttle kind, Function<Serving, CompletableFuture<T>> question) {
+    return kind.run(() -> whenServing(question));
   }
 
   private <T> CompletableFuture<T> whenServing(Function<Serving, CompletableFuture<T>> question) {

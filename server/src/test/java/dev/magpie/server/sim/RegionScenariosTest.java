@@ -15,6 +15,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.node.Core;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.Groups;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +89,36 @@ class RegionScenariosTest {
 
     assertThat(answers).allMatch(answer -> answer.getNow(0) == Refusal.INVALID);
     assertThat(world.metadata.proofs - before).isLessThan(20);
+  }
+
+  /** Such a question lives on at the owner after its asker has given up, and is charged no more. */
+  @Test
+  void anOwnerThatCannotWriteKeepsOnlySoManyQuestionsAndCallsNothingSaved() {
+    int group = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE));
+    String log = Context.groupLog(group);
+    BatchId id = new BatchId(SOURCE, "session", 0);
+    Batch batch = Batch.of(id, world.model.send(id, List.of(eventIn(0, "eu"))).events());
+    world.hosts.forEach(host -> host.noLogs.lastFor(60_000));
+    var unused = requireNonNull(world.ownerOf(log).core()).groups().save(group, batch);
+    world.scheduler.runFor(100);
+
+    Groups.SavedQuery query = new Groups.SavedQuery(group, id, batch.label());
+    List<CompletableFuture<Groups.Saved>> answers = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      for (int i = 0; i < 500; i++) {
+        answers.add(core().context().askOwner(log, query, 100));
+      }
+      world.scheduler.runFor(150);
+    }
+
+    assertThat(answers).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(answers)
+        .filteredOn(
+            answer ->
+                answer.handle((saved, failure) -> Loop.cause(failure)).join()
+                        instanceof Refusal refusal
+                    && refusal.status() == Refusal.OVERLOADED)
+        .hasSize(1500 - 1024);
   }
 
   /** A batch with one event for each of the two groups, of which the first has taken its piece. */
