@@ -24,3 +24,8 @@ While a cluster does not answer, HTTP callers that give up and come back use mor
 ## Test
 
 `LimitsTest.aCallerThatHangsUpKeepsItsPlaceUntilItsRequestHasEnded` and `ReplayTest.aReplayThatIsAbandonedKeepsItsPlaceUntilItsReadHasEnded`. `RollupScenariosTest.readersOfOneRangeShareOneAnswer` now covers the encoded bytes. No test measures what a closed connection keeps alive.
+
+## Review
+
+Someone else read every route for work that outlives its charge, and found two faults, which are fixed: [senders that give up could use up all connections](bug-abandoned-sends-use-up-slots.md),
+which this fix had brought in, and [questions piled up at an owner that cannot write](bug-questions-pile-up-at-owner.md).

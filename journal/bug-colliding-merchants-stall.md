@@ -36,3 +36,7 @@ None was measured. The count is made only when memory is short.
 ## Test
 
 `CollidingNamesTest` holds the count to three seconds of processor time. The three smaller changes have no test of their own.
+
+## Review
+
+Someone else read the hash tables of the server, the summaries and the protocol for keys that a sender chooses. Each has comparable keys, a secret hash or a small bound.

@@ -22,3 +22,7 @@ None.
 ## Test
 
 None, since only text changed.
+
+## Review
+
+Someone else read the change. No frozen promise covers the values of these counters, and every shipped alert and chart uses their increase, so the old sentence was a slip.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `RequestTest.aBodyOfVeryManyGzipMembersIsReadWhole`.
+
+## Review
+
+Someone else read the fix, and found no fault.

@@ -23,3 +23,8 @@ A large answer is copied once more. A node may hold one answer beyond its shares
 ## Test
 
 `ResultsTest.aResultThatIsLargerThanThePortsBufferReachesAllItsReaders` and `aSecondSuchResultIsRefusedUntilTheFirstIsRead`, and `LargeAnswersTest`.
+
+## Review
+
+Someone else broke ranges off for lack of room. One whose reader had to give way got no `BROKEN OFF` line, and one whose next piece found no room named the window after that piece, so that resuming there would have skipped results.
+Both now end in a mark that names no window. See `ResultsTest.aRangeWhoseReaderHadToGiveWayIsMarkedAsBrokenOff` and `aRangeThatFindsNoRoomIsMarkedAsBrokenOffAndNamesNoWindowThatWasNotSent`, which failed before.

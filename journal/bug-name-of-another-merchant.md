@@ -22,3 +22,7 @@ None.
 ## Test
 
 `RequestTest`, and `HttpTest.aMerchantWhoseNameWasCutAtAnAmpersandIsRefused`.
+
+## Review
+
+Someone else read the fix, and found no fault.

@@ -21,3 +21,7 @@ Such a rollup reads the result too.
 ## Test
 
 `RollupScenariosTest.aRangeOfOneWindowSaysWhatItsResultDoesThoughItsSummaryIsStoredWithoutRanks`.
+
+## Review
+
+Someone else read the fix. A summary never outlives its result, so the result is there to be read.

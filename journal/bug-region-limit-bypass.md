@@ -25,3 +25,8 @@ During that hour, a sender who makes up such retries can still add events to a r
 ## Test
 
 `RegionScenariosTest.aNumberThatOneGroupHasSavedLetsNoUnlistedRegionIntoAnother`. The test beside it keeps the honest retry working.
+
+## Review
+
+Someone else read the fix, and found no way to save a region that was never registered. The hour in which a retired region can be used remains.
+`RegionScenariosTest.anOwnerThatCannotWriteKeepsOnlySoManyQuestionsAndCallsNothingSaved` now covers the wait for durability.

@@ -21,3 +21,7 @@ One lookup in a map for each batch.
 ## Test
 
 `SecuredApiTest.aRevokedTokenSavesNothingMoreOnAConnectionThatIsOpen`.
+
+## Review
+
+Someone else read the fix and its test, and found no fault.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `HttpTest.aPageOnAnotherPortOfTheSameHostMayChangeNothing`.
+
+## Review
+
+Someone else read the fix, and found no fault.

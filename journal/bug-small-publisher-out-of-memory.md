@@ -25,3 +25,7 @@ By an estimate that takes over 100 million such events in one window. It was not
 ## Test
 
 `GatheringTest.whatARootGathersFitsItsHeapTwiceBesideTheGroups`. Leaving the summary out has no test of its own.
+
+## Review
+
+Someone else read the fix, and checked that the fake owner in `GatheringTest` shrinks and sends a large part as `NodeFold` does. It was not run again on real nodes.

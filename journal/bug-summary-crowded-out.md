@@ -21,3 +21,7 @@ Such a result waits for one more write.
 ## Test
 
 `OverflowTest.aSummaryThatWaitsInItsResultsEntryIsNotCrowdedOut`.
+
+## Review
+
+Someone else read the fix. An entry now holds at most 3 MiB of result and summary together, so the check that was taken out is not needed.

@@ -21,3 +21,7 @@ An existing file needs that line added by hand.
 ## Test
 
 `GrantTest.aFileThatIsCutShortAnywhereIsRefused`.
+
+## Review
+
+Someone else read the fix and its tests, and found no fault.

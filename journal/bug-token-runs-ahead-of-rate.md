@@ -21,3 +21,7 @@ A batch may now be parsed and then get 429.
 ## Test
 
 `GrantTest.batchesThatPassedTheFirstCheckTogetherDoNotAllGetIn` and `aChangeToAnotherTokenForgivesNoDebt`.
+
+## Review
+
+Someone else read the fix, and found no way to send events that skips the charge.
