@@ -22,6 +22,7 @@ Within one cluster, most requests are about a log and are answered only by its o
 does depend on who gets the request, so `TakeSeat` now names that node.
 
 A node with an empty data directory cannot name a cluster until it has joined, and a copy of a whole cluster has the same id as the original. This check does nothing for either.
+The first of these let [a stranger move the time](bug-time-from-a-stranger.md), which has its own fix.
 
 ## Cost
 

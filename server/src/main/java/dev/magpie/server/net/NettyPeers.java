@@ -99,6 +99,11 @@ public final class NettyPeers implements Peers, AutoCloseable {
     return clusterId;
   }
 
+  @Override
+  public boolean hasCluster() {
+    return clusterId != null;
+  }
+
   /** Those that this node has dialled, and those that it has accepted. */
   public int connections() {
     return links.size() + incoming.size();

@@ -210,8 +210,9 @@ public final class Node implements AutoCloseable {
   /** The voters, who are known before there is a cluster; without any, the first few members. */
   private List<String> timeReferences() {
     Metadata member = metadata;
-    if (member == null && !founding && !config.has(Role.VOTER)) {
+    if (member == null && !founding && !(config.has(Role.VOTER) && peers.hasCluster())) {
       // It has no use for the time yet, and the voters may be busy with a crowd and an election.
+      // Until it has a cluster, a stranger at a voter's address would answer it too.
       return List.of();
     }
     if (!config.voters().isEmpty() || member == null) {

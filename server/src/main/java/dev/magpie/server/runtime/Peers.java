@@ -46,6 +46,14 @@ public interface Peers {
    */
   <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs);
 
+  /**
+   * False while this node has an empty data directory and has not joined. It then serves, and is
+   * served by, the nodes of any cluster.
+   */
+  default boolean hasCluster() {
+    return true;
+  }
+
   /** Answers one type of request from now on. The handler runs on any thread and must not block. */
   <R, Q extends Request<R>> void serve(Class<Q> type, Function<Q, CompletableFuture<R>> handler);
 }

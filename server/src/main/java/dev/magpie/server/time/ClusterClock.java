@@ -43,6 +43,9 @@ import org.slf4j.LoggerFactory;
  * <p>A sealed window never opens again, so going back would stop all results until the lost time
  * had passed. Instead of leaping back, the time runs at half speed until the clocks catch up.
  *
+ * <p>A node that has no cluster yet cannot tell its own nodes from a stranger's. So it shows only
+ * its clock: it hands its time to nobody, and takes none from a node that merely asks it.
+ *
  * <p>The public methods are thread-safe; the rest belongs to the loop.
  */
 public final class ClusterClock implements TimeOfDay {
@@ -253,7 +256,9 @@ public final class ClusterClock implements TimeOfDay {
 
   private Times answer(TimeQuery query) {
     Keeper asker = query.keeper();
-    if (asker != null && (kept == null || asker.timeMs() > timeMs() + TOLERANCE_MS)) {
+    if (asker != null
+        && peers.hasCluster()
+        && (kept == null || asker.timeMs() > timeMs() + TOLERANCE_MS)) {
       keeper.set(asker.address());
     }
     // A voter whose answers are lost or late is alive all the same. Each of two clocks that agree
@@ -266,7 +271,7 @@ public final class ClusterClock implements TimeOfDay {
   }
 
   private Times times() {
-    Kept own = kept;
+    Kept own = peers.hasCluster() ? kept : null;
     Reading now = stopwatch.read();
     return new Times(
         self.id(),

@@ -1,0 +1,130 @@
+package dev.magpie.server.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.server.cluster.Availability;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.time.ClusterClock;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A new cluster is being founded at the address of a voter that has gone. Its node has no cluster
+ * id yet, so neither side refuses the other.
+ */
+class StrangersTimeTest {
+  private static final long HOUR_MS = 3_600_000;
+  private static final List<String> OUR_VOTERS = List.of("a", "b", "c");
+
+  private final Scheduler scheduler = new Scheduler(1, line -> {});
+  private final Map<String, Node> nodes = new HashMap<>();
+
+  @Test
+  void theFounderOfAnotherClusterDoesNotMoveOurTime() {
+    ClusterClock ours = startOurCluster(0);
+
+    // It has begun its time before any of our polls reaches it.
+    Node founder = new Node("c", false, HOUR_MS, List.of("elsewhere"));
+    nodes.put("elsewhere", founder);
+    scheduler.runFor(1000);
+    nodes.put("c", founder);
+    scheduler.runFor(5000);
+
+    assertThat(leadOf(founder.clock)).isBetween(HOUR_MS - 1000, HOUR_MS + 1000);
+    assertThat(leadOf(ours)).isBetween(-1000L, 1000L);
+  }
+
+  @Test
+  void aNewClusterDoesNotBeginWithTheTimeOfOneThatStillAsksItsAddress() {
+    startOurCluster(HOUR_MS);
+
+    Node founder = new Node("c", false, 0, List.of("c", "x", "y"));
+    nodes.put("c", founder);
+    scheduler.runFor(1000);
+    for (String address : List.of("x", "y")) {
+      nodes.put(address, new Node(address, false, 0, List.of()));
+    }
+    scheduler.runFor(5000);
+
+    assertThat(leadOf(founder.clock)).isBetween(-1000L, 1000L);
+  }
+
+  /** Without its voter at "c". */
+  private ClusterClock startOurCluster(long clockErrorMs) {
+    Node first = new Node("a", true, clockErrorMs, OUR_VOTERS);
+    nodes.put("a", first);
+    nodes.put("b", new Node("b", true, clockErrorMs, OUR_VOTERS));
+    scheduler.runFor(10_000);
+    return first.clock;
+  }
+
+  private long leadOf(ClusterClock clock) {
+    return clock.timeMs() - scheduler.timeOfDayMs();
+  }
+
+  private final class Node implements Peers, Loop {
+    private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
+    private final boolean joined;
+    private final ClusterClock clock;
+
+    Node(String id, boolean joined, long clockErrorMs, List<String> voters) {
+      this.joined = joined;
+      Member self = new Member(id, id, null, Set.of(Role.VOTER), "", id, "", Availability.READY);
+      clock =
+          new ClusterClock(
+              this,
+              this,
+              () -> Instant.ofEpochMilli(scheduler.timeOfDayMs() + clockErrorMs),
+              self,
+              1000,
+              null,
+              () -> voters,
+              () -> 1);
+    }
+
+    @Override
+    public boolean hasCluster() {
+      return joined;
+    }
+
+    @Override
+    public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
+      Node asked = nodes.get(address);
+      Function<Object, CompletableFuture<?>> handler =
+          asked == null ? null : asked.handlers.get(request.getClass());
+      return handler == null
+          ? CompletableFuture.failedFuture(new IllegalStateException("nobody is there"))
+          : handler.apply(request).thenApply(request.replyType()::cast);
+    }
+
+    @Override
+    public <R, Q extends Request<R>> void serve(
+        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+      handlers.put(type, request -> handler.apply(type.cast(request)));
+    }
+
+    @Override
+    public long nowMs() {
+      return scheduler.nowMs();
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {
+      scheduler.after(delayMs, task);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      schedule(0, task);
+    }
+  }
+}
