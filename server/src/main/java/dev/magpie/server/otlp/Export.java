@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each entry of the export's list of resources makes batches of its own. An SDK's export is one
  * such entry, and a Collector that joins exports keeps the entries as they are. So a retry is known
- * in whatever company it comes.
+ * in whatever company it comes. Spans without ids are the exception: two entries of them can be
+ * equal though they tell of different requests, so each source's are joined.
  */
 public final class Export {
   static final int MAX_SOURCES = 10_000;
@@ -52,7 +53,9 @@ public final class Export {
   private static final String UNNAMED = "";
 
   private final SpanAttributes keys;
-  private final Map<String, Draft> drafts = new LinkedHashMap<>();
+  // By source: the spans of the entry that is being read, and those that are joined to the end.
+  private final Map<String, Draft> ofEntry = new LinkedHashMap<>();
+  private final Map<String, Draft> joined = new LinkedHashMap<>();
   private final List<Batch> batches = new ArrayList<>();
   private final Set<String> sources = new HashSet<>();
   private long bytes;
@@ -69,7 +72,8 @@ public final class Export {
     try {
       // An empty request is a success, in JSON too.
       if (body.length > 0) {
-        new SpanReader(encoding.decoderOf(body), keys).read(export::add, export::endEntry);
+        new SpanReader(encoding.decoderOf(body), keys)
+            .read(export::add, () -> finish(export.ofEntry));
       }
     } catch (IOException malformed) {
       String fault = String.valueOf(malformed.getMessage()).lines().findFirst().orElse("");
@@ -80,7 +84,7 @@ public final class Export {
           null,
           "the body is not an export of traces: " + new String(printable, UTF_8));
     }
-    export.finishDrafts();
+    finish(export.joined);
     export.sources.clear();
     return export;
   }
@@ -123,20 +127,15 @@ public final class Export {
           "an export's events take at most " + MAX_BYTES + " bytes; send fewer spans");
     }
     String source = sourceOf(resource);
-    drafts.computeIfAbsent(source, Draft::new).add(span, event);
+    boolean apart = span.hasId() && (!ofEntry.isEmpty() || batches.size() < MAX_BATCHES_APART);
+    (apart ? ofEntry : joined).computeIfAbsent(source, Draft::new).add(span, event);
     if (sources.add(source) && sources.size() > MAX_SOURCES) {
       throw new Refusal(
           Refusal.TOO_LARGE, null, "an export holds at most " + MAX_SOURCES + " sources");
     }
   }
 
-  private void endEntry() {
-    if (batches.size() < MAX_BATCHES_APART) {
-      finishDrafts();
-    }
-  }
-
-  private void finishDrafts() {
+  private static void finish(Map<String, Draft> drafts) {
     drafts.values().forEach(Draft::finish);
     drafts.clear();
   }

@@ -38,6 +38,16 @@ final class SpanReader {
     long kind;
     long startNanos;
     long endNanos;
+
+    /** OpenTelemetry takes an id of zeros for none. */
+    boolean hasId() {
+      for (byte each : spanId) {
+        if (each != 0) {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 
   private static final class Attribute {

@@ -195,6 +195,18 @@ class TracesTest extends ServedApi {
         .containsExactlyInAnyOrder("a", "b", "c", "d");
   }
 
+  /** With coarse times, two requests of one merchant can differ in nothing but their ids. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void equalEntriesWithoutIdsAreNotTakenForRetriesOfEachOther(int zeros) {
+    ByteString none = ByteString.copyFrom(new byte[zeros]);
+    ResourceSpans a = resource("api-1", "eu", span(1, "a").setSpanId(none));
+    ResourceSpans b = resource("api-1", "eu", span(1, "b").setSpanId(none));
+
+    assertThat(merchantsSavedOf(export(a, a), export(a, b), export(a, a)))
+        .containsExactlyInAnyOrder("a", "a", "a", "b");
+  }
+
   @Test
   @ExpectedToFail(
       value = "A span that comes again in another entry of an export counts again",
