@@ -16,10 +16,14 @@ took the same room, so the same ones were refused again.
 An export is saved in rounds of at most 512 KB, or of one batch (`Rounds`). The batches that wait for a later round are charged to the node's memory for unanswered batches, since a small compressed body can hold many.
 If there is no room for them, the export gets 429 before any of it is saved.
 
+That first fix weighed a batch by its own bytes. But the node also charges for each piece into which it cuts a batch, and since [each entry is a batch](bug-spans-in-other-company.md), an export can have thousands of small ones.
+A round of those took many times its 512 KB where a source's shards lie in 16 groups, and did not fit beside the waiting batches on the smallest heap. Such an export again got 429 at every try.
+Rounds now weigh a batch with its pieces. An export whose waiting batches would leave no room for a round, even on an idle node, gets 413 before any of it is saved.
+
 ## Cost
 
-A large export takes one write to the log for each round, which is about twenty for the largest. If a batch of one round fails, the later rounds wait for the exporter's retry, even if their groups are up.
+A large export takes one write to the log for each round, which is about twenty for the largest, and over a hundred if it has thousands of entries that each go to many groups. If a batch of one round fails, the later rounds wait for the exporter's retry, even if their groups are up.
 
 ## Test
 
-`TracesTest.aLargeExportIsSavedWholeThoughItDoesNotFitTheQueuesAtOnce`.
+`TracesTest.aLargeExportIsSavedWholeThoughItDoesNotFitTheQueuesAtOnce`, and `RoundsTest` with the node's own accounting.

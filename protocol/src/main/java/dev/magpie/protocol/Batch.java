@@ -296,7 +296,12 @@ public final class Batch implements BatchHead {
 
   /** An upper bound on what this holds on the heap. A name may take twice its bytes as a string. */
   public int heapBytes() {
-    return 450 + bytes.length + 2 * eventsOffset + 52 * regions.size();
+    return headHeapBytes() + bytes.length - eventsOffset;
+  }
+
+  /** The part of {@link #heapBytes} that it would take without its events. */
+  public int headHeapBytes() {
+    return 450 + 3 * eventsOffset + 52 * regions.size();
   }
 
   @Override

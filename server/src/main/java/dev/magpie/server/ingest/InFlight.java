@@ -74,8 +74,16 @@ final class InFlight {
    * Room for batches that wait their turn, and so delay nobody either. They get only half of it,
    * which leaves the rest for saving them. Null if the sender has none; else run it to give it
    * back.
+   *
+   * @throws Refusal if they would leave too little for that even on an idle node
    */
   @Nullable Runnable tryReserve(Batch first, long bytes) {
+    if (bytes > maxBytes - Rounds.ROOM_BYTES) {
+      throw new Refusal(
+          Refusal.TOO_LARGE,
+          null,
+          "the export is too large for this node's heap; send fewer spans");
+    }
     Backlog.Place place = stalled.tryAdd(first, bytes, limitOf(stalled) / 2);
     return place == null ? null : () -> stalled.remove(place);
   }

@@ -149,7 +149,7 @@ public final class Ingest {
             });
   }
 
-  private static long weightOf(Batch batch, List<Piece> pieces) {
+  static long weightOf(Batch batch, List<Piece> pieces) {
     long weight = batch.heapBytes() + (long) PIECE_OVERHEAD_BYTES * pieces.size();
     if (pieces.size() > 1) {
       for (Piece piece : pieces) {
@@ -157,6 +157,22 @@ public final class Ingest {
       }
     }
     return weight;
+  }
+
+  /**
+   * About the most that {@link #weightOf} can be for a batch of an export, without splitting it.
+   */
+  static long mostWeightOf(Batch batch, Layout layout) {
+    int rowStart = layout.rowStartOf(batch.id().source());
+    int groups = layout.groupOf(rowStart + layout.columns() - 1) - layout.groupOf(rowStart) + 1;
+    if (groups == 1) {
+      return (long) batch.heapBytes() + PIECE_OVERHEAD_BYTES;
+    }
+    // Each piece has a head of its own, and the first group gets one even without events.
+    long pieces = Math.min(groups, batch.size() + 1);
+    return (long) batch.heapBytes()
+        + batch.bytes().length
+        + pieces * (batch.headHeapBytes() + PIECE_OVERHEAD_BYTES);
   }
 
   /** Makes sure that no more of the batch is ever saved, and tells what already is. */

@@ -11,6 +11,7 @@ import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Problems;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
+import dev.magpie.server.ingest.Rounds;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
 import dev.magpie.server.security.Grant;
@@ -48,7 +49,7 @@ public record Traces(Backend backend, Parsers parsers) {
   private CompletableFuture<Void> saveAll(Export export, Grant grant) {
     // All are checked first, since 403 says that nothing is saved.
     List<Batch> batches = grant.admitAll(export.takeBatches());
-    Rounds rounds = new Rounds(batches, batch -> save(batch, export));
+    Rounds rounds = new Rounds(backend.layout(), batches, batch -> save(batch, export));
     if (rounds.isOnlyOne()) {
       return rounds.run();
     }

@@ -1,6 +1,7 @@
-package dev.magpie.server.api.routes;
+package dev.magpie.server.ingest;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Layout;
 import dev.magpie.server.runtime.Backlog;
 import dev.magpie.server.runtime.Futures;
 import java.util.ArrayDeque;
@@ -15,24 +16,29 @@ import java.util.function.Function;
  * of a queue, and every retry would then be refused at the same batch. One round begins only after
  * the last has ended, so no two threads use this at once.
  */
-final class Rounds {
+public final class Rounds {
   /** No more than the least that a group lets wait. A larger batch has a round to itself. */
   private static final long ROUND_BYTES = 512 << 10;
 
+  /** A source may take three eighths of the node's room, so a round needs this much to be free. */
+  static final long ROOM_BYTES = ROUND_BYTES * 8 / 3;
+
+  private final Layout layout;
   private final Deque<Batch> waiting;
   private final Function<Batch, CompletableFuture<?>> save;
 
-  Rounds(List<Batch> batches, Function<Batch, CompletableFuture<?>> save) {
+  public Rounds(Layout layout, List<Batch> batches, Function<Batch, CompletableFuture<?>> save) {
+    this.layout = layout;
     this.waiting = new ArrayDeque<>(batches);
     this.save = save;
   }
 
-  boolean isOnlyOne() {
-    return waiting.size() <= 1 || waiting.stream().mapToLong(Rounds::weightOf).sum() <= ROUND_BYTES;
+  public boolean isOnlyOne() {
+    return waiting.size() <= 1 || waiting.stream().mapToLong(this::weightOf).sum() <= ROUND_BYTES;
   }
 
   /** After a round in which a batch has failed, the rest are not tried. */
-  CompletableFuture<Void> run() {
+  public CompletableFuture<Void> run() {
     List<CompletableFuture<?>> round = new ArrayList<>();
     long bytes = 0;
     while (!waiting.isEmpty()) {
@@ -45,7 +51,8 @@ final class Rounds {
     return Futures.all(round);
   }
 
-  private static long weightOf(Batch batch) {
-    return Backlog.weightOf(batch.heapBytes(), batch.size());
+  /** What the node may charge for it. A small batch weighs far more in pieces than whole. */
+  private long weightOf(Batch batch) {
+    return Backlog.weightOf(Ingest.mostWeightOf(batch, layout), batch.size());
   }
 }
