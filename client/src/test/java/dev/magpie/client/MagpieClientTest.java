@@ -58,6 +58,17 @@ class MagpieClientTest {
         .isEqualTo(LongStream.range(0, 200_000).toArray());
   }
 
+  /** Under any other name a node would ignore its stamps, and go by the events' times. */
+  @Test
+  void itsSessionIsAStampedOne() throws IOException {
+    try (ScriptedNode node = new ScriptedNode(batch -> save(batch, null));
+        MagpieClient client = MagpieClient.builder("s", node.url()).build()) {
+      client.record("m", "r", 1);
+      client.flush().join();
+    }
+    assertThat(stored.keySet()).isNotEmpty().allMatch(BatchId::isStamped);
+  }
+
   @Test
   void badEventsAreCountedAndSpoilNoOthers() throws IOException {
     Event good = new Event(-5, "caf\u00e9 \ud83d\udc26", "\u6771", Event.LATENCY_LIMIT_US - 1);

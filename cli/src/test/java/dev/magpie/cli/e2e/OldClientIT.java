@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A node serves the Java client of version 0.2. The bytes here were made by that version's jar, and
@@ -26,6 +27,8 @@ class OldClientIT {
   private static final String BATCH =
       "01066170692d313706623766336131030202026575027573020661636374"
           + "5f310080a0abfef962c94006616363745f32010e5b";
+  // The same with the sequence 4, and all earlier ones settled.
+  private static final String NEXT_BATCH = BATCH.replace("61310302", "61310404");
   private static final BatchId ID = new BatchId("api-17", "b7f3a1", 3);
   private static final List<Event> EVENTS =
       List.of(
@@ -55,12 +58,45 @@ class OldClientIT {
     }
   }
 
-  private static Receipt save(Socket socket) throws IOException {
-    byte[] batch = HexFormat.of().parseHex(BATCH);
+  /** It moves to any node that greets it, and nothing that it sends names a cluster. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "The client of 0.2 gets receipts from another cluster at an address that it has learnt",
+      withExceptions = AssertionError.class)
+  void itGetsNoReceiptFromAnotherCluster() throws Exception {
+    try (Rig ours = new Rig(1, 1);
+        Rig theirs = new Rig(1, 1)) {
+      ours.cluster.start();
+      theirs.cluster.start();
+      try (Socket socket = greetedBy(ours)) {
+        save(socket);
+      }
+      try (Socket socket = greetedBy(theirs)) {
+        assertThat(send(socket, NEXT_BATCH).unsigned()).as("the stranger's reply").isNotEqualTo(1);
+      }
+    }
+  }
+
+  private static Socket greetedBy(Rig rig) throws IOException {
+    URI url = rig.node(1).url();
+    Socket socket = new Socket(url.getHost(), url.getPort());
+    socket.setSoTimeout((int) Eventually.LIMIT_MS);
+    socket.getOutputStream().write(HexFormat.of().parseHex(OPENING));
+    read(socket);
+    return socket;
+  }
+
+  private static ByteSource send(Socket socket, String hex) throws IOException {
+    byte[] batch = HexFormat.of().parseHex(hex);
     DataOutputStream out = new DataOutputStream(socket.getOutputStream());
     out.writeInt(batch.length);
     out.write(batch);
-    ByteSource reply = read(socket);
+    return read(socket);
+  }
+
+  private static Receipt save(Socket socket) throws IOException {
+    ByteSource reply = send(socket, BATCH);
     assertThat(reply.unsigned()).as("kind").isOne();
     assertThat(reply.signed()).isEqualTo(ID.sequence());
     assertThat(reply.text()).as("a better node").isEmpty();

@@ -11,6 +11,7 @@ import dev.magpie.server.takeover.Tenure;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InboxTest {
   private long nowMs;
@@ -33,16 +34,21 @@ class InboxTest {
 
   @Test
   void aLightSenderGetsInThoughTheLimitHasFallenBelowWhatAFloodHolds() {
-    inbox.post(batchOf("flood"), Long.MAX_VALUE);
-    List<Inbox.Letter> first = inbox.takeAll();
-    while (!inbox.post(batchOf("flood"), Long.MAX_VALUE).isCompletedExceptionally()) {
-      nowMs += 100;
-    }
-    inbox.answered(first, 0);
+    lowerTheLimitBelowAFlood();
     Batch light = Batch.of(new BatchId("light", "session", 0), List.of(new Event(0, "m", "eu", 1)));
 
     assertThat(inbox.post(light, Long.MAX_VALUE)).isNotDone();
     assertThat(inbox.post(batchOf("flood"), Long.MAX_VALUE)).isCompletedExceptionally();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A light sender's batch of over 8 KB gets 429 until a flood's backlog has drained",
+      withExceptions = AssertionError.class)
+  void aLightSendersLargerBatchGetsInToo() {
+    lowerTheLimitBelowAFlood();
+
+    assertThat(inbox.post(batchOf("light"), Long.MAX_VALUE)).isNotDone();
   }
 
   @Test
@@ -51,6 +57,15 @@ class InboxTest {
     nowMs += 5000;
     inbox.answered(inbox.takeAll(), nowMs - 100);
     assertThat(fill()).isEqualTo(most);
+  }
+
+  private void lowerTheLimitBelowAFlood() {
+    inbox.post(batchOf("flood"), Long.MAX_VALUE);
+    List<Inbox.Letter> first = inbox.takeAll();
+    while (!inbox.post(batchOf("flood"), Long.MAX_VALUE).isCompletedExceptionally()) {
+      nowMs += 100;
+    }
+    inbox.answered(first, 0);
   }
 
   /** Fills the inbox, and answers at this many batches a second; 0 is at once. */
