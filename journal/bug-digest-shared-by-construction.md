@@ -22,3 +22,7 @@ The digest is stored, so this is part of format 4. Parsing takes six more multip
 ## Test
 
 `BatchTest.noFieldOfAnEventCanMakeUpForAnotherInTheDigest`.
+
+## Review
+
+Someone who did not write the fix only read it, and found no fields that cancel each other by accident.

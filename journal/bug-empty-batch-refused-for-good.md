@@ -21,3 +21,7 @@ None.
 ## Test
 
 `SessionsTest.aBatchWithoutEventsIsTakenThoughEarlierSessionsAreForgotten`.
+
+## Review
+
+Someone who did not write the fix only read it. An empty batch that revives a forgotten session does not let an old retry in, because that session still has its source's bound on times.

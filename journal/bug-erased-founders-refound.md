@@ -25,3 +25,7 @@ A new session begins with one more read. The leader sends each former voter ten 
 ## Test
 
 `FormerVotersTest.anErasedFounderIsToldThatItHasNoSeatThoughAllThatItListsAreGone` and `aNodeWritesNothingToAnotherClusterAtItsVotersAddress`.
+
+## Review
+
+In a rerun of the case, the erased founders joined the real cluster and were given copies like any node. So when all three were then switched off, two copies of a log were away, and replays got 503 while its group waited for them. Once they were back, all 7,348 receipts were right.

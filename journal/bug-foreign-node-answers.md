@@ -22,3 +22,7 @@ None beyond that of the other bug.
 ## Test
 
 `NettyPeersTest.aNodeOfAnotherClusterDoesNothingForUs`.
+
+## Review
+
+Someone who did not write the fix only read it, and found no way for another cluster's result to get through.

@@ -17,7 +17,8 @@ An export is saved in rounds of at most 512 KB, or of one batch (`Rounds`). The 
 If there is no room for them, the export gets 429 before any of it is saved.
 
 That first fix weighed a batch by its own bytes. But the node also charges for each piece into which it cuts a batch, and since [each entry is a batch](bug-spans-in-other-company.md), an export can have thousands of small ones.
-A round of those took many times its 512 KB where a source's shards lie in 16 groups, and did not fit beside the waiting batches on the smallest heap. Such an export again got 429 at every try.
+A round of those took many times its 512 KB where a source's shards lie in 16 groups, and did not fit beside the waiting batches on the smallest heap. With the node's own accounting, such an export again got 429 whenever no batch
+was answered before its whole round had been handed over. On real nodes with 512 MB, the one export of 800 entries that was tried got through even so.
 Rounds now weigh a batch with its pieces. An export whose waiting batches would leave no room for a round, even on an idle node, gets 413 before any of it is saved.
 
 ## Cost
@@ -27,3 +28,7 @@ A large export takes one write to the log for each round, which is about twenty 
 ## Test
 
 `TracesTest.aLargeExportIsSavedWholeThoughItDoesNotFitTheQueuesAtOnce`, and `RoundsTest` with the node's own accounting.
+
+## Review
+
+Someone who did not write the fix found the fault with small batches that is described above, and mended it. On three real nodes, the node that was taking an export of 24,000 spans was killed before it answered, and after a retry through another each span was in the replay once.

@@ -25,3 +25,7 @@ A slow group may have 128 KB more waiting.
 
 `InboxTest.aLightSenderGetsInThoughTheLimitHasFallenBelowWhatAFloodHolds`. What remains is shown by `InboxTest.aLightSendersLargerBatchGetsInToo`, which is expected to fail.
 The drill that found it, `glutton`, showed no light sender refused after the fix. In that run four results were 11 to 13 s late, while another cluster ran on the same processors.
+
+## Review
+
+Someone who did not write the fix showed that a light sender's batch of 65 KB is still refused. So the bug is now called partly fixed, and has a test for the rest.

@@ -31,3 +31,7 @@ The format is now 4. Each request between nodes is 38 bytes longer.
 ## Test
 
 `NettyPeersTest.aNodeOfAnotherClusterDoesNothingForUs` and `SeatsTest.aNodeAtTheHeirsAddressDoesNotTakeTheSeat`.
+
+## Review
+
+Someone who did not write the fix read which requests pass without a cluster's id, and what another member at a dead one's address would answer. That found [the fault with the time](bug-time-from-a-stranger.md), which is fixed.

@@ -25,3 +25,7 @@ It is part of format 4.
 ## Test
 
 `BookiesTest.aPlainReadIsNotAnsweredFromAnotherClustersLedger`.
+
+## Review
+
+Someone who did not write the fix only read it, and found no read that a node of another cluster would answer from its own ledgers.

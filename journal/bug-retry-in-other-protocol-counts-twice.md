@@ -29,3 +29,8 @@ The protocol changes. A sender of its own making that stamps its batches must na
 ## Test
 
 `SessionsTest.aRetryWithOrWithoutAStampIsNeverTakenTwice` and `SessionsTest.aTryThatMayDifferIsNotTakenAgainBecauseItHasGainedALaterEvent`.
+
+## Review
+
+Someone who did not write the fix read it for tries with and without stamps, `may_differ`, withdrawals and empty batches, and found no way to count an event twice.
+No test showed that the Java client names its sessions in the new way, so `MagpieClientTest.itsSessionIsAStampedOne` was added.

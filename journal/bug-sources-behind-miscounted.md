@@ -23,3 +23,7 @@ A session takes 8 bytes more, and a live exporter about 200. Checkpoints list th
 ## Test
 
 `SourceCountScenariosTest.aSourceWithASessionAndExportsIsBehindOnce`, `SourceCountScenariosTest.anExporterIsBehindForAsLongAsItIsLive` and `SessionsTest.sessionsForWhoseProgressThereIsNoRoomAreBehindForAsLongAsTheyAreLive`.
+
+## Review
+
+Someone who did not write the fix only read it, and found no fault.

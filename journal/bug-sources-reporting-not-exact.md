@@ -21,3 +21,7 @@ One SHA-256 for each batch, which was not measured. Where rows span groups, a pa
 ## Test
 
 `SourceCountScenariosTest.sourcesWhoseNamesWereChosenToShareAHashCountApart`.
+
+## Review
+
+Someone who did not write the fix only read it, and found no fault.

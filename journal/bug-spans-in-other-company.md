@@ -33,3 +33,7 @@ Each entry takes a place among the 750,000 exports that a group remembers, where
 ## Test
 
 `TracesTest.anSdksExportCountsOnceInWhateverCompanyACollectorSendsIt`. What remains is shown by `TracesTest.aSpanCountsOnceThoughItsExportIsCutUpAndSentAgain`, which is expected to fail.
+
+## Review
+
+Someone who did not write the fix found two faults that it had brought in: [equal entries without ids counted once](bug-equal-entries-without-ids.md), and [many small entries could overfill a round](bug-large-export-never-saved.md). Both are fixed. No Collector was run.

@@ -31,3 +31,7 @@ A running client or bridge no longer follows when its cluster is replaced by a n
 
 `SenderTest.anAddressThatHasPassedToAnotherClusterGetsNoEvents`, `ClusterApiTest.aLearntAddressThatHasPassedToAnotherClusterIsNotBelieved` and `HttpTest.aRequestForAnotherClusterIsRefusedAndSavesNothing`.
 The later parts have `SecuredApiTest.aRequestForAnotherClusterIsSentOnAndNotBlamedForItsToken`, `ClusterApiTest.aFeedOfResultsTakesNoneFromAnotherCluster` and `TargetTest`.
+
+## Review
+
+Someone who did not write the fix read it, and found nothing beyond the two cases above. The real client of 0.2 was built and sent 15,000 events while its node was killed: it moved on, and each event was in the replay once.

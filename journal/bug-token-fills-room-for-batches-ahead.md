@@ -22,3 +22,7 @@ A token that is alone gets half of the room that it had. Each further token that
 ## Test
 
 `SessionsTest.aTokenCannotUseUpTheRoomForWhatIsDatedAhead`.
+
+## Review
+
+Someone who did not write the fix only read it, and found no fault.
