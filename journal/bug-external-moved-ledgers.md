@@ -21,3 +21,7 @@ Each read of a moved ledger first fails on its old members.
 ## Test
 
 `ExternalBookKeeperTest.readsALedgerWhereBookKeeperHasMovedIt`.
+
+## Review
+
+Someone who did not write the fix read it and its tests, and found no further fault. No new attack was run.

@@ -25,3 +25,7 @@ A new ledger costs a read of each member's registration, and a takeover one for 
 ## Test
 
 `ExternalBookKeeperTest.aBookieWithAnOldDiskIsNotBelieved`. `aLedgerThatBookKeeperClosesOnTheWordOfAnOldDiskLosesNothing` shows the first remaining way, and is expected to fail.
+
+## Review
+
+Someone who did not write the fix read it and its tests, and found no further fault. No new attack was run.

@@ -25,3 +25,7 @@ None beyond [the marks](bug-second-line.md).
 ## Test
 
 `OldMetadataTest.aBookieThatIsBehindItsOwnMarksIsNotBelievedAndStartsAfresh` moves the recorded mark ahead, which is what such a machine sees. No machine was really put back.
+
+## Review
+
+Someone who did not write the fix read it and its tests, and found no further fault. No new attack was run.

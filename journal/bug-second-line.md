@@ -35,3 +35,8 @@ for each member beside its fences. None of this was measured. The metadata, the 
 ## Test
 
 `OldMetadataTest` puts the metadata back directly, with the nodes stopped and with them running. `aStepBackThatIsShorterThanTheLastMarkIsNoticedToo` shows the first remaining case, and is expected to fail.
+
+## Review
+
+Someone who did not write the fix followed the restore after a clean stop, and it lost the entries of a segment from the last second, which is just when a stopping cluster hands its logs over. A node now copies its manifests
+once more as it stops (`OldMetadataTest.aSegmentFromJustBeforeACleanStopIsRestoredToo`); a segment of which no storage node had heard is [still lost](bug-restore-lacks-last-segment.md). A crash at each step of a mark and a replaced node under the same id were only reasoned through, and gave no false alarm.

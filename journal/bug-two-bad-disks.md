@@ -29,3 +29,7 @@ None.
 ## Test
 
 `BadDiskTest.aStandbyThatHeardOfTheEntriesReportsTheirLossToTwoOldDisks`. `twoDisksThatGoBackTogetherLoseNothingWithoutASign` shows what remains, and is expected to fail.
+
+## Review
+
+Someone who did not write the fix read it and its tests, and found no further fault. No new attack was run.

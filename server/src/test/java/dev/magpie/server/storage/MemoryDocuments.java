@@ -7,6 +7,7 @@ import dev.magpie.server.cluster.Documents.Document;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A metadata store that can be backed up, and put back even while nodes use it. */
@@ -17,8 +18,16 @@ final class MemoryDocuments implements Documents {
     return Map.copyOf(documents);
   }
 
-  synchronized void putBack(Map<String, Document> backup) {
+  /** Gives what it held until then. */
+  synchronized Map<String, Document> putBack(Map<String, Document> backup) {
+    Map<String, Document> replaced = backUp();
     documents = new HashMap<>(backup);
+    return replaced;
+  }
+
+  /** In one step, so that no write to another document is undone. */
+  synchronized void keepOnly(Set<String> names) {
+    documents.keySet().retainAll(names);
   }
 
   @Override

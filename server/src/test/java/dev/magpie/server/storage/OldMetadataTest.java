@@ -58,6 +58,25 @@ class OldMetadataTest extends StorageFixture {
     assertThat(cluster.node("a").files("kept/.*.entries")).isNotEmpty();
   }
 
+  /** Nodes hand their logs over as they stop, so a cluster's last second has new segments. */
+  @Test
+  void aSegmentFromJustBeforeACleanStopIsRestoredToo() throws Exception {
+    cluster.start(ALL);
+    write(1);
+    Map<String, Document> backup = metadata.backUp();
+    awaitMarks(ALL);
+    written.append(StorageCluster.takeOver(cluster.node("a").store(), LOG, 2), 10);
+    cluster.stop(ALL);
+    metadata.putBack(backup);
+
+    launch(ALL);
+    awaitObjection("older than its disk", ALL);
+    cluster.stop(ALL);
+    signalRestore(ALL);
+    cluster.start(ALL);
+    assertNothingIsLost();
+  }
+
   /** The takeover comes before any bookie has had a chance to look at the metadata again. */
   @Test
   void metadataThatGoesBackUnderRunningBookiesIsNotActedOn() throws Exception {
@@ -67,8 +86,7 @@ class OldMetadataTest extends StorageFixture {
     write(2);
     awaitMarks(ALL);
     List.of(ALL).forEach(node -> cluster.node(node).documents().out = true);
-    Map<String, Document> truth = metadata.backUp();
-    metadata.putBack(backup);
+    Map<String, Document> truth = metadata.putBack(backup);
     assertNoTakeover();
 
     List.of(ALL).forEach(node -> cluster.node(node).documents().out = false);
@@ -115,9 +133,7 @@ class OldMetadataTest extends StorageFixture {
     Map<String, Document> backup = metadata.backUp();
     cluster.start("d", "e");
     cluster.stop("d", "e");
-    Map<String, Document> withoutTheirMarks = new HashMap<>(metadata.backUp());
-    withoutTheirMarks.keySet().retainAll(backup.keySet());
-    metadata.putBack(withoutTheirMarks);
+    metadata.keepOnly(backup.keySet());
 
     launch("d", "e");
     awaitObjection("older than its disk", "d", "e");
@@ -206,6 +222,27 @@ class OldMetadataTest extends StorageFixture {
     Map<String, Document> backup = new HashMap<>(metadata.backUp());
     backup.put("logs/" + LOG, before.getOrDefault("logs/" + LOG, Document.NONE));
     metadata.putBack(backup);
+    cluster.start(ALL);
+    assertNothingIsLost();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no disk has a manifest that lists the segment",
+      withExceptions = AssertionError.class)
+  void aSegmentOfWhichNoStorageNodeHasHeardIsRestoredToo() throws Exception {
+    cluster.start(ALL);
+    write(1);
+    Map<String, Document> backup = metadata.backUp();
+    awaitMarks(ALL);
+    for (String node : ALL) {
+      cluster.node(node).documents().out = true;
+    }
+    write(2);
+    cluster.stop(ALL);
+    metadata.putBack(backup);
+
+    signalRestore(ALL);
     cluster.start(ALL);
     assertNothingIsLost();
   }

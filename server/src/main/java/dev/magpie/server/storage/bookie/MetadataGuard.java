@@ -101,8 +101,7 @@ final class MetadataGuard {
   /** Raises this run's mark, and brings the copy on the disk up to date. */
   void advance() {
     List<String> logs = fleet.ids().knownLogs();
-    Map<String, Manifest> seen = new HashMap<>();
-    logs.forEach(log -> seen.put(log, manifests.known(log)));
+    Map<String, Manifest> seen = knownManifests(logs);
     try {
       Versioned read = readFitting();
       Mark recorded = read.history().latestOf(requireNonNull(mark));
@@ -118,6 +117,20 @@ final class MetadataGuard {
       LOG.debug("Could not leave a mark in the metadata", e);
     }
     save(logs, seen);
+  }
+
+  /** Comes after the last {@link #advance}. A stopping cluster begins segments until its end. */
+  void endRun() {
+    if (failure == null) {
+      List<String> logs = fleet.ids().knownLogs();
+      save(logs, knownManifests(logs));
+    }
+  }
+
+  private Map<String, Manifest> knownManifests(List<String> logs) {
+    Map<String, Manifest> known = new HashMap<>();
+    logs.forEach(log -> known.put(log, manifests.known(log)));
+    return known;
   }
 
   private boolean commit(Versioned old, Mark next) {

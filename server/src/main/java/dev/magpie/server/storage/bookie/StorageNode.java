@@ -194,6 +194,7 @@ public final class StorageNode implements AutoCloseable {
       repair = null;
       marker.shutdownNow();
       marker.awaitTermination(Long.MAX_VALUE, MILLISECONDS);
+      metadata.endRun();
       // They are not interrupted, which would close the files that they are reading.
       workers.shutdown();
       workers.awaitTermination(Long.MAX_VALUE, MILLISECONDS);
