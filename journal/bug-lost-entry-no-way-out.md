@@ -25,3 +25,7 @@ Ledgers can hold tombstones, and checkpoints have a new item. The intact events 
 ## Test
 
 `DamagedCopiesTest.anEntryThatIsLostInTheMiddleCanBeGivenUpAndHidesNoOther`, and four tests of lost entries in `FollowerTest`.
+
+## Review
+
+Someone who did not write the fix let a node return with entries that had been given up, and found that [tombstones hid and overwrote them](bug-tombstone-hides-entry.md). The replay over lost entries was only read, and no fault was found in it.

@@ -8,8 +8,9 @@ import dev.magpie.server.storage.fleet.Health;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.Segment;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads durable entries from whichever copy answers first. Thread-safe. */
 public final class SegmentReader {
@@ -25,7 +26,10 @@ public final class SegmentReader {
     this.loop = loop;
   }
 
-  /** One or more of the ledger's entries {@code [from, to)}, from the first on. */
+  /**
+   * One or more of the ledger's entries {@code [from, to)}, from the first on. Either all or none
+   * of them are tombstones.
+   */
   CompletableFuture<List<LedgerEntry>> read(Segment segment, long from, long to) {
     return fleet
         .holders(segment)
@@ -63,7 +67,8 @@ public final class SegmentReader {
     private final long from;
     private final long to;
 
-    private final AtomicInteger emptyHanded = new AtomicInteger();
+    private final Set<String> emptyHanded = ConcurrentHashMap.newKeySet();
+    private volatile List<LedgerEntry> tombstones = List.of();
     private final CompletableFuture<List<LedgerEntry>> result = new CompletableFuture<>();
 
     Read(Segment segment, List<String> holders, long from, long to) {
@@ -82,16 +87,29 @@ public final class SegmentReader {
       if (turn >= holders.size() || result.isDone()) {
         return;
       }
+      String node = holders.get(turn);
       CompletableFuture<List<LedgerEntry>> answer =
-          fleet.bookies().read(holders.get(turn), segment.ledger(), from, to);
-      Futures.doneOrAfter(answer.thenAccept(this::answered), loop, ASK_ANOTHER_MS)
+          fleet.bookies().read(node, segment.ledger(), from, to);
+      Futures.doneOrAfter(
+              answer.thenAccept(entries -> answered(node, entries)), loop, ASK_ANOTHER_MS)
           .thenRun(() -> ask(turn + 1));
     }
 
-    private void answered(List<LedgerEntry> entries) {
+    /** A node that was given up may have returned, so tombstones yield to any member that is up. */
+    private void answered(String holder, List<LedgerEntry> entries) {
+      List<LedgerEntry> intact = entries.stream().takeWhile(e -> !e.isTombstone()).toList();
+      if (!intact.isEmpty()) {
+        result.complete(intact);
+        return;
+      }
       if (!entries.isEmpty()) {
-        result.complete(entries);
-      } else if (emptyHanded.incrementAndGet() == holders.size()) {
+        tombstones = entries.stream().takeWhile(LedgerEntry::isTombstone).toList();
+      }
+      emptyHanded.add(holder);
+      if (!tombstones.isEmpty()
+          && holders.stream().allMatch(n -> emptyHanded.contains(n) || !health.of(n).isUp())) {
+        result.complete(tombstones);
+      } else if (emptyHanded.size() == holders.size()) {
         List<String> down = holders.stream().filter(node -> !health.of(node).isUp()).toList();
         String entry = "entry " + Math.max(segment.first(), segment.indexOf(from));
         result.completeExceptionally(

@@ -2,10 +2,15 @@ package dev.magpie.server.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.storage.StorageCluster.Client;
+import dev.magpie.server.storage.fleet.Bookies;
+import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.storage.manifest.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The last entry of a log rots, so that no later entry tells that it was acknowledged. */
 @Tag("slow")
@@ -71,6 +77,26 @@ class DamagedCopiesTest extends StorageFixture {
     written.check(next.store, 0);
     assertThat(next.store.read(LOG, 9, 12).join()).hasSize(1);
     assertThat(next.store.read(LOG, 11, 12).join()).containsExactly(new byte[] {1});
+  }
+
+  @Test
+  void whatANodeBringsBackAfterItWasGivenUpIsNeitherHiddenNorOverwritten() throws Exception {
+    returnWithEntriesThatWereGivenUp();
+
+    LedgerLogStore besideTombstones = cluster.node("c").store();
+    StorageCluster.await(() -> catchThrowable(() -> written.check(besideTombstones, 0)) == null);
+    cluster.stop("c");
+    assertThat(cluster.client().store.read(LOG, 11, 12).join()).containsExactly(new byte[] {1});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "repair takes a tombstone for a whole copy",
+      withExceptions = AssertionError.class)
+  void aTombstoneIsReplacedOnceItsEntryHasReturned() throws Exception {
+    returnWithEntriesThatWereGivenUp();
+
+    assertThatCode(() -> checkHeldBy("c", written)).doesNotThrowAnyException();
   }
 
   @Test
@@ -138,6 +164,44 @@ class DamagedCopiesTest extends StorageFixture {
       assertThatThrownBy(cluster.client().store.takeOver(LOG, 2)::join)
           .hasMessageContaining("damaged on a, b");
       cluster.stop("a", "b", "c");
+    }
+  }
+
+  /** Node c gets a tombstone for each entry. Then a returns with all of them but entry 10. */
+  private void returnWithEntriesThatWereGivenUp() throws Exception {
+    cluster.start("a", "b", "c");
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      writer.append(LAST.getBytes(ISO_8859_1)).join();
+      writer.append(new byte[] {1}).join();
+      writeToThree(client, 2);
+      awaitAllEntriesOn("a", client);
+    }
+    cluster.stop("a", "b", "c");
+    rot("a");
+    cluster.node("c").wipe();
+    cluster.start("c");
+    try (Client client = cluster.client()) {
+      client.store.declareLost("a").join();
+      client.store.declareLost("b").join();
+      awaitLoss(client, 11);
+      cluster.start("a");
+      client.takeOver(LOG, 3);
+    }
+    cluster.node("a").awaitRepair();
+    cluster.node("c").awaitRepair();
+  }
+
+  /** A receipt says only that two of the three members have an entry. */
+  private void awaitAllEntriesOn(String node, Client client) throws Exception {
+    Manifest manifest = client.manifest(LOG);
+    Bookies bookies = client.store.fleet().bookies();
+    for (Segment segment : manifest.segments()) {
+      long end = Math.min(12, manifest.endOf(manifest.segments().indexOf(segment)));
+      long entries = segment.entryOf(end);
+      StorageCluster.await(
+          () -> bookies.read(node, segment.ledger(), 0, entries).join().size() == entries);
     }
   }
 

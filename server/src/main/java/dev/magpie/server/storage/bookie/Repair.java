@@ -483,8 +483,8 @@ public final class Repair {
                     fleet
                         .tombstonesFor(segment.segment(), from, segment.entries(), lastWriteOffs)
                         .thenCompose(
-                            lost ->
-                                lost.isEmpty() ? failedFuture(failure) : completedFuture(lost))),
+                            lost -> lost.isEmpty() ? failedFuture(failure) : completedFuture(lost)))
+            .thenCompose(this::sparingIntactEntries),
         entries ->
             then(
                 Futures.valuesOf(
@@ -499,6 +499,22 @@ public final class Repair {
                   bytesThisRound += entries.stream().mapToLong(LedgerEntry::size).sum();
                   return completedFuture(null);
                 }));
+  }
+
+  /** Ends a row of tombstones before the first entry that this disk still has. */
+  private CompletableFuture<List<LedgerEntry>> sparingIntactEntries(List<LedgerEntry> fetched) {
+    LedgerEntry first = fetched.get(0);
+    if (!first.isTombstone()) {
+      return completedFuture(fetched);
+    }
+    return onDisk(
+        () -> {
+          int lacking = 1;
+          while (lacking < fetched.size() && disk.check(first.ledger(), first.id() + lacking) < 0) {
+            lacking++;
+          }
+          return fetched.subList(0, lacking);
+        });
   }
 
   /**
