@@ -3,9 +3,12 @@ package dev.magpie.cli.e2e;
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.server.storage.bookie.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -77,6 +80,39 @@ class DamagedJournalIT {
       rig.awaitWhole();
       rig.auditReplay(window);
       rig.auditResult(window);
+    }
+  }
+
+  @Test
+  void noWindowIsPublishedAgainAfterEveryCopyOfTheResultsIsGivenUp() throws Exception {
+    try (Rig rig = new Rig(3, 16)) {
+      WaitingIT.allowPartialResults(rig);
+      rig.cluster.start();
+      rig.awaitWhole();
+      long last = rig.now() + 3;
+      rig.awaitPublished(last);
+      rig.cluster.kill();
+      for (LocalNode node : rig.cluster.nodes()) {
+        Disk.delete(node.dataDir().resolve("storage"));
+        node.start();
+      }
+      eventually(
+          () ->
+              assertThat(rig.status().waitingFor())
+                  .anyMatch(reason -> reason.contains("every copy of the entries")));
+      for (LocalNode node : rig.cluster.nodes()) {
+        Cli.ok("give-up", node.id(), "--yes", "--url", rig.node(1).url());
+      }
+
+      rig.awaitWhole();
+      eventually(
+          () ->
+              assertThat(rig.readers().readOnce(NodeApi::latest))
+                  .hasValueSatisfying(latest -> assertThat(latest.complete()).isTrue()));
+      eventually(
+          () ->
+              assertThatThrownBy(() -> rig.node(1).api().result(last))
+                  .hasMessageContaining("is lost"));
     }
   }
 

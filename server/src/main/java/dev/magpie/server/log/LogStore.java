@@ -2,6 +2,7 @@ package dev.magpie.server.log;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Named logs of entries, indexed from 0 without gaps. An entry is <em>durable</em> once it is
@@ -21,6 +22,18 @@ public interface LogStore {
    * <p>Fails if a higher epoch has taken the log, so that a slow loser cannot oust the winner.
    */
   CompletableFuture<LogWriter> takeOver(String log, long epoch);
+
+  /**
+   * The same for a log in which no index may be used twice, whatever is lost. If an operator has
+   * given up the log's end and nothing says how long it was, the other call skips one index.
+   *
+   * @param pastLoss is then given the first index that is lost, and names one that the earlier
+   *     writers cannot have reached. The new writer starts there. May be called on any thread.
+   */
+  default CompletableFuture<LogWriter> takeOver(
+      String log, long epoch, LongUnaryOperator pastLoss) {
+    return takeOver(log, epoch);
+  }
 
   /**
    * Reads the entries of {@code [from, to)}, which the caller knows to be durable. To bound memory

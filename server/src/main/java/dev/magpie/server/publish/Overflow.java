@@ -36,7 +36,7 @@ final class Overflow {
 
   Overflow(Context context, Tenure tenure) {
     this.tenure = tenure;
-    this.log = new SideLog(context, tenure, Context.OVERFLOW_LOG);
+    this.log = new SideLog(context, tenure, Context.OVERFLOW_LOG, SideLog.PAST_ANY_SEGMENT);
   }
 
   /** Runs the task once the chunks are durable, or at once if none are needed. */

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,7 +87,9 @@ public final class Publisher {
             tenure.after(
                 feed.headOf(context.firstWindow() + tenure.nextIndex() - 1),
                 last -> new Publisher(context, tenure, feed, last).begin(last.expired()));
-    tenure.loop().execute(() -> tenure.takeOver(context.logs(), resume));
+    // If the log's end is lost, any window that has ended may have been published.
+    LongUnaryOperator pastLoss = lost -> context.currentWindow() - context.firstWindow();
+    tenure.loop().execute(() -> tenure.takeOver(context.logs(), pastLoss, resume));
   }
 
   private void begin(Expired expired) {

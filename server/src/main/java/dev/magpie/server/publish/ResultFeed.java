@@ -236,10 +236,12 @@ public final class ResultFeed {
         : entryOf(window)
             .thenApply(entry -> ResultEntry.headIn(entry, window))
             .exceptionallyCompose(
-                failure ->
-                    LostEntries.in(failure) == null
-                        ? CompletableFuture.failedFuture(failure)
-                        : headBefore(window));
+                failure -> {
+                  LostEntries lost = LostEntries.in(failure);
+                  return lost == null
+                      ? CompletableFuture.failedFuture(failure)
+                      : headBefore(context.firstWindow() + lost.from());
+                });
   }
 
   private CompletableFuture<ResultEntry.Head> headBefore(long window) {

@@ -6,6 +6,7 @@ import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.takeover.Tenure;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,17 +21,25 @@ public final class SideLog {
   /** Also before the first try, to keep out of the way of the takeovers that results wait for. */
   private static final long OPEN_PAUSE_MS = 1500;
 
+  /** For a log whose entries are named by results. No segment holds so many entries. */
+  static final LongUnaryOperator PAST_ANY_SEGMENT = lost -> lost + Integer.MAX_VALUE;
+
   private final Context context;
   private final Tenure tenure;
   private final String name;
+  private final LongUnaryOperator pastLoss;
   private @Nullable LogWriter writer;
   private boolean appending;
   private long end;
 
-  public SideLog(Context context, Tenure tenure, String name) {
+  /**
+   * @param pastLoss where to go on if the log's end has been given up from a certain index on
+   */
+  public SideLog(Context context, Tenure tenure, String name, LongUnaryOperator pastLoss) {
     this.context = context;
     this.tenure = tenure;
     this.name = name;
+    this.pastLoss = pastLoss;
     tenure.schedule(0, () -> tenure.atEnd(this::close));
     tenure.schedule(0, () -> tenure.repeat(OPEN_PAUSE_MS, this::replaceFailedWriter));
     tenure.schedule(OPEN_PAUSE_MS, this::open);
@@ -73,7 +82,7 @@ public final class SideLog {
     tenure
         .loop()
         .after(
-            context.logs().takeOver(name, tenure.epoch()),
+            context.logs().takeOver(name, tenure.epoch(), pastLoss),
             taken -> {
               writer = taken;
               end = taken.start();

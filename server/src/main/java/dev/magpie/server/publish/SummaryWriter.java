@@ -32,7 +32,7 @@ public final class SummaryWriter {
 
   SummaryWriter(Context context, Tenure tenure) {
     this.tenure = tenure;
-    this.log = new SideLog(context, tenure, Context.SUMMARIES_LOG);
+    this.log = new SideLog(context, tenure, Context.SUMMARIES_LOG, SideLog.PAST_ANY_SEGMENT);
   }
 
   /** A tuple takes about two bytes, so it is often plain that {@link #fit} would drop them. */

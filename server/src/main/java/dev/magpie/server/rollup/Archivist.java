@@ -46,7 +46,8 @@ final class Archivist {
     this.feed = feed;
     this.archive = archive;
     this.archiveLoop = archiveLoop;
-    this.log = new SideLog(context, tenure, Context.BLOCKS_LOG);
+    // A block has a fixed index, and may be made again.
+    this.log = new SideLog(context, tenure, Context.BLOCKS_LOG, lost -> lost + 1);
   }
 
   void start() {

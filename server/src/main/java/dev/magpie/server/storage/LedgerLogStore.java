@@ -16,6 +16,7 @@ import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.storage.fleet.BookieConnections;
 import dev.magpie.server.storage.fleet.ExternalFleet;
 import dev.magpie.server.storage.fleet.Fleet;
+import dev.magpie.server.storage.fleet.Fleet.End;
 import dev.magpie.server.storage.fleet.Health;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.fleet.OwnFleet;
@@ -34,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +54,14 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private static final long FIRST_INDEX_MS = 30;
 
   private record Problem(String message, long at) {}
+
+  private record Takeover(String log, long epoch, LongUnaryOperator pastLoss, long began) {
+    Segment segmentAfter(End end, LedgerWriter ledger) {
+      long lost =
+          end.mayHaveGoneOn() ? Math.max(1, pastLoss.applyAsLong(end.index()) - end.index()) : 0;
+      return new Segment(ledger.ledger(), end.index() + lost, ledger.members(), lost);
+    }
+  }
 
   private final Fleet fleet;
   private final Health health;
@@ -137,7 +147,13 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
 
   @Override
   public CompletableFuture<LogWriter> takeOver(String log, long epoch) {
-    CompletableFuture<LogWriter> attempt = takeOver(log, epoch, loop.nowMs());
+    return takeOver(log, epoch, lost -> lost + 1);
+  }
+
+  @Override
+  public CompletableFuture<LogWriter> takeOver(String log, long epoch, LongUnaryOperator pastLoss) {
+    CompletableFuture<LogWriter> attempt =
+        attempt(new Takeover(log, epoch, pastLoss, loop.nowMs()));
     return Futures.doneOrAfter(attempt, loop, GIVE_UP_MS)
         .thenCompose(
             due ->
@@ -296,28 +312,28 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     return reader;
   }
 
-  private CompletableFuture<LogWriter> takeOver(String log, long epoch, long began) {
+  private CompletableFuture<LogWriter> attempt(Takeover takeover) {
     return manifests
-        .readLatest(log)
+        .readLatest(takeover.log())
         .thenCompose(old -> fleet.checkMetadata().thenApply(undisputed -> old))
         .thenCompose(
             old -> {
-              if (old.manifest().epoch() > epoch) {
+              if (old.manifest().epoch() > takeover.epoch()) {
                 return LogException.failed(
                     "epoch " + old.manifest().epoch() + " has taken it over");
               }
-              return succeed(log, epoch, old.manifest())
-                  .handle((writer, failure) -> retry(log, epoch, began, writer, failure))
+              return succeed(takeover, old.manifest())
+                  .handle((writer, failure) -> retry(takeover, writer, failure))
                   .thenCompose(Function.identity());
             });
   }
 
   private CompletableFuture<LogWriter> retry(
-      String log, long epoch, long began, @Nullable LogWriter writer, @Nullable Throwable failure) {
-    long tookMs = loop.nowMs() - began;
+      Takeover takeover, @Nullable LogWriter writer, @Nullable Throwable failure) {
+    long tookMs = loop.nowMs() - takeover.began();
     if (writer != null) {
       if (tookMs > SLOW_MS) {
-        LOG.info("Fencing and reopening log {} took {} ms", log, tookMs);
+        LOG.info("Fencing and reopening log {} took {} ms", takeover.log(), tookMs);
       }
       return completedFuture(writer);
     }
@@ -325,29 +341,31 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
       return failedFuture(failure);
     }
     return Futures.after(loop, failure == null ? 0 : RETRY_AFTER_MS)
-        .thenCompose(unused -> takeOver(log, epoch, began));
+        .thenCompose(unused -> attempt(takeover));
   }
 
   /**
    * One compare-and-set closes the old segment, opens the new one and raises the epoch. Gives null
    * if somebody else has continued that segment first, or has barred the new one.
    */
-  private CompletableFuture<@Nullable LogWriter> succeed(String log, long epoch, Manifest old) {
+  private CompletableFuture<@Nullable LogWriter> succeed(Takeover takeover, Manifest old) {
+    String log = takeover.log();
+    long epoch = takeover.epoch();
     Segment open = old.open();
-    CompletableFuture<Long> end = open == null ? completedFuture(0L) : fleet.recover(open);
+    CompletableFuture<End> end = open == null ? completedFuture(End.at(0)) : fleet.recover(open);
     BiPredicate<Manifest, List<String>> admission = fleet.admission();
     // Opening beside the recovery saves time. But a recovery that keeps failing would leave a
     // ledger behind at each try.
     CompletableFuture<LedgerWriter> opened =
         unrecovered.add(log)
             ? shared.opener().open(log, false)
-            : end.thenCompose(first -> shared.opener().open(log, false));
+            : end.thenCompose(found -> shared.opener().open(log, false));
     end.thenRun(() -> unrecovered.remove(log));
     return end.thenCompose(
-        first ->
+        found ->
             opened.thenCompose(
                 ledger -> {
-                  Segment segment = new Segment(ledger.ledger(), first, ledger.members());
+                  Segment segment = takeover.segmentAfter(found, ledger);
                   return manifests
                       .update(
                           log,
@@ -375,20 +393,20 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     if (place < 0) {
       return LogException.failed("entry " + from + " is trimmed");
     }
+    if (from >= manifest.endOf(place)) {
+      return failedFuture(
+          new LostEntries(log, manifest.endOf(place), manifest.segments().get(place + 1).first()));
+    }
     Segment segment = manifest.segments().get(place);
     long end = Math.min(to, manifest.endOf(place));
     return reader
         .read(segment, segment.entryOf(from), segment.entryOf(end))
         .thenApply(
             entries -> {
-              long lost = entries.stream().takeWhile(LedgerEntry::isTombstone).count();
-              if (lost > 0) {
-                throw new LostEntries(log, from, from + lost);
+              if (entries.get(0).isTombstone()) {
+                throw new LostEntries(log, from, from + entries.size());
               }
-              return entries.stream()
-                  .takeWhile(entry -> !entry.isTombstone())
-                  .map(LedgerEntry::payload)
-                  .toList();
+              return entries.stream().map(LedgerEntry::payload).toList();
             });
   }
 }

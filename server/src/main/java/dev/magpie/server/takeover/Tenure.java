@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,9 +56,18 @@ public final class Tenure {
 
   /** Fences earlier writers, then runs the task with {@link #nextIndex} at the log's end. */
   public void takeOver(LogStore logs, Runnable then) {
+    await(logs.takeOver(log, epoch), then);
+  }
+
+  /** See {@link LogStore#takeOver(String, long, LongUnaryOperator)}. */
+  public void takeOver(LogStore logs, LongUnaryOperator pastLoss, Runnable then) {
+    await(logs.takeOver(log, epoch, pastLoss), then);
+  }
+
+  private void await(CompletableFuture<LogWriter> takeover, Runnable then) {
     checkUntilServing();
     loop.after(
-        logs.takeOver(log, epoch),
+        takeover,
         taken -> {
           if (hasEnded()) {
             taken.close();

@@ -1,15 +1,19 @@
 package dev.magpie.server.storage;
 
 import static dev.magpie.server.storage.StorageCluster.await;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.Folders;
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.StorageCluster.Node;
 import dev.magpie.server.storage.bookie.Disk;
+import dev.magpie.server.storage.fleet.LedgerEntry;
+import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -18,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.LedgerHandle;
@@ -111,16 +116,79 @@ class BadDiskTest extends StorageFixture {
 
   /** In the results log, a second entry at an index is a second result for its window. */
   @Test
-  @ExpectedToFail(
-      value = "when every copy is gone, nothing says how many entries there were",
-      withExceptions = AssertionError.class)
   void noIndexIsUsedAgainAfterEveryCopyIsGivenUp() throws Exception {
     leaveTheLastEntriesOnOneAbsentNode("old");
     Client next = cluster.client();
     for (String node : List.of("a", "b", "c")) {
       next.store.declareLost(node).join();
     }
-    assertThat(next.takeOver(LOG, 2).start()).isGreaterThanOrEqualTo(written.end());
+    AtomicReference<LogWriter> writer = new AtomicReference<>();
+    await(
+        () ->
+            next.store
+                .takeOver(LOG, 2, lost -> lost + 100)
+                .thenAccept(writer::set)
+                .handle((taken, failure) -> failure == null)
+                .join());
+    written.append(requireNonNull(writer.get()), 1);
+
+    assertThat(written.end()).isEqualTo(111);
+    written.check(next.store, 110);
+    awaitLoss(next, 10);
+    awaitLoss(next, 109);
+  }
+
+  /** One of the ten entries, with no sign of the other nine, would pass for a whole log. */
+  @Test
+  void aNodeThatReturnsAfterItWasGivenUpDoesNotHideTheLoss() throws Exception {
+    cluster.add("a", "b", "c", "d");
+    cluster.start("a", "b", "c");
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      client.documents.out = true;
+      cluster.stop("c");
+      written.append(writer, 10);
+    }
+    cluster.stop("a", "b");
+    cluster.start("c", "d");
+    try (Client next = cluster.client()) {
+      next.store.declareLost("a").join();
+      next.store.declareLost("b").join();
+      assertThat(next.takeOver(LOG, 2).start()).isLessThan(written.end());
+    }
+    cluster.stop("c", "d");
+
+    cluster.start("a");
+    Client reader = cluster.client();
+    long last = requireNonNull(reader.manifest(LOG).open()).first() - 1;
+    assertThatThrownBy(reader.store.read(LOG, last, last + 1)::join)
+        .hasRootCauseInstanceOf(LostEntries.class);
+  }
+
+  /** Entries are sent without waiting, so a later one need not confirm the one before it. */
+  @Test
+  void anIntactEntryIsKeptThoughTheOneBeforeItIsGivenUp() throws Exception {
+    cluster.add("a", "b", "c", "d");
+    cluster.start("a", "b", "c");
+    try (Client client = cluster.client()) {
+      written.append(writeToThree(client, 1), 1);
+      Segment open = requireNonNull(client.manifest(LOG).open());
+      for (long index : List.of(0L, 2L)) {
+        LedgerEntry entry = LedgerEntry.of(open.ledger(), open.entryOf(index), 0, 0, new byte[7]);
+        client.store.fleet().bookies().restore("c", entry).join();
+      }
+    }
+    cluster.stop("a", "b");
+    cluster.start("d");
+    Client next = cluster.client();
+    next.store.declareLost("a").join();
+    next.store.declareLost("b").join();
+
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(4);
+    assertThat(next.store.read(LOG, 2, 3).join()).containsExactly(new byte[7]);
+    awaitLoss(next, 1);
+    awaitLoss(next, 3);
   }
 
   @Test

@@ -188,12 +188,12 @@ public final class ExternalFleet implements Fleet {
    * and puts every entry that may have been acknowledged on two bookies again.
    */
   @Override
-  public CompletableFuture<Long> recover(Segment open) {
+  public CompletableFuture<End> recover(Segment open) {
     return inTime(bookKeeper.getLedgerMetadata(open.ledger()))
         .thenCompose(
             metadata ->
                 metadata.isClosed()
-                    ? completedFuture(open.first())
+                    ? completedFuture(End.at(open.first()))
                     : new Recovery(
                             bookies,
                             loop,
@@ -207,7 +207,7 @@ public final class ExternalFleet implements Fleet {
                     .thenCompose(
                         entries ->
                             entries > 0
-                                ? completedFuture(Math.max(end, open.indexOf(entries)))
+                                ? completedFuture(end.atLeast(open.indexOf(entries)))
                                 : LogException.failed(
                                     "every copy of the entries from "
                                         + open.first()

@@ -41,6 +41,22 @@ public interface Fleet extends AutoCloseable {
     }
   }
 
+  /**
+   * Where a recovered segment ends.
+   *
+   * @param mayHaveGoneOn any number of entries from this index on may have been acknowledged by
+   *     members that an operator has given up
+   */
+  record End(long index, boolean mayHaveGoneOn) {
+    public static End at(long index) {
+      return new End(index, false);
+    }
+
+    End atLeast(long other) {
+      return new End(Math.max(index, other), mayHaveGoneOn);
+    }
+  }
+
   Bookies bookies();
 
   /** All that are known, up or not. */
@@ -77,7 +93,7 @@ public interface Fleet extends AutoCloseable {
    * Stops the segment's writer, and gives an index at which the segment may be closed: all below it
    * is durable, and the writer will never be told that of an entry from it on.
    */
-  CompletableFuture<Long> recover(Segment open);
+  CompletableFuture<End> recover(Segment open);
 
   /** Tells it how far a writer on another node has called its log durable. */
   default void hear(DurableMark mark) {}

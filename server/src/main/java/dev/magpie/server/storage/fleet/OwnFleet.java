@@ -170,11 +170,11 @@ public final class OwnFleet implements Fleet {
   }
 
   @Override
-  public CompletableFuture<Long> recover(Segment open) {
+  public CompletableFuture<End> recover(Segment open) {
     Witnesses heeded = witnesses;
     return ids.learnRunsBefore(open.ledger())
         .thenCompose(unused -> findEnd(open))
-        .thenApply(end -> heeded == null ? end : Math.max(end, heeded.heardEndOf(open)));
+        .thenApply(end -> heeded == null ? end : end.atLeast(heeded.heardEndOf(open)));
   }
 
   @Override
@@ -240,7 +240,7 @@ public final class OwnFleet implements Fleet {
     bookies.close();
   }
 
-  private CompletableFuture<Long> findEnd(Segment open) {
+  private CompletableFuture<End> findEnd(Segment open) {
     // The write-offs cost a read, and matter only if somebody does not answer.
     return findEnd(open, WriteOffs.Listing.NONE)
         .exceptionallyCompose(
@@ -253,7 +253,7 @@ public final class OwnFleet implements Fleet {
                                 : failedFuture(failure)));
   }
 
-  private CompletableFuture<Long> findEnd(Segment open, WriteOffs.Listing notAwaited) {
+  private CompletableFuture<End> findEnd(Segment open, WriteOffs.Listing notAwaited) {
     Witnesses heeded = witnesses;
     Map<String, CompletableFuture<Boolean>> inStep = new HashMap<>();
     for (String node : open.members()) {

@@ -8,6 +8,7 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.fleet.Bookies.Answer;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
+import dev.magpie.server.storage.fleet.Fleet.End;
 import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
 import java.util.ArrayList;
@@ -45,6 +46,8 @@ final class Recovery {
   private final int quorum;
   // Every entry up to this one is durable, on the word of a later entry.
   private final AtomicLong confirmed = new AtomicLong(-1);
+  // The highest entry that a member has produced.
+  private final AtomicLong newest = new AtomicLong(-1);
   // By member, the answer to the question for its last entry.
   private final Map<String, CompletableFuture<Answer>> tails = new ConcurrentHashMap<>();
 
@@ -66,8 +69,8 @@ final class Recovery {
     this.quorum = Segment.quorumOf(segment.members().size());
   }
 
-  /** The log index at which the segment may be closed. */
-  CompletableFuture<Long> run() {
+  /** Where the segment may be closed. */
+  CompletableFuture<End> run() {
     // Any last entry will do for a start. A better one that comes later lets the walk skip ahead.
     CompletableFuture<Void> started = new CompletableFuture<>();
     List<CompletableFuture<Void>> heard = new ArrayList<>();
@@ -88,12 +91,12 @@ final class Recovery {
         .thenCompose(this::endAt);
   }
 
-  private CompletableFuture<Long> endAt(long entries) {
+  private CompletableFuture<End> endAt(long entries) {
     if (entries > 0) {
-      return completedFuture(segment.indexOf(entries));
+      return completedFuture(new End(segment.indexOf(entries), givenUp.containsKey(entries)));
     }
     if (segment.members().stream().allMatch(this::isWrittenOff)) {
-      return completedFuture(segment.first() + 1);
+      return completedFuture(new End(segment.first(), true));
     }
     return LogException.failed(
         "every copy of the entries from %d on is lost (they were on %s)"
@@ -130,13 +133,15 @@ final class Recovery {
 
   /**
    * An entry that was given up keeps its index, so that readers see the loss and nothing else takes
-   * its place. The walk goes on as far as a member can name damaged entries. If none can, one index
-   * stands for however many were lost.
+   * its place. The walk goes on as far as a member has entries, or can name damaged ones.
    */
   private CompletableFuture<Long> endAtOrBeyond(long entryId) {
     List<String> damaged = givenUp.get(entryId);
     if (damaged == null) {
       return completedFuture(entryId);
+    }
+    if (entryId < newest.get()) {
+      return walkFrom(entryId + 1);
     }
     return Futures.valuesOf(damaged.stream().map(node -> ask(node, BEYOND_ANY_ENTRY)).toList())
         .thenCompose(
@@ -145,7 +150,7 @@ final class Recovery {
                         .map(Answer::knows)
                         .anyMatch(knows -> knows != Knows.DAMAGED && knows != Knows.NO_ANSWER)
                     ? walkFrom(entryId + 1)
-                    : completedFuture(entryId == 0 ? 0 : entryId + 1));
+                    : completedFuture(entryId));
   }
 
   /** The entry, or nothing if its writer was never told that it is durable and never will be. */
@@ -265,6 +270,7 @@ final class Recovery {
                     : credibility.weigh(node, answer.knows()).thenApply(k -> new Answer(k, null));
               }
               confirmed.accumulateAndGet(answer.entry().lastConfirmed(), Math::max);
+              newest.accumulateAndGet(answer.entry().id(), Math::max);
               return completedFuture(answer);
             });
   }

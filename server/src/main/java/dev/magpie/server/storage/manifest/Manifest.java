@@ -42,7 +42,9 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
     return segments.isEmpty() ? 0 : segments.get(0).first();
   }
 
-  /** The place in the list of the segment with this index, or -1 if it is trimmed. */
+  /**
+   * The place in the list of the last segment that begins by this index, or -1 if it is trimmed.
+   */
   public int placeOf(long index) {
     int place = segments.size() - 1;
     while (place >= 0 && segments.get(place).first() > index) {
@@ -53,7 +55,11 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
 
   /** The index at which the segment in this place ends; the open one has no end yet. */
   public long endOf(int place) {
-    return place + 1 < segments.size() ? segments.get(place + 1).first() : Long.MAX_VALUE;
+    if (place + 1 == segments.size()) {
+      return Long.MAX_VALUE;
+    }
+    Segment next = segments.get(place + 1);
+    return next.first() - next.lostBefore();
   }
 
   /**
@@ -78,9 +84,12 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
       throw new IllegalArgumentException(next + " cannot follow " + open);
     }
     if (open != null && open.first() == next.first()) {
-      list.remove(list.size() - 1);
+      list.set(
+          list.size() - 1,
+          new Segment(next.ledger(), next.first(), next.members(), open.lostBefore()));
+    } else {
+      list.add(next);
     }
-    list.add(next);
     return new Manifest(writersEpoch, list, drainsHeeded, ledgersFrom);
   }
 
@@ -97,7 +106,7 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
     List<Segment> list = new ArrayList<>(segments);
     int place = list.indexOf(segment);
     if (place >= 0 && place < list.size() - 1) {
-      list.set(place, new Segment(segment.ledger(), segment.first(), members));
+      list.set(place, segment.withMembers(members));
     }
     return new Manifest(epoch, list, drainsHeeded, ledgersFrom);
   }

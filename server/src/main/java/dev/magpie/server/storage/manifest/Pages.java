@@ -124,10 +124,7 @@ final class Pages {
   private static List<Segment> parse(byte[] bytes) {
     Map<List<String>, List<String>> lists = new HashMap<>();
     return Packed.read(bytes, Content.class).segments().stream()
-        .map(
-            s ->
-                new Segment(
-                    s.ledger(), s.first(), lists.computeIfAbsent(s.members(), same -> same)))
+        .map(s -> s.withMembers(lists.computeIfAbsent(s.members(), same -> same)))
         .toList();
   }
 

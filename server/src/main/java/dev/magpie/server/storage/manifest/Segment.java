@@ -1,5 +1,6 @@
 package dev.magpie.server.storage.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -11,10 +12,24 @@ import java.util.List;
  *
  * @param first the log index of the ledger's entry 1
  * @param members the nodes that should hold it
+ * @param lostBefore so many indexes before {@code first} belong to no segment. They stand for
+ *     entries that an operator gave up when no disk could tell how many there were.
  */
-public record Segment(long ledger, long first, List<String> members) {
+public record Segment(
+    long ledger,
+    long first,
+    List<String> members,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lostBefore) {
   public Segment {
     members = List.copyOf(members);
+  }
+
+  public Segment(long ledger, long first, List<String> members) {
+    this(ledger, first, members, 0);
+  }
+
+  Segment withMembers(List<String> nodes) {
+    return new Segment(ledger, first, nodes, lostBefore);
   }
 
   /** How many of a ledger's members must have an entry before it is acknowledged. */
