@@ -13,6 +13,11 @@ public interface Loop extends Executor {
   /** Elapsed time, which never goes back and is the same for all loops of a node. */
   long nowMs();
 
+  /** The processor time that this loop has used, if that is known. Call on the loop. */
+  default long workedMs() {
+    return 0;
+  }
+
   void schedule(long delayMs, Runnable task);
 
   /** Runs the task now and then for ever, with this pause between runs. */

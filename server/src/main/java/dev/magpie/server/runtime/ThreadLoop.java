@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -18,6 +20,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
   private static final long ORIGIN_NANOS = System.nanoTime();
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final String name;
   private final Consumer<Throwable> onFatal;
@@ -39,6 +42,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   @Override
   public long nowMs() {
     return (System.nanoTime() - ORIGIN_NANOS) / 1_000_000;
+  }
+
+  @Override
+  public long workedMs() {
+    return THREADS.getCurrentThreadCpuTime() / 1_000_000;
   }
 
   @Override

@@ -283,6 +283,7 @@ final class GroupOwner {
     private final Map<String, Long> refusedAtMs = new HashMap<>();
     private long epochs = sumOfEpochs();
     private long lookedMs = loop.nowMs();
+    private long lookedWorkedMs = loop.workedMs();
     private long lookedTimeMs = context.timeMs();
     // Whether a sender without watermarks was live at the last look.
     private boolean unmarked;
@@ -366,9 +367,17 @@ final class GroupOwner {
       boolean mayBeBehind = context.clock().mayBeBehind();
       long nowMs = context.timeMs();
       long sinceMs = Math.min(loop.nowMs() - lookedMs, nowMs - lookedTimeMs);
+      long workedMs = loop.workedMs();
       if (sinceMs > 2 * TICK_MS) {
-        policy.noteOutage(nowMs - sinceMs, nowMs);
+        // A thread that was stopped has worked for a tick at most. A busy one shares its processor.
+        if (workedMs - lookedWorkedMs > TICK_MS + sinceMs / 8) {
+          noteAnyFailover();
+          policy.noteOverwork(nowMs - sinceMs, nowMs);
+        } else {
+          policy.noteOutage(nowMs - sinceMs, nowMs);
+        }
       }
+      lookedWorkedMs = workedMs;
       lookedMs = mayBeBehind ? lookedMs : loop.nowMs();
       lookedTimeMs = nowMs;
     }

@@ -42,6 +42,9 @@ final class SealPolicy {
   /** How long a client waits for a silent node. Its next try may go to the failed one again. */
   private static final long REROUTE_MS = 400;
 
+  /** For so long after a failover, a node may be busy with replays and the senders' backlogs. */
+  private static final long RECOVERY_MS = 10_000;
+
   /** A backlog has ended when none of it has come for this long. */
   private static final long BACKLOG_GAP_MS = 500;
 
@@ -83,6 +86,26 @@ final class SealPolicy {
 
   /** The group has not taken all that it was offered since then: it stood still, or was full. */
   void noteOutage(long beganMs, long nowMs) {
+    long lengthMs = addOutage(beganMs, nowMs);
+    if (CATCH_UP_PER_OUTAGE * lengthMs > MAX_RETRY_MS) {
+      longCatchUpEndMs = Math.max(longCatchUpEndMs, nowMs + CATCH_UP_PER_OUTAGE * lengthMs);
+    }
+  }
+
+  /**
+   * The group's thread has been at work since then. A sender can cause that, so it counts as
+   * backpressure does, however long it took. But after a failover the work may be a replay.
+   */
+  void noteOverwork(long beganMs, long nowMs) {
+    if (failoverMs > beganMs - RECOVERY_MS) {
+      noteOutage(beganMs, nowMs);
+    } else {
+      addOutage(beganMs, nowMs);
+    }
+  }
+
+  /** Returns how much of it was not known yet. */
+  private long addOutage(long beganMs, long nowMs) {
     if (beganMs > resumedMs + MAX_RETRY_MS) {
       firstResumedMs = nowMs;
       outageMs = 0;
@@ -97,9 +120,7 @@ final class SealPolicy {
         Math.min(
             Math.max(catchUpEndMs, nowMs) + CATCH_UP_PER_OUTAGE * lengthMs,
             firstResumedMs + maxWaitMs);
-    if (CATCH_UP_PER_OUTAGE * lengthMs > MAX_RETRY_MS) {
-      longCatchUpEndMs = Math.max(longCatchUpEndMs, nowMs + CATCH_UP_PER_OUTAGE * lengthMs);
-    }
+    return lengthMs;
   }
 
   /**

@@ -35,6 +35,19 @@ class SealPolicyTest {
     assertThat(waitWithOutagesOf(100, END_MS + 9000)).isEqualTo(4000 + 4 * 5000);
   }
 
+  @Test
+  void aThreadThatASenderKeepsBusyForLongEarnsNoLongerWait() {
+    policy.noteOverwork(END_MS + 200, END_MS + 2200);
+    assertThat(waitWithOutagesOf(100, END_MS + 2300)).isEqualTo(500 + 3000);
+  }
+
+  @Test
+  void aThreadThatIsBusyAfterAFailoverCountsAsAnOutage() {
+    policy.noteFailover(END_MS);
+    policy.noteOverwork(END_MS + 200, END_MS + 2200);
+    assertThat(waitWithOutagesOf(100, END_MS + 2300)).isEqualTo(2200 + 4 * 2000);
+  }
+
   /** From the window's end to its seal, while a backlog keeps arriving. */
   private long waitWithOutagesOf(long lengthMs, long fromMs) {
     for (long nowMs = fromMs; ; nowMs += lengthMs) {
