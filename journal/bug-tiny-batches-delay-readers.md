@@ -1,6 +1,6 @@
-# A flood of tiny batches delays results on their way to readers
+# A flood of tiny batches delayed results on their way to readers
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -8,22 +8,31 @@ One token sent 350,000 batches of one event a second, on 300 connections to thre
 
 ## Cause
 
-An event loop reads every socket that is ready, and takes all their batches, before it runs any other task. A connection may bring hundreds at a time, so one turn grows with the number of connections.
-A result needs several turns on the same loops: from the publisher to the reader's node, and from there to the reader. The test shows this mechanism. That it accounts for the whole delay is likely, but was not measured.
+An event loop read every socket that was ready, and took all their batches, before it ran any other task. A connection may bring hundreds at a time, so one round grew with the number of connections.
+A result needs several rounds to reach its reader, and a new caller needs more. In the flood below, the node had results 0.6 s after their windows, and its stream showed them up to 5 s later.
 
 ## Fix
 
-None yet. Two ways were thought through, and neither was tried.
+A connection gets eight requests in a turn. If it has used them up, it reads no more until `Turns` has called it, and the loop looks at its other sockets and tasks after every 64 turns. A caller that asks for little never joins that queue.
 
-- Let input wait for a later turn once a loop has worked for some milliseconds. That input has been read already, and counts as held. So an ordinary overload would close honest connections where it now slows them down.
-- Read only a little from such a connection in each turn. With TLS, one record still brings hundreds of batches at once.
+Input that has been read and must wait counts as held, and too much of that closes connections. So requests that average over 512 bytes are taken once they have been read, and an honest sender's backlog waits in its socket.
 
-`--max-rate` does not prevent it, since a refused batch takes its place in the turn too.
+One secured node on two cores was flooded on 1,500 connections. There was one run of each, on a busy machine:
+
+| The worst | Before | After |
+|---|---|---|
+| Result on a stream, after its window's end | 5.6 s | 1.7 s |
+| Receipt of an honest sender | 9.8 s | 1.3 s |
+| Request on a new connection | 13.5 s | 1.0 s |
+
+With 300 connections, a request on a new one went from 5.3 s to 0.1 s.
 
 ## Cost
 
-None.
+One connection with very many tiny batches gets them through more slowly. A flood on 300 connections got about a sixth fewer answers. A sender that hangs up without reading its receipts may have fewer of its last batches saved.
+
+HTTP requests are still taken 4 KiB at a time, so a flood of pipelined ones on 300 connections kept a new caller waiting for up to 2.2 s.
 
 ## Test
 
-`BinaryTest.aFloodOfTinyBatchesLetsOtherWorkIn`, which is expected to fail.
+`BinaryTest.aFloodOfTinyBatchesLetsOtherWorkIn`. The first case, with three nodes, was not run again.
