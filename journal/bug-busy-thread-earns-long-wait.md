@@ -1,6 +1,6 @@
 # A sender could hold a window for long by keeping its group's thread busy
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -15,14 +15,15 @@ A single pause of a group's thread of over 750 ms counted as an outage, after wh
 
 The thread's own processor time tells the two apart. A pause that it spent at work counts as backpressure does, so the limit stays. In the ten seconds after a log has changed hands it is still an outage, since the work may be a replay.
 
-In two runs the results then came after 4.2 and 3.5 s, which includes the fold. The machine was busy, and the node took fewer of the batches in those runs, so the figures are rough.
+With 96 such batches, results came after 10.5 s in both runs before the fix, and after 8.7, 8.6 and 4.6 s with it. The machine was very busy. Only the last run was traced: it had pauses of up to 1.5 s, about a third of which was work, and the late seals all came at the limit.
+
+So the other two runs probably still broke the limit. The likely cause is a thread that got too little of a processor to count as busy, or a long pause of the collector.
+A seal also waits behind the work that the thread has begun. Breaking that work into short steps would mend more than this fix does, and was not tried.
 
 ## Cost
 
 A node that is overloaded for seconds at a time redates the backlog of honest senders sooner.
 
-A seal still waits behind the work that the thread has begun, and a long pause of the collector still counts as an outage. Whether a sender can stretch either beyond the limit was not found out.
-
 ## Test
 
-`SealPolicyTest.aThreadThatASenderKeepsBusyForLongEarnsNoLongerWait` and `aThreadThatIsBusyAfterAFailoverCountsAsAnOutage`. No test covers the reading of the processor time, since the simulation has none.
+`SealPolicyTest.aThreadThatASenderKeepsBusyForLongEarnsNoLongerWait`, and the two beside it for true outages. `aThreadThatASenderKeepsBusyOnCrowdedProcessorsEarnsNoLongerWait` is expected to fail. No test covers the reading of the processor time, since the simulation has none.

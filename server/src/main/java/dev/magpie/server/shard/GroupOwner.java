@@ -369,13 +369,11 @@ final class GroupOwner {
       long sinceMs = Math.min(loop.nowMs() - lookedMs, nowMs - lookedTimeMs);
       long workedMs = loop.workedMs();
       if (sinceMs > 2 * TICK_MS) {
-        // A thread that was stopped has worked for a tick at most. A busy one shares its processor.
-        if (workedMs - lookedWorkedMs > TICK_MS + sinceMs / 8) {
+        if (workedMs > lookedWorkedMs) {
+          // What the work was for depends on this.
           noteAnyFailover();
-          policy.noteOverwork(nowMs - sinceMs, nowMs);
-        } else {
-          policy.noteOutage(nowMs - sinceMs, nowMs);
         }
+        policy.notePause(nowMs - sinceMs, nowMs, workedMs - lookedWorkedMs);
       }
       lookedWorkedMs = workedMs;
       lookedMs = mayBeBehind ? lookedMs : loop.nowMs();

@@ -42,6 +42,9 @@ final class SealPolicy {
   /** How long a client waits for a silent node. Its next try may go to the failed one again. */
   private static final long REROUTE_MS = 400;
 
+  /** What a thread may have done between its last look at the time and being stopped. */
+  private static final long USUAL_WORK_MS = 100;
+
   /** For so long after a failover, a node may be busy with replays and the senders' backlogs. */
   private static final long RECOVERY_MS = 10_000;
 
@@ -93,11 +96,14 @@ final class SealPolicy {
   }
 
   /**
-   * The group's thread has been at work since then. A sender can cause that, so it counts as
-   * backpressure does, however long it took. But after a failover the work may be a replay.
+   * The group's thread has not come round since then, and used this much processor time. A sender
+   * can keep it busy, so that counts as backpressure does, however long it took. But after a
+   * failover the work may be a replay.
    */
-  void noteOverwork(long beganMs, long nowMs) {
-    if (failoverMs > beganMs - RECOVERY_MS) {
+  void notePause(long beganMs, long nowMs, long workedMs) {
+    // A busy thread may have to share its processor.
+    boolean wasBusy = workedMs > USUAL_WORK_MS + (nowMs - beganMs) / 8;
+    if (!wasBusy || failoverMs > beganMs - RECOVERY_MS) {
       noteOutage(beganMs, nowMs);
     } else {
       addOutage(beganMs, nowMs);

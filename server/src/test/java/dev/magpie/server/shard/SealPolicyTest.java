@@ -8,6 +8,7 @@ import dev.magpie.server.shard.session.Awaited;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SealPolicyTest {
   private static final long WINDOW = 100;
@@ -37,15 +38,30 @@ class SealPolicyTest {
 
   @Test
   void aThreadThatASenderKeepsBusyForLongEarnsNoLongerWait() {
-    policy.noteOverwork(END_MS + 200, END_MS + 2200);
+    policy.notePause(END_MS + 200, END_MS + 2200, 600);
     assertThat(waitWithOutagesOf(100, END_MS + 2300)).isEqualTo(500 + 3000);
   }
 
   @Test
   void aThreadThatIsBusyAfterAFailoverCountsAsAnOutage() {
     policy.noteFailover(END_MS);
-    policy.noteOverwork(END_MS + 200, END_MS + 2200);
+    policy.notePause(END_MS + 200, END_MS + 2200, 600);
     assertThat(waitWithOutagesOf(100, END_MS + 2300)).isEqualTo(2200 + 4 * 2000);
+  }
+
+  @Test
+  void aThreadThatWasStoppedCountsAsAnOutage() {
+    policy.notePause(END_MS + 200, END_MS + 2200, 50);
+    assertThat(waitWithOutagesOf(100, END_MS + 2300)).isEqualTo(2200 + 4 * 2000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A busy thread that gets little of a processor is taken for one that was stopped",
+      withExceptions = AssertionError.class)
+  void aThreadThatASenderKeepsBusyOnCrowdedProcessorsEarnsNoLongerWait() {
+    policy.notePause(END_MS + 200, END_MS + 2200, 300);
+    assertThat(waitWithOutagesOf(100, END_MS + 2300)).isEqualTo(500 + 3000);
   }
 
   /** From the window's end to its seal, while a backlog keeps arriving. */
