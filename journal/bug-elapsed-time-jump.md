@@ -28,3 +28,9 @@ A node that was paused for over a second needs one poll before its time is right
 ## Test
 
 `ClockScenariosTest`: `aJumpOfOneMachinesClockSourceMovesTheTimeByASecondAtMost`, `aNodeThatReachesNoVoterLeavesOutAJumpOfItsClockSource`, and, against the new risks, `aPauseOfAllNodesCountsEvenWhileAllClocksAreWrong` and `anOwnerThatWakesDoesNotRedateEventsWhoseWindowsMayBeOpen`.
+
+## Review
+
+Someone else simulated two voters that jump, jumps at random moments of a poll, and a jump while the other voter is paused, restarts or has a wrong clock. One attack worked: with a voter down, several jumps in a row moved everyone's time by their sum.
+Each jump had put the gap's start a second later, until the other voter's time lay before it and had no say. A time on the same timeline now objects however early it is (`ClockScenariosTest.aVoterWhoseClockSourceKeepsJumpingTakesNobodyWithItWhileAnotherIsDown`).
+Clock sources that run fast gave [two](bug-fast-clock-expires-early.md) further [bugs](bug-fast-clock-with-a-voter-down.md).

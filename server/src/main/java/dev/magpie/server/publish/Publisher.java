@@ -76,7 +76,7 @@ public final class Publisher {
     this.feed = feed;
     this.summaries = new SummaryWriter(context, tenure);
     this.overflow = new Overflow(context, tenure);
-    this.expiry = new ResultExpiry(tenure, feed, last);
+    this.expiry = new ResultExpiry(tenure, context.clock(), feed, last);
     this.awaitedSinceMs = new long[layout.groups()];
     this.progressMs = new long[layout.groups()];
   }

@@ -2,6 +2,7 @@ package dev.magpie.server.publish;
 
 import dev.magpie.server.retention.ServedTime;
 import dev.magpie.server.retention.Stamp;
+import dev.magpie.server.runtime.TimeOfDay;
 import dev.magpie.server.takeover.Tenure;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,10 +20,10 @@ final class ResultExpiry {
   private boolean searching;
 
   /** {@code last} is of the log's last entry. */
-  ResultExpiry(Tenure tenure, ResultFeed feed, ResultEntry.Head last) {
+  ResultExpiry(Tenure tenure, TimeOfDay clock, ResultFeed feed, ResultEntry.Head last) {
     this.tenure = tenure;
     this.feed = feed;
-    this.served = new ServedTime(tenure.loop(), last.stamp());
+    this.served = new ServedTime(tenure.loop(), clock, last.stamp());
     this.pauseMs = Stamp.checkPauseMs(feed.retentionMs());
     this.durable = last.stamp();
     this.expired = last.expired();

@@ -297,7 +297,7 @@ final class GroupOwner {
       this.policy =
           new SealPolicy(
               context.settings(), state.oldestOpen(), state.lastEntryMs(), context.timeMs());
-      this.served = new ServedTime(loop, state.stamp());
+      this.served = new ServedTime(loop, context.clock(), state.stamp());
       this.trimmedAtMs = state.checkpointServedMs();
     }
 

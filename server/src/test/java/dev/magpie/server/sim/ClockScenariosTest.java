@@ -161,6 +161,21 @@ class ClockScenariosTest {
     assertCompleteFor(world, 20_000, FRESH_MS);
   }
 
+  @RepeatedTest(2)
+  void aVoterWhoseClockSourceKeepsJumpingTakesNobodyWithItWhileAnotherIsDown() {
+    world.model.allowLead(4000);
+    world.hosts.get(2).crash();
+    Host jumpy = world.hosts.get((int) seed % 2);
+    world.cutFromPeers(jumpy, 4000);
+    for (int jumps = 0; jumps < 4; jumps++) {
+      jumpy.commonErrorMs += 60_000;
+      requireNonNull(jumpy.life).jump(60_000);
+      world.scheduler.runFor(600);
+    }
+    world.scheduler.runFor(5000);
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 100);
+  }
+
   @RepeatedTest(4)
   void aNodeThatReachesNoVoterLeavesOutAJumpOfItsClockSource() {
     world.cutFromPeers(world.hosts.get((int) seed % 4), 20_000);

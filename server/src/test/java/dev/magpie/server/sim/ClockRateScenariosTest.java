@@ -1,0 +1,62 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.RetentionScenariosTest.RETENTION_MS;
+import static dev.magpie.server.sim.RetentionScenariosTest.SERVED;
+import static dev.magpie.server.sim.RetentionScenariosTest.statusesOf;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One machine's clock source runs fast, and with it both its elapsed time and its clock. */
+@Tag("slow")
+class ClockRateScenariosTest {
+  private final Simulation world = Scenario.settled(1, RetentionScenariosTest.plan(8000));
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFastClockSourceExpiresNothingEarly(boolean ofThePublisher) {
+    runAtDoubleSpeed(world.ownerOf(ofThePublisher ? Context.RESULTS_LOG : Context.groupLog(0)));
+    long window = world.model.latest();
+
+    world.scheduler.runFor(RETENTION_MS - 3000);
+    assertThat(statusesOf(world, window)).containsOnly(SERVED);
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> -100 < ms && ms < 500);
+
+    world.scheduler.runFor(RETENTION_MS);
+    assertThat(statusesOf(world, window)).containsOnly(Refusal.EXPIRED);
+  }
+
+  /** To both voters this is the same as if the other's clock source ran slow. */
+  @Test
+  @ExpectedToFail(
+      value = "While a voter is down, the time follows the faster of the other two",
+      withExceptions = AssertionError.class)
+  void aFastClockSourceDoesNotMoveTheTimeWhileAVoterIsDown() {
+    world.model.allowLead(Scenario.HOUR_MS);
+    world.hosts.get(2).crash();
+    runAtDoubleSpeed(world.hosts.get(1));
+
+    world.scheduler.runFor(10_000);
+
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 2000);
+  }
+
+  private void runAtDoubleSpeed(Host host) {
+    // It gains this much at most between two polls.
+    world.model.allowLead(500);
+    Life life = requireNonNull(host.life);
+    world.scheduler.every(
+        10,
+        () -> {
+          life.jump(10);
+          host.commonErrorMs += 10;
+        });
+  }
+}
