@@ -27,3 +27,9 @@ One node with too long a retention makes all disks fill, which `status` explains
 ## Test
 
 `SettingsScenariosTest`, in the simulation.
+
+## Review
+
+Someone else read what happens when the member with the longest retention is restarted, removed or not yet known, and found no fault. But `grace`, `max_wait` and `region_limit` still acted from one node's file, so that one node could redate
+events or admit too many regions, and its own retention still decided when its sessions expired. The longest `grace` and `max_wait` now count, and the `region_limit` of most nodes that take events. So one node with a long grace delays every result.
+A group's table of sessions heeds a change at its next takeover. The tests are in `SettingsScenariosTest`, and `MetadataTest.oneNodesFileDoesNotDecideTheRegionLimit`.

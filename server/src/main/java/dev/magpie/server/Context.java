@@ -3,6 +3,7 @@ package dev.magpie.server;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.SharedSettings;
@@ -88,6 +89,32 @@ public record Context(
   public long partialAfterMs() {
     return SharedSettings.longest(
         directory.view(), SharedSettings::partialAfterMs, settings.partialAfterMs());
+  }
+
+  /** For how long a window waits for late senders: the longest that any member has been told. */
+  public long graceMs() {
+    return SharedSettings.longest(directory.view(), SharedSettings::graceMs, settings.graceMs());
+  }
+
+  /** For how long it may wait after an outage: the longest that any member has been told. */
+  public long maxWaitMs() {
+    return SharedSettings.longest(directory.view(), SharedSettings::maxWaitMs, settings.maxWaitMs());
+  }
+
+  /** This node's settings, with those times as they count now. */
+  public ClusterSettings settingsInForce() {
+    ClusterView view = directory.view();
+    return new ClusterSettings(
+        settings.layout(),
+        settings.counterTree(),
+        settings.latencyTree(),
+        settings.histogramOnly(),
+        settings.secondRound(),
+        // From one view, so that the grace is the shorter of these two.
+        SharedSettings.longest(view, SharedSettings::graceMs, settings.graceMs()),
+        SharedSettings.longest(view, SharedSettings::partialAfterMs, settings.partialAfterMs()),
+        maxWaitMs(),
+        retentionMs());
   }
 
   public long timeMs() {

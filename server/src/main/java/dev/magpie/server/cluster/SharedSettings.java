@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -47,15 +48,15 @@ public record SharedSettings(
   }
 
   /**
-   * Those of most members that take events, or in a tie those of the one with the lowest id. An
-   * export that is sent again is recognised only if every node makes the same events of it.
+   * The value of most members that take events, or in a tie that of the one with the lowest id. It
+   * is for settings by which a request, or its retry, must fare alike on every node.
    */
-  public static Optional<List<String>> usualSpanAttributes(ClusterView view) {
-    Map<List<String>, Integer> votes = new LinkedHashMap<>();
+  public static <T> Optional<T> usual(ClusterView view, Function<SharedSettings, T> setting) {
+    Map<T, Integer> votes = new LinkedHashMap<>();
     for (Member member : view.members().values()) {
       SharedSettings its = member.settings();
       if (its != null && member.has(Role.INGEST)) {
-        votes.merge(its.spanAttributes(), 1, Integer::sum);
+        votes.merge(setting.apply(its), 1, Integer::sum);
       }
     }
     return votes.keySet().stream().max(Comparator.comparing(votes::get));

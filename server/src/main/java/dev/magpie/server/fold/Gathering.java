@@ -289,12 +289,12 @@ public final class Gathering {
 
   private long untilGraceEndsMs() {
     return Math.max(
-        0, context.layout().endOf(window) + context.settings().graceMs() - context.timeMs());
+        0, context.layout().endOf(window) + context.graceMs() - context.timeMs());
   }
 
   private void noteAdvancing(List<Integer> groups) {
     onProgress.accept(groups);
-    if (!groups.isEmpty() && loop.nowMs() - beganMs < context.settings().maxWaitMs()) {
+    if (!groups.isEmpty() && loop.nowMs() - beganMs < context.maxWaitMs()) {
       hedge.postpone(groups, waitNowMs() + RETRY_PAUSE_MS * 2);
     }
   }

@@ -81,7 +81,7 @@ public final class SecondRound {
    */
   public static CompletableFuture<Optional<Narrowed>> run(
       Context context, Loop loop, Contribution first, long lowestListed) {
-    long sealMs = context.layout().endOf(first.window()) + context.settings().graceMs();
+    long sealMs = context.layout().endOf(first.window()) + context.graceMs();
     long waitMs = Math.min(MAX_MS, sealMs + LAST_MS - context.timeMs());
     return waitMs < MIN_MS
         ? CompletableFuture.completedFuture(Optional.empty())

@@ -10,6 +10,7 @@ import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.runtime.Peers;
@@ -61,7 +62,7 @@ public final class Metadata implements AutoCloseable {
     ClusterSettings settings = config.settings();
     long windowLifeMs =
         2 * settings.layout().windowMs() + Math.max(settings.graceMs(), settings.maxWaitMs());
-    regions = new StoredRegions(store, config.regionLimit(), windowLifeMs);
+    regions = new StoredRegions(store, this::regionLimit, windowLifeMs);
     documents = new StoredDocuments(store);
     watcher =
         new ViewWatcher(
@@ -217,6 +218,10 @@ public final class Metadata implements AutoCloseable {
       watcher.close();
       throw stop;
     }
+  }
+
+  private int regionLimit() {
+    return SharedSettings.usual(directory.view(), SharedSettings::regionLimit).orElse(config.regionLimit());
   }
 
   private boolean inView() {

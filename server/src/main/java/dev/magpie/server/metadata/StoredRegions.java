@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +87,7 @@ final class StoredRegions implements RegionRegistry {
   private record Change(UnaryOperator<Regions> edit, CompletableFuture<Listing> done) {}
 
   private final Store store;
-  private final int configuredLimit;
+  private final IntSupplier configuredLimit;
   private final long windowLifeMs;
   private volatile Set<String> known = Set.of();
   private volatile Map<String, Long> retiredAtMs = Map.of();
@@ -95,7 +96,7 @@ final class StoredRegions implements RegionRegistry {
   private boolean busy;
 
   /** {@code windowLifeMs} is the longest that a window takes events. */
-  StoredRegions(Store store, int configuredLimit, long windowLifeMs) {
+  StoredRegions(Store store, IntSupplier configuredLimit, long windowLifeMs) {
     this.windowLifeMs = windowLifeMs;
     this.store = store;
     this.configuredLimit = configuredLimit;
@@ -339,7 +340,7 @@ final class StoredRegions implements RegionRegistry {
 
   private int limitOf(Regions regions) {
     Integer limit = regions.limit();
-    return limit == null ? configuredLimit : limit;
+    return limit == null ? configuredLimit.getAsInt() : limit;
   }
 
   private static Regions parse(Document stored) {

@@ -191,7 +191,7 @@ public final class Core {
     @Override
     public long resultOverdueMs() {
       long endMs = context.layout().endOf(feed.latest() + 1);
-      return context.timeMs() - endMs - context.settings().graceMs();
+      return context.timeMs() - endMs - context.graceMs();
     }
 
     @Override

@@ -134,7 +134,7 @@ final class NodeMetrics {
     page.gauge(
         "grace_seconds",
         "How much of that is on purpose, for late events.",
-        context.settings().graceMs() / 1e3);
+        context.graceMs() / 1e3);
     if (config.has(Role.API)) {
       feed.freshnessMs()
           .ifPresent(

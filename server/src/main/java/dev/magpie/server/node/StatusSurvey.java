@@ -1,6 +1,5 @@
 package dev.magpie.server.node;
 
-import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
@@ -135,27 +134,13 @@ final class StatusSurvey {
         context.self(),
         selfReady && troubledLogs.isEmpty(),
         waitingFor,
-        settingsInForce(),
+        context.settingsInForce(),
         publisher == null ? null : publisher.id(),
         latest < context.firstWindow() ? null : latest,
         Math.max(0, context.timeMs() - layout.endOf(latest + 1)),
         clock,
         view.members().values().stream().map(this::describe).toList(),
         groups);
-  }
-
-  private ClusterSettings settingsInForce() {
-    ClusterSettings own = context.settings();
-    return new ClusterSettings(
-        own.layout(),
-        own.counterTree(),
-        own.latencyTree(),
-        own.histogramOnly(),
-        own.secondRound(),
-        own.graceMs(),
-        context.partialAfterMs(),
-        own.maxWaitMs(),
-        context.retentionMs());
   }
 
   /** Notes the log's trouble, if it has one, and returns what its owner says of it. */

@@ -199,7 +199,7 @@ public final class Publisher {
         Math.min(context.timeMs() - layout.endOf(window), loop.nowMs() - awaitedSinceMs[group]);
     return waitedMs >= partialAfterMs
         && (loop.nowMs() - progressMs[group] >= partialAfterMs
-            || waitedMs - partialAfterMs >= context.settings().maxWaitMs());
+            || waitedMs - partialAfterMs >= context.maxWaitMs());
   }
 
   private void publish(Gathering gathering) {
@@ -236,7 +236,7 @@ public final class Publisher {
   private void explainIfLate(Gathering gathering) {
     long ageMs = context.timeMs() - layout.endOf(gathering.window());
     // Not for each window of a backlog.
-    if (ageMs > context.settings().graceMs() + LATE_MS && ageMs < layout.windowMs()) {
+    if (ageMs > context.graceMs() + LATE_MS && ageMs < layout.windowMs()) {
       LOG.info("Window {} ended {} ms ago. {}", gathering.window(), ageMs, gathering.account());
     }
   }

@@ -383,7 +383,7 @@ public final class ResultFeed {
   }
 
   private boolean isOverdue() {
-    long sealMs = context.layout().endOf(latest() + 1) + context.settings().graceMs();
+    long sealMs = context.layout().endOf(latest() + 1) + context.graceMs();
     return context.timeMs() > sealMs + OVERDUE_MS;
   }
 

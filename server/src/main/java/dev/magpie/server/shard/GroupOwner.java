@@ -296,7 +296,7 @@ final class GroupOwner {
       this.admission = new Admission(memory, lease, state, parts::heapBytes);
       this.policy =
           new SealPolicy(
-              context.settings(), state.oldestOpen(), state.lastEntryMs(), context.timeMs());
+              context.settingsInForce(), state.oldestOpen(), state.lastEntryMs(), context.timeMs());
       this.served = new ServedTime(loop, context.clock(), state.stamp());
       this.trimmedAtMs = state.checkpointServedMs();
     }
@@ -317,6 +317,7 @@ final class GroupOwner {
 
     private void tick() {
       stamp();
+      policy.setWaits(context.graceMs(), context.maxWaitMs());
       parts.dropThrough(published.getAsLong());
       admission.settle();
       tenure.afterAppends(() -> progressMs = loop.nowMs());
@@ -419,7 +420,7 @@ final class GroupOwner {
     /** Overdue windows give way, oldest first, if they keep the senders from catching up. */
     private void makeRoom() {
       long oldest = state.oldestOpen();
-      if (context.timeMs() >= layout.endOf(oldest) + context.settings().graceMs()
+      if (context.timeMs() >= layout.endOf(oldest) + context.graceMs()
           && parts.sealedBelow() == oldest
           && state.heapBytes() > memory.allowance() / 2) {
         sealBelow(oldest + 1);
@@ -529,7 +530,7 @@ final class GroupOwner {
 
     /** The pace is kept in served time, so a group is trimmed however often its owner changes. */
     private void trimIfDue(long checkpoint, Stamp stamp) {
-      long pauseMs = Stamp.checkPauseMs(context.settings().retentionMs());
+      long pauseMs = Stamp.checkPauseMs(context.retentionMs());
       if (stamp.servedMs() / pauseMs > trimmedAtMs / pauseMs && trim.isDone()) {
         trimmedAtMs = stamp.servedMs();
         // A trim that fails is simply part of the next one.

@@ -169,7 +169,7 @@ final class GroupState {
   }
 
   private Sessions newSessions() {
-    return new Sessions(context.settings(), sessionBudget());
+    return new Sessions(context.settingsInForce(), sessionBudget());
   }
 
   private long sessionBudget() {
@@ -244,7 +244,7 @@ final class GroupState {
       reached = Math.max(reached, window);
       // Windows are sealed in a burst when they are overdue, or are published while this node's
       // time is behind. That must not pass for time.
-      long due = context.layout().windowOf(context.timeMs() - context.settings().graceMs());
+      long due = context.layout().windowOf(context.timeMs() - context.graceMs());
       if (window >= due && window <= context.currentWindow()) {
         ageSessions(context.timeMs());
         seal = GroupEntry.Kind.SEAL;
@@ -274,7 +274,7 @@ final class GroupState {
   }
 
   private void ageSessions(long sealedMs) {
-    long dueMs = context.layout().startOf(oldestOpen) + context.settings().graceMs();
+    long dueMs = context.layout().startOf(oldestOpen) + context.graceMs();
     if (sealedMs > dueMs + LATE_SEAL_MS) {
       sessions.ageAfterWaiting(oldestOpen);
     } else {
@@ -316,7 +316,7 @@ final class GroupState {
     // The table's heap bounds the next checkpoint, and is the lesser once a flood has expired.
     long bytes = Math.min(checkpointBytes, sessions.heapBytes());
     boolean holdsUpTrimming =
-        stamp.servedMs() - checkpointServedMs > context.settings().retentionMs();
+        stamp.servedMs() - checkpointServedMs > context.retentionMs();
     return bytesSinceCheckpoint
         >= (hasRoom || holdsUpTrimming ? bytes : RARITY_WITHOUT_ROOM * sessions.heapBytes());
   }

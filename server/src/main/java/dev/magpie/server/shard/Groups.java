@@ -87,7 +87,7 @@ public final class Groups {
     this.toldOfBackpressureMs = new AtomicLongArray(context.layout().groups());
     this.events = new AtomicLongArray(context.layout().groups());
     this.unansweredBytes = new AtomicLongArray(context.layout().groups());
-    long openMs = 3 * context.layout().windowMs() + context.settings().graceMs();
+    long openMs = 3 * context.layout().windowMs() + context.graceMs();
     this.memory = new GroupMemory(context.heap().groups(), loop::nowMs, openMs + FOLLOWER_IDLE_MS);
     Peers peers = context.peers();
     peers.serve(SealedQuery.class, query -> ask(query.group(), GroupOwner::sealed));

@@ -41,7 +41,7 @@ public final class Replays {
     GroupLog log = new GroupLog(context, group);
     long first = Math.max(from, context.firstWindow());
     return Retry.within(
-            PATIENCE_MS + context.settings().graceMs(),
+            PATIENCE_MS + context.graceMs(),
             loop,
             () -> sealedThrough(group, to).thenCompose(end -> log.scanWindows(first, to, end)))
         .thenApply(scan -> new Reading(() -> scan.next(READ_BYTES), context.compute()))

@@ -52,8 +52,8 @@ final class SealPolicy {
   private static final long BACKLOG_GAP_MS = 500;
 
   private final Layout layout;
-  private final long graceMs;
-  private final long maxWaitMs;
+  private long graceMs;
+  private long maxWaitMs;
   // Outages that follow each other closely form one spell. These say when the group first and last
   // served again in it, and for how long it did not serve: at most, and for certain.
   private long firstResumedMs;
@@ -75,8 +75,7 @@ final class SealPolicy {
    */
   SealPolicy(ClusterSettings settings, long oldestOpen, long lastEntryMs, long nowMs) {
     layout = settings.layout();
-    graceMs = settings.graceMs();
-    maxWaitMs = Math.max(graceMs, settings.maxWaitMs());
+    setWaits(settings.graceMs(), settings.maxWaitMs());
     // The last owner may itself have been waiting, for an outage before.
     long dueMs = layout.endOf(oldestOpen) + graceMs;
     outageMs = Math.max(0, nowMs - Math.min(lastEntryMs, dueMs));
@@ -85,6 +84,12 @@ final class SealPolicy {
     resumedMs = nowMs;
     catchUpEndMs = nowMs + Math.min(maxWaitMs, CATCH_UP_PER_OUTAGE * outageMs);
     longCatchUpEndMs = catchUpEndMs;
+  }
+
+  /** They change when a member restarts with another file. */
+  void setWaits(long graceMs, long maxWaitMs) {
+    this.graceMs = graceMs;
+    this.maxWaitMs = Math.max(graceMs, maxWaitMs);
   }
 
   /** The group has not taken all that it was offered since then: it stood still, or was full. */

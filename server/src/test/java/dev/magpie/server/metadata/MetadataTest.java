@@ -127,6 +127,19 @@ class MetadataTest {
   }
 
   @Test
+  void oneNodesFileDoesNotDecideTheRegionLimit() throws Exception {
+    rig.startOther("n").join();
+    String toml = rig.config(Rig.endpoint("a")).toToml();
+    try (TestNode odd = start(toml.replace("region_limit = 1024", "region_limit = 2000"))) {
+      RegionRegistry regions = odd.join().regions();
+      List<String> names = IntStream.range(0, 1025).mapToObj(i -> "r" + i).toList();
+
+      assertRefused(regions.register(names, "", Integer.MAX_VALUE), Refusal.INVALID);
+      assertThat(regions.list().get().limit()).isEqualTo(1024);
+    }
+  }
+
+  @Test
   void moreRegionsThanAnyClusterAllowsAreRefusedWithoutAskingTheVoters() {
     List<String> names = IntStream.range(0, 50_000).mapToObj(i -> "r" + i).toList();
     CompletableFuture<Void> registered = first.regions().register(names, "", Integer.MAX_VALUE);

@@ -164,7 +164,7 @@ class CheckpointTest {
             "n",
             settings,
             0,
-            null,
+            Directories.empty(),
             null,
             null,
             () -> window * WINDOW_MS,

@@ -33,7 +33,7 @@ class GroupStateTest {
             "n",
             settings,
             94,
-            null,
+            Directories.empty(),
             null,
             null,
             () -> nowMs,
@@ -73,7 +73,7 @@ class GroupStateTest {
             "n",
             settings,
             0,
-            null,
+            Directories.empty(),
             null,
             null,
             () -> nowMs,
@@ -107,7 +107,7 @@ class GroupStateTest {
     ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 0, 8000, 3_600_000);
     Context context =
         new Context(
-            "n", settings, 0, null, null, null, () -> 0, Runnable::run, new HeapShares(2L << 30));
+            "n", settings, 0, Directories.empty(), null, null, () -> 0, Runnable::run, new HeapShares(2L << 30));
     GroupState state = new GroupState(context, 0, 0);
     Batch export =
         Batch.of(

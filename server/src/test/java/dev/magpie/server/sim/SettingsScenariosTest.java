@@ -72,6 +72,40 @@ class SettingsScenariosTest {
     assertThat(world.model.published()).allMatch(published -> published.result().complete());
   }
 
+  @Test
+  void ownersWithoutAGraceStillAwaitLateSenders() {
+    restartWith(PLAN, planWaiting(0, ClusterSettings.DEFAULT_MAX_WAIT_MS));
+
+    assertThat(Scenario.resultsWithin(world, 10_000))
+        .hasSizeGreaterThan(8)
+        .allMatch(published -> published.lateMs() >= 400);
+  }
+
+  @Test
+  void ownersWithoutALongestWaitStillAwaitWhatAnOutageHeldUp() {
+    restartWith(PLAN, planWaiting(500, 0));
+    world.scheduler.runFor(5000);
+
+    world.hosts.forEach(host -> host.paused.lastFor(3000));
+
+    assertThat(Scenario.resultsWithin(world, 15_000))
+        .hasSizeGreaterThan(8)
+        .allMatch(published -> published.result().redatedEvents() == 0);
+  }
+
+  @Test
+  void aShorterGraceCountsOnceEveryMemberHasIt() {
+    restartWith(planWaiting(3000, ClusterSettings.DEFAULT_MAX_WAIT_MS), PLAN);
+    Host last = world.hosts.get(2);
+    last.crash();
+    world.scheduler.runFor(5000);
+    last.tell(PLAN);
+    world.start(last);
+    world.scheduler.runFor(15_000);
+
+    Scenario.assertCompleteFor(world, 5000, Scenario.PROMPT_MS);
+  }
+
   private void restartWith(Plan ofTheLast, Plan ofTheOthers) {
     world.hosts.forEach(host -> host.tell(host.index == 2 ? ofTheLast : ofTheOthers));
     restartAll(world, 0);
@@ -81,6 +115,12 @@ class SettingsScenariosTest {
   private List<String> differences() {
     Context context = requireNonNull(world.hosts.get(0).core()).context();
     return SharedSettings.differences(context.directory().view());
+  }
+
+  private static Plan planWaiting(long graceMs, long maxWaitMs) {
+    ClusterSettings settings =
+        new ClusterSettings(PLAN.layout(), "auto", "auto", false, true, graceMs, NEVER, maxWaitMs, RETENTION_MS);
+    return new Plan(3, 3, settings, RETENTION_MS);
   }
 
   private static Plan planOf(long partialAfterMs, long retentionMs, long resultsRetentionMs) {

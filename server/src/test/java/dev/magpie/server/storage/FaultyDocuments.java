@@ -24,6 +24,8 @@ final class FaultyDocuments implements Documents {
   volatile boolean out;
   // A write sets out only when this completes.
   volatile Function<String, CompletableFuture<?>> delays = name -> completedFuture(null);
+  // And so does a read that may be stale.
+  volatile Function<String, CompletableFuture<?>> readDelays = name -> completedFuture(null);
 
   FaultyDocuments(Documents real) {
     this.real = real;
@@ -31,7 +33,7 @@ final class FaultyDocuments implements Documents {
 
   @Override
   public CompletableFuture<Document> read(String name) {
-    return out ? noAnswer() : real.read(name);
+    return readDelays.apply(name).thenCompose(due -> out ? noAnswer() : real.read(name));
   }
 
   @Override

@@ -71,6 +71,27 @@ class LongManifestTest extends StorageFixture {
     assertThat(stored.equals(move.apply(first).trimmedBefore(100))).isTrue();
   }
 
+  @Test
+  void aReaderWhosePageIsSweptGetsTheLaterManifestAndNeverAPart() throws Exception {
+    Documents documents = cluster.metadata.documents();
+    Manifests writer = new Manifests(documents);
+    writer.update(LOG, manifest -> longer(manifest, 2500)).join();
+    String page = "pages/" + LOG + "/" + documents.list("pages/" + LOG).join().get(0);
+    FaultyDocuments delayed = new FaultyDocuments(documents);
+    CompletableFuture<Void> asked = new CompletableFuture<>();
+    CompletableFuture<Void> woken = new CompletableFuture<>();
+    delayed.readDelays =
+        name -> name.equals(page) && asked.complete(null) ? woken : completedFuture(null);
+    CompletableFuture<Manifests.Versioned> read = new Manifests(delayed).read(LOG);
+    asked.join();
+
+    Manifest later = writer.update(LOG, manifest -> manifest.trimmedBefore(100)).join();
+    await(() -> !documents.read(page).join().exists());
+    woken.complete(null);
+
+    assertThat(read.join().manifest().equals(later)).isTrue();
+  }
+
   /** Random names of the greatest length make 10,000 segments as large as 150,000 usual ones. */
   private Manifest longer(Manifest manifest, int more) {
     Manifest longer = manifest;
