@@ -66,7 +66,7 @@ public final class ClusterClock implements TimeOfDay {
    *
    * @param clockMs what its own clock shows
    * @param timeline absent until it knows the cluster's time
-   * @param gapMs how much of its elapsed time is a gap that does not count yet
+   * @param gapMs how much of its elapsed time is in doubt, because of gaps that do not count yet
    * @param rememberedMs the cluster's time when it last ran, if it knows
    * @param agreedForMs for how long all clocks that it hears have agreed on another time
    */
@@ -79,10 +79,10 @@ public final class ClusterClock implements TimeOfDay {
       @Nullable Long rememberedMs,
       long agreedForMs) {}
 
-  /** The timeline accounts for the stopwatch's gaps up to this sum. */
-  private record Kept(Timeline timeline, long gapsMs) {
+  /** The timeline accounts for the stopwatch's gaps up to this reading. */
+  private record Kept(Timeline timeline, Reading polled) {
     long gapMs(Reading now) {
-      return now.gapsMs() - gapsMs;
+      return now.gapsMs() - polled.gapsMs();
     }
 
     long timeAt(Reading now) {
@@ -138,8 +138,8 @@ public final class ClusterClock implements TimeOfDay {
   private long agreedClock;
   private long startMs;
   private boolean settlesForQuorum;
-  // The stopwatch's gaps when the poll that is being acted on was sent.
-  private long polledGapsMs;
+  // It has the stopwatch's gaps from when the poll that is being acted on was sent.
+  private Reading polled = Reading.START;
   private int ticksToPoll;
 
   /**
@@ -278,7 +278,7 @@ public final class ClusterClock implements TimeOfDay {
         wall.millis(),
         now.elapsedMs(),
         own == null ? null : own.timeline(),
-        own == null ? 0 : own.gapMs(now),
+        own == null ? 0 : now.doubtfulMsSince(own.polled()),
         rememberedMs,
         agreedForMs);
   }
@@ -320,10 +320,11 @@ public final class ClusterClock implements TimeOfDay {
 
   /** A poll tells the time in terms of elapsed time, and so is worthless after a gap in that. */
   private boolean isUnbrokenSince(long gapsMs) {
-    if (stopwatch.read().gapsMs() != gapsMs) {
+    Reading now = stopwatch.read();
+    if (now.gapsMs() != gapsMs) {
       return false;
     }
-    polledGapsMs = gapsMs;
+    polled = now;
     return true;
   }
 
@@ -490,7 +491,7 @@ public final class ClusterClock implements TimeOfDay {
 
   private void set(Timeline next) {
     Kept before = kept;
-    kept = new Kept(next, polledGapsMs);
+    kept = new Kept(next, polled);
     if (before != null) {
       Timeline last = before.timeline();
       long movedMs = timeMs() - last.timeAt(loop.nowMs());

@@ -42,12 +42,6 @@ record Poll(List<Reply> replies, int voters) {
       return offsetOf(theirs.timeAt(times.elapsedMs() - leftOutMs));
     }
 
-    boolean keepsTimelineOf(Reply other) {
-      Timeline own = times.timeline();
-      Timeline theirs = other.times.timeline();
-      return own != null && theirs != null && own.isSameAs(theirs);
-    }
-
     private long offsetOf(long timeMs) {
       return timeMs - (sentMs + receivedMs) / 2;
     }
@@ -170,20 +164,16 @@ record Poll(List<Reply> replies, int voters) {
    * A gap in a voter's elapsed time was a pause if a quorum answers, and nobody in it says that the
    * time is still within the gap. A voter says so if its clock or its own time is there, and
    * neither has reached the gap's end. So a clock that is wrong in any other way has no say.
-   *
-   * <p>Each jump puts the gap's start a little too late, and there may have been many. So a time
-   * that is kept on the same timeline counts as within the gap however early it is.
    */
   private boolean mayHaveJumped(Reply voter) {
     if (voter.times().gapMs() == 0) {
       return false;
     }
-    long start = voter.keptWithout(voter.times().gapMs()) - Stopwatch.SMOOTH_MS - TOLERANCE_MS;
+    long start = voter.keptWithout(voter.times().gapMs()) - TOLERANCE_MS;
     long end = voter.keptWithout(0);
     Predicate<Reply> isWithinGap =
         other ->
-            (other.readings().anyMatch(reading -> start <= reading && reading < end)
-                    || (other.keepsTimelineOf(voter) && other.keptWithout(0) < end))
+            other.readings().anyMatch(reading -> start <= reading && reading < end)
                 && other.readings().allMatch(reading -> Math.abs(reading - end) > TOLERANCE_MS);
     return !hasQuorum() || replies.stream().anyMatch(isWithinGap);
   }

@@ -17,15 +17,22 @@ final class Stopwatch {
   /** Keeping each reading would make the threads contend. */
   private static final long KEEP_EVERY_MS = 50;
 
-  /** {@code gapsMs} is the sum of all gaps so far, which {@code elapsedMs} includes. */
-  record Reading(long elapsedMs, long gapsMs) {}
+  /** {@code gapsMs} is the sum of all {@code gaps} so far, which {@code elapsedMs} includes. */
+  record Reading(long elapsedMs, long gapsMs, long gaps) {
+    static final Reading START = new Reading(0, 0, 0);
+
+    /** The gaps since then, each with the second before it, which may never have passed either. */
+    long doubtfulMsSince(Reading earlier) {
+      return gapsMs - earlier.gapsMs + (gaps - earlier.gaps) * SMOOTH_MS;
+    }
+  }
 
   private final LongSupplier elapsed;
   private final AtomicReference<Reading> kept;
 
   Stopwatch(LongSupplier elapsed) {
     this.elapsed = elapsed;
-    this.kept = new AtomicReference<>(new Reading(elapsed.getAsLong(), 0));
+    this.kept = new AtomicReference<>(new Reading(elapsed.getAsLong(), 0, 0));
   }
 
   Reading read() {
@@ -33,7 +40,8 @@ final class Stopwatch {
       Reading last = requireNonNull(kept.get());
       long nowMs = elapsed.getAsLong();
       long sinceMs = nowMs - last.elapsedMs();
-      Reading now = new Reading(nowMs, last.gapsMs() + Math.max(0, sinceMs - SMOOTH_MS));
+      long gapMs = Math.max(0, sinceMs - SMOOTH_MS);
+      Reading now = new Reading(nowMs, last.gapsMs() + gapMs, last.gaps() + Long.signum(gapMs));
       if (sinceMs < KEEP_EVERY_MS || kept.compareAndSet(last, now)) {
         return now;
       }
