@@ -21,3 +21,7 @@ None.
 ## Test
 
 `SuspensionScenariosTest.theTimeIsRightWithin90SecondsAfterAllMachinesWereSuspended`, which is expected to fail.
+
+## Review
+
+Someone else only read it, and agrees that the two cases give the same readings.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `audit/test_reports.py`, `NotStored`.
+
+## Review
+
+Someone else only read it, and found the judges as strict as before wherever `--disks-full` is not given.

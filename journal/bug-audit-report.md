@@ -21,3 +21,7 @@ None.
 ## Test
 
 `audit/test_reports.py`, `Report`.
+
+## Review
+
+Someone else only read it, and found that a run with a step of the clock cannot pass.

@@ -24,3 +24,7 @@ A node that moves to a used machine causes copying. If there are too few machine
 ## Test
 
 `ReplicasTest.aMemberThatReturnsOnAnothersMachineIsReplaced` and `aWriterLeavesMembersThatItFindsToShareAMachine`.
+
+## Review
+
+Someone else only read it, and found no fault.

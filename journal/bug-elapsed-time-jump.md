@@ -32,5 +32,5 @@ A node that was paused for over a second needs one poll before its time is right
 ## Review
 
 Someone else simulated two voters that jump, jumps at random moments of a poll, and a jump while the other voter is paused, restarts or has a wrong clock. One attack worked: with a voter down, several jumps in a row moved everyone's time by their sum.
-Each jump had put the gap's start a second later, until the other voter's time lay before it and had no say. A time on the same timeline now objects however early it is (`ClockScenariosTest.aVoterWhoseClockSourceKeepsJumpingTakesNobodyWithItWhileAnotherIsDown`).
-Clock sources that run fast gave [two](bug-fast-clock-expires-early.md) further [bugs](bug-fast-clock-with-a-voter-down.md).
+Each jump had put the gap's start a second later, until the other voter's time lay before it and had no say. A voter now reports those seconds as doubtful too (`ClockScenariosTest.aVoterWhoseClockSourceKeepsJumpingTakesNobodyWithItWhileAnotherIsDown`).
+The jumping node's own time still gains a second with each jump until it is told the time. Clock sources that run fast gave [two](bug-fast-clock-expires-early.md) further [bugs](bug-fast-clock-with-a-voter-down.md).

@@ -26,3 +26,7 @@ writes far less. Every node that reads a log still holds its whole manifest in m
 ## Test
 
 `LongManifestTest`.
+
+## Review
+
+Someone else went through crashes between a page and its manifest, lost races and late sweeps by reading, and found no fault. A new test in `LongManifestTest` deletes a page under a reader, which then gets the later manifest and never a part of one.

@@ -21,3 +21,7 @@ None was measured. If the earlier clock is the wrong one, the time starts behind
 ## Test
 
 `ClockIT.giveUpRevivesTwoVotersWhoseClocksDisagree`.
+
+## Review
+
+Someone else only read it, and noted that the rule applies to any start at which the metadata works without a voter, and not only after `give-up`. Such a start is never later than one from the median of all three clocks.

@@ -21,3 +21,7 @@ A voter that restarts begins the five minutes again for everyone. The question f
 ## Test
 
 `LeapScenariosTest.aVoterThatDisagreesPreventsALeapOverBadLinksToo`.
+
+## Review
+
+Someone else only read it, and found no way round the veto.

@@ -30,3 +30,7 @@ The charter has a new field. A single node can no longer be grown into a cluster
 ## Test
 
 `MetadataTest.aNodeThatWouldStoreLogsOtherwiseIsRefused` and `ReplicasTest.aSegmentWithOneMemberGetsTwoMore`.
+
+## Review
+
+Someone else only read it, and found no fault. Another BookKeeper under the same path is still admitted.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `ProgressTest`.
+
+## Review
+
+Someone else only read it, and found no fault.

@@ -30,3 +30,7 @@ None so far.
 ## Test
 
 `SpentReserveTest.sealsLeaveRoomForATakeover`, which is expected to fail.
+
+## Review
+
+Someone else weighed a trim without a writer, and room that is set free when the retention gets shorter, and built neither. Results expire only through a new entry of their log. And a log that is all one segment frees nothing until a whole new retention has been served, so no fixed amount of room is enough in every case.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `RottenFilesTest.anEntryWhoseSlotHasGrownBeyondTheFileIsKnown`.
+
+## Review
+
+Someone else only read it, and found no fault.

@@ -25,3 +25,7 @@ A node's own `[otlp]` has no effect until most nodes have it.
 ## Test
 
 `OddFileIT`. What remains is shown by `TracesTest.anExportKeepsItsNameWhenTheAttributesAreChanged`, which is expected to fail.
+
+## Review
+
+Someone else only read it, and found nothing beyond the open case.

@@ -26,3 +26,7 @@ While a storage node is down, the other members of its segments show short segme
 ## Test
 
 `ReplicasTest.aMemberThatDropsTheRoleStorageIsReplacedAtOnce`.
+
+## Review
+
+Someone else only read it, and found no fault.

@@ -25,3 +25,7 @@ Each failed start on a full disk reads all manifests, so once in three seconds.
 ## Test
 
 `SpaceTest.aFullStoreThatCannotOpenStillDeletesWhatHasExpired` and `JournalReplayTest.aLedgerThatWasDiscardedWhileTheStoreWasClosedStaysDeleted`.
+
+## Review
+
+Someone else only read it, looking for a ledger that the journal, a takeover or a restore of the metadata could still need, and found none. A disk that has free bytes but no free inodes is not covered.

@@ -22,3 +22,7 @@ A machine without a C compiler runs the tests on its own clock, as before.
 ## Test
 
 `SteadyClockTest`, and `CheckerTest.cannotTellWhetherItResumedIfTheRecordersClockStepped`.
+
+## Review
+
+Someone else only read it, and found no assertion or limit changed. The tests no longer meet steps of the clock by chance, but those that make their own still do. `UNKNOWN` still fails a test.

@@ -24,3 +24,7 @@ The question for the time has a new field.
 ## Test
 
 `ClockScenariosTest.votersThatWereAllSuspendedCatchUpWithANodeThatRanOn`. The open case is `SuspensionScenariosTest.theTimeDoesNotGoBackToMostVotersWhoseClocksStoodStillWithThem`, which is expected to fail.
+
+## Review
+
+Someone else only read it, and found no new fault.

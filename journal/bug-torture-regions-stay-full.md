@@ -21,3 +21,7 @@ A run with `escaped-names` takes about a minute longer.
 ## Test
 
 `TortureIT.anAttackOnTheRegionsLeavesRoomForTheNext`.
+
+## Review
+
+Someone else only read it, and found that the attacks and their checks are unchanged.

@@ -27,3 +27,7 @@ The store is down for about six seconds. A bad last block needs room for one mor
 ## Test
 
 `UnreadableBlockTest`, for which `FaultyDisk` can now spoil a block.
+
+## Review
+
+Someone else only read it, with a power cut at each step in mind, and found no way for a lost entry to pass for one that never came. If reads of an index's last block fail for five starts and then recover, that node's copies of its entries are gone all the same, and repair fetches them.
