@@ -98,7 +98,8 @@ public record Context(
 
   /** For how long it may wait after an outage: the longest that any member has been told. */
   public long maxWaitMs() {
-    return SharedSettings.longest(directory.view(), SharedSettings::maxWaitMs, settings.maxWaitMs());
+    return SharedSettings.longest(
+        directory.view(), SharedSettings::maxWaitMs, settings.maxWaitMs());
   }
 
   /** This node's settings, with those times as they count now. */

@@ -288,8 +288,7 @@ public final class Gathering {
   }
 
   private long untilGraceEndsMs() {
-    return Math.max(
-        0, context.layout().endOf(window) + context.graceMs() - context.timeMs());
+    return Math.max(0, context.layout().endOf(window) + context.graceMs() - context.timeMs());
   }
 
   private void noteAdvancing(List<Integer> groups) {

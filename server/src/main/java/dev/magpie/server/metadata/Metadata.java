@@ -221,7 +221,8 @@ public final class Metadata implements AutoCloseable {
   }
 
   private int regionLimit() {
-    return SharedSettings.usual(directory.view(), SharedSettings::regionLimit).orElse(config.regionLimit());
+    return SharedSettings.usual(directory.view(), SharedSettings::regionLimit)
+        .orElse(config.regionLimit());
   }
 
   private boolean inView() {

@@ -122,7 +122,8 @@ final class NodeBackend implements Backend {
 
   @Override
   public SpanAttributes spanAttributes() {
-    return SharedSettings.usual(parts().metadata().directory().view(), SharedSettings::spanAttributes)
+    return SharedSettings.usual(
+            parts().metadata().directory().view(), SharedSettings::spanAttributes)
         .map(keys -> new SpanAttributes(keys.get(0), keys.get(1), keys.get(2)))
         .orElse(config.otlp());
   }

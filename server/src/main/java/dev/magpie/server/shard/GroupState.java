@@ -315,8 +315,7 @@ final class GroupState {
   private boolean isCheckpointDue(boolean hasRoom) {
     // The table's heap bounds the next checkpoint, and is the lesser once a flood has expired.
     long bytes = Math.min(checkpointBytes, sessions.heapBytes());
-    boolean holdsUpTrimming =
-        stamp.servedMs() - checkpointServedMs > context.retentionMs();
+    boolean holdsUpTrimming = stamp.servedMs() - checkpointServedMs > context.retentionMs();
     return bytesSinceCheckpoint
         >= (hasRoom || holdsUpTrimming ? bytes : RARITY_WITHOUT_ROOM * sessions.heapBytes());
   }

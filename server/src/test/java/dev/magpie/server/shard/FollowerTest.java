@@ -35,7 +35,15 @@ class FollowerTest {
   @SuppressWarnings("NullAway")
   private final Context context =
       new Context(
-          "n", settings, 0, Directories.empty(), log, null, () -> 0, Runnable::run, new HeapShares(2L << 30));
+          "n",
+          settings,
+          0,
+          Directories.empty(),
+          log,
+          null,
+          () -> 0,
+          Runnable::run,
+          new HeapShares(2L << 30));
 
   private final GroupState owner = new GroupState(context, 0, 0);
   private final Follower follower =

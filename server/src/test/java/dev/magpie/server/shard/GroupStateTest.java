@@ -107,7 +107,15 @@ class GroupStateTest {
     ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 0, 8000, 3_600_000);
     Context context =
         new Context(
-            "n", settings, 0, Directories.empty(), null, null, () -> 0, Runnable::run, new HeapShares(2L << 30));
+            "n",
+            settings,
+            0,
+            Directories.empty(),
+            null,
+            null,
+            () -> 0,
+            Runnable::run,
+            new HeapShares(2L << 30));
     GroupState state = new GroupState(context, 0, 0);
     Batch export =
         Batch.of(

@@ -119,7 +119,8 @@ class SettingsScenariosTest {
 
   private static Plan planWaiting(long graceMs, long maxWaitMs) {
     ClusterSettings settings =
-        new ClusterSettings(PLAN.layout(), "auto", "auto", false, true, graceMs, NEVER, maxWaitMs, RETENTION_MS);
+        new ClusterSettings(
+            PLAN.layout(), "auto", "auto", false, true, graceMs, NEVER, maxWaitMs, RETENTION_MS);
     return new Plan(3, 3, settings, RETENTION_MS);
   }
 
