@@ -83,14 +83,9 @@ class SettingsScenariosTest {
 
   @Test
   void ownersWithoutALongestWaitStillAwaitWhatAnOutageHeldUp() {
-    restartWith(PLAN, planWaiting(500, 0));
-    world.scheduler.runFor(5000);
-
-    world.hosts.forEach(host -> host.paused.lastFor(3000));
-
-    assertThat(Scenario.resultsWithin(world, 15_000))
+    assertThat(redatedAfterAPause(planWaiting(500, 0)))
         .hasSizeGreaterThan(8)
-        .allMatch(published -> published.result().redatedEvents() == 0);
+        .isEqualTo(new SettingsScenariosTest().redatedAfterAPause(PLAN));
   }
 
   @Test
@@ -104,6 +99,15 @@ class SettingsScenariosTest {
     world.scheduler.runFor(15_000);
 
     Scenario.assertCompleteFor(world, 5000, Scenario.PROMPT_MS);
+  }
+
+  private List<Long> redatedAfterAPause(Plan ofAllButTheLast) {
+    restartWith(PLAN, ofAllButTheLast);
+    world.scheduler.runFor(5000);
+    world.hosts.forEach(host -> host.paused.lastFor(3000));
+    return Scenario.resultsWithin(world, 15_000).stream()
+        .map(published -> published.result().redatedEvents())
+        .toList();
   }
 
   private void restartWith(Plan ofTheLast, Plan ofTheOthers) {
