@@ -33,4 +33,9 @@ A node that was paused for over a second needs one poll before its time is right
 
 Someone else simulated two voters that jump, jumps at random moments of a poll, and a jump while the other voter is paused, restarts or has a wrong clock. One attack worked: with a voter down, several jumps in a row moved everyone's time by their sum.
 Each jump had put the gap's start a second later, until the other voter's time lay before it and had no say. A voter now reports those seconds as doubtful too (`ClockScenariosTest.aVoterWhoseClockSourceKeepsJumpingTakesNobodyWithItWhileAnotherIsDown`).
-The jumping node's own time still gains a second with each jump until it is told the time. Clock sources that run fast gave [two](bug-fast-clock-expires-early.md) further [bugs](bug-fast-clock-with-a-voter-down.md).
+The jumping node's own time still gains a second with each jump until it is told the time.
+
+The fix had also brought in a fault. After a pause of all nodes for 3 s, events were redated in 8 of 24 simulated runs, and in none before the fix: a batch got 503 in the moment before the first poll, and its retry came too late.
+A group now stands still for up to a second until its node knows the time, and refuses batches only after that (`ClockScenariosTest.aPauseOfAllNodesRedatesNothing`).
+
+Clock sources that run fast gave [two](bug-fast-clock-expires-early.md) further [bugs](bug-fast-clock-with-a-voter-down.md).

@@ -54,6 +54,9 @@ final class GroupOwner {
 
   private static final long TURN_STEP_MS = 10;
 
+  /** Enough for a poll of the voters to begin and end, even if one of them is silent. */
+  private static final long AWAIT_TIME_MS = 1000;
+
   /**
    * Backpressure on this many sources within a second is the group's outage, not one sender's
    * flood.
@@ -285,6 +288,8 @@ final class GroupOwner {
     private long lookedMs = loop.nowMs();
     private long lookedWorkedMs = loop.workedMs();
     private long lookedTimeMs = context.timeMs();
+    // Since when its node has been seen not to know the time.
+    private long behindSinceMs = Long.MAX_VALUE;
     // Whether a sender without watermarks was live at the last look.
     private boolean unmarked;
     private long trimmedAtMs;
@@ -335,6 +340,9 @@ final class GroupOwner {
 
     /** Returns when to look again. */
     private long sealWhatIsDue() {
+      if (awaitsTheTime()) {
+        return context.timeMs() + TURN_STEP_MS;
+      }
       long nowMs = context.timeMs();
       noteAnyPause();
       long window = Math.max(state.oldestOpen(), oldestAllowed());
@@ -357,6 +365,17 @@ final class GroupOwner {
       unmarked = awaited.unmarked();
       return policy.sealAtMs(
           window, awaited, !awaited.established() && marksAreUsed.getAsBoolean());
+    }
+
+    /**
+     * A node that wakes is told the time within a moment, and until then the group stands still. A
+     * batch that it refused instead might be sent again only after its window was sealed.
+     */
+    private boolean awaitsTheTime() {
+      long nowMs = loop.nowMs();
+      boolean mayBeBehind = context.clock().mayBeBehind();
+      behindSinceMs = mayBeBehind ? Math.min(behindSinceMs, nowMs) : Long.MAX_VALUE;
+      return mayBeBehind && nowMs - behindSinceMs < AWAIT_TIME_MS;
     }
 
     /**
@@ -428,6 +447,12 @@ final class GroupOwner {
     }
 
     void saveWaiting() {
+      if (awaitsTheTime()) {
+        // As after an append, so that the next try comes on the next beat.
+        lastAppendMs = loop.nowMs();
+        scheduleSave();
+        return;
+      }
       if (oldestAllowed() > state.oldestOpen()) {
         sealBelow(oldestAllowed());
       }

@@ -192,6 +192,16 @@ class ClockScenariosTest {
     assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 100);
   }
 
+  /** A sender that is refused may take longer to try again than the window waits. */
+  @RepeatedTest(12)
+  void aPauseOfAllNodesRedatesNothing() {
+    world.scheduler.runFor(5000);
+    world.hosts.forEach(host -> host.paused.lastFor(3000));
+    assertThat(resultsWithin(world, 9000))
+        .hasSizeGreaterThan(6)
+        .allMatch(published -> published.result().redatedEvents() == 0);
+  }
+
   /** Without the voters, the owner cannot tell that those windows are open. */
   @RepeatedTest(4)
   void anOwnerThatWakesDoesNotRedateEventsWhoseWindowsMayBeOpen() {
