@@ -1,5 +1,6 @@
 package dev.magpie.server.metadata;
 
+import static dev.magpie.server.metadata.Rig.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.metadata.voter.Voter;
@@ -96,6 +97,32 @@ class DamagedVoterTest {
     assertThat(Voter.goOnWithout("v2", cluster.rig.voters, cluster.node("v0").peers).get())
         .doesNotContain("v2");
     cluster.start("v1");
+    cluster.assertNothingLost(ALL);
+  }
+
+  /** A few missed writes come one by one, and many as a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 510})
+  void aVoterThatStopsAsItCatchesUpIsNoSecondBadDisk(int missed) throws Exception {
+    cluster.stopAll();
+    cluster.start("v0", "v1");
+    await(
+        "both trust their disks",
+        () -> Voter.overrule(cluster.rig.voters, cluster.node("v0").peers).get().size() == 2);
+    cluster.write("v0", missed);
+    // It can then store all that the leader sends, but cannot enter the epoch.
+    Path obstacle = cluster.dataDir("v2").resolve("voter/version-2/new.history");
+    Files.createDirectories(obstacle.resolve("in-the-way"));
+    cluster.start("v2");
+    await(
+        "it has failed",
+        () -> cluster.node("v2").waitingFor().contains("has failed") || Files.notExists(obstacle));
+    cluster.stopAll();
+    assertThat(obstacle).as("its files are still in use").exists();
+    Rig.delete(obstacle);
+
+    Rig.delete(cluster.dataDir("v0"));
+    cluster.start(ALL);
     cluster.assertNothingLost(ALL);
   }
 

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -63,6 +64,8 @@ final class Database extends ZKDatabase {
   private final AtomicReference<History> history;
   private final Object historyFileLock = new Object();
   private History savedHistory;
+  // That of the leader with which this voter catches up, until it is on disk.
+  private final AtomicReference<History> unsavedGoal = new AtomicReference<>();
 
   Database(Path dir, Consumer<IOException> writeFailed) throws IOException {
     this(new FailStopFiles(dir, writeFailed), historyFileIn(dir));
@@ -93,6 +96,39 @@ final class Database extends ZKDatabase {
         savedHistory = next;
       }
       history.updateAndGet(now -> new History(seats, chain, now.committed()));
+    }
+  }
+
+  /** Call before a leader with this chain sends what this voter lacks. */
+  void catchUpWith(int seats, List<History.Epoch> chain) {
+    unsavedGoal.set(new History(seats, chain, 0));
+  }
+
+  /** Call before the files take data of an epoch that this voter may not have entered. */
+  private void saveGoal() throws IOException {
+    History goal = unsavedGoal.getAndSet(null);
+    if (goal != null) {
+      files.write(() -> ListFile.write(goalFile(), List.of(goal)));
+    }
+  }
+
+  private Path goalFile() {
+    return historyFile.resolveSibling("leaders-history");
+  }
+
+  long epochOfData() {
+    return ZxidUtils.getEpochFromZxid(getDataTreeLastProcessedZxid());
+  }
+
+  /**
+   * After a crash between taking a leader's data and entering its epoch. The voter then stands
+   * where one would that had followed the epoch of its last write so far.
+   */
+  void enterEpochOfData() throws IOException {
+    History goal = History.read(goalFile());
+    Optional<List<History.Epoch>> chain = goal.chainUpTo(epochOfData());
+    if (chain.isPresent() && history().lastEpoch() < epochOfData()) {
+      enter(goal.seats(), chain.get());
     }
   }
 
@@ -317,6 +353,7 @@ final class Database extends ZKDatabase {
 
   @Override
   public void deserializeSnapshot(InputArchive leadersTree) throws IOException {
+    saveGoal();
     syncedZxid = 0;
     super.deserializeSnapshot(leadersTree);
   }
@@ -368,6 +405,9 @@ final class Database extends ZKDatabase {
     // Reads pass through here too, and have no header.
     if (request.getHdr() != null) {
       lastLogged = request.getHdr().getZxid();
+      if (ZxidUtils.getEpochFromZxid(lastLogged) > history().lastEpoch()) {
+        saveGoal();
+      }
     }
     return super.append(request);
   }

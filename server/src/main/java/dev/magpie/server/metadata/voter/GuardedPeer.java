@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
@@ -100,14 +101,30 @@ final class GuardedPeer extends QuorumPeer {
     setTxnFactory(database.files());
     setZKDatabase(database);
     initConfigInZKDatabase();
-    // The one public way to make the server load and check them without starting.
-    getLastLoggedZxid();
+    try {
+      // The one public way to make the server load and check them without starting.
+      getLastLoggedZxid();
+    } catch (RuntimeException refused) {
+      if (!database.isInitialized() || !hasDataOfALaterEpoch()) {
+        throw refused;
+      }
+    }
+    if (hasDataOfALaterEpoch()) {
+      database.enterEpochOfData();
+    }
     promisedEpoch = getAcceptedEpoch();
     // The chain is written first, and has a checksum, which ZooKeeper's files of epochs lack.
     long epoch = database.history().lastEpoch();
     if (epoch > getCurrentEpoch() && epoch <= promisedEpoch) {
       writeEpoch(() -> super.setCurrentEpoch(epoch));
     }
+    if (hasDataOfALaterEpoch()) {
+      throw new IOException("its data is of a later epoch than it has entered");
+    }
+  }
+
+  private boolean hasDataOfALaterEpoch() throws IOException {
+    return database().epochOfData() > getCurrentEpoch();
   }
 
   /** Whether the epoch with which this voter would stand for election is that of its data. */
@@ -254,12 +271,13 @@ final class GuardedPeer extends QuorumPeer {
     if (run != null) {
       Standing leading =
           getPeerState() == ServerState.LEADING ? standing() : Objects.requireNonNull(followed);
-      database()
-          .enter(
-              getView().size(),
-              leading.history().chainThrough(Objects.requireNonNull(leading.term())));
+      database().enter(getView().size(), chainOf(leading));
     }
     writeEpoch(() -> super.setCurrentEpoch(epoch));
+  }
+
+  private static List<History.Epoch> chainOf(Standing leading) {
+    return leading.history().chainThrough(Objects.requireNonNull(leading.term()));
   }
 
   @Override
@@ -268,9 +286,9 @@ final class GuardedPeer extends QuorumPeer {
       if (state == ZabState.DISCOVERY) {
         database().stopServing();
       } else if (state == ZabState.SYNCHRONIZATION && getPeerState() == ServerState.FOLLOWING) {
-        followed =
+        follow(
             guard.awaitCompany(
-                Objects.requireNonNull(run), getCurrentVote().getId(), promisedEpoch);
+                Objects.requireNonNull(run), getCurrentVote().getId(), promisedEpoch));
       } else if (state == ZabState.BROADCAST) {
         caughtUp();
       }
@@ -280,6 +298,11 @@ final class GuardedPeer extends QuorumPeer {
       throw new IllegalStateException("shutting down", stop);
     }
     super.setZabState(state);
+  }
+
+  private void follow(Standing leading) throws IOException {
+    followed = leading;
+    database().catchUpWith(getView().size(), chainOf(leading));
   }
 
   private void caughtUp() throws IOException {

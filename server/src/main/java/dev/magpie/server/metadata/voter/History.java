@@ -86,6 +86,11 @@ record History(int seats, List<Epoch> epochs, long committed) {
         committed);
   }
 
+  /** The chain as it was in that epoch, if it has that epoch. */
+  Optional<List<Epoch>> chainUpTo(long number) {
+    return find(number).map(last -> epochs.subList(0, epochs.indexOf(last) + 1));
+  }
+
   long lastCommittedWrite() {
     return lastWriteAt(committed);
   }
@@ -138,10 +143,13 @@ record History(int seats, List<Epoch> epochs, long committed) {
         : find(getEpochFromZxid(position)).map(Epoch::after).orElse(0L);
   }
 
+  /** A chain that was full and has lost its end shows its gap by the write that follows it. */
   private boolean hasForgotten(long number) {
-    return epochs.size() == KEPT_EPOCHS
+    return epochs.size() > 1
         && number > epochs.get(0).number()
-        && number < epochs.get(1).number();
+        && number < epochs.get(1).number()
+        && (epochs.size() == KEPT_EPOCHS
+            || getEpochFromZxid(epochs.get(1).after()) > epochs.get(0).number());
   }
 
   private Optional<Epoch> find(long number) {

@@ -57,6 +57,11 @@ class HistoryTest {
     assertThat(late.conflictsWith(AT_TEN)).isFalse();
     assertThat(late.conflictsWith(early)).isFalse();
     assertThat(late.conflictsWith(served(History.EMPTY, 2, COPY, 0))).isTrue();
+
+    History cut = new History(3, late.chainUpTo(late.lastEpoch() - 1).orElseThrow(), 0);
+    assertThat(cut.conflictsWith(early)).isFalse();
+    assertThat(cut.conflictsWith(late)).isFalse();
+    assertThat(cut.isNext(makeZxid(2, 5), makeZxid(3, 1))).isTrue();
   }
 
   @Test
