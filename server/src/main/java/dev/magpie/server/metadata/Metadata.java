@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 
 /** One node's membership of a cluster. Futures complete on ZooKeeper's thread: do not block it. */
 public final class Metadata implements AutoCloseable {
+  /** Where a voter's database holds the guidance. */
+  public static final String GUIDANCE_PATH = StoreSession.OWN_ROOT + "/" + StoredDirectory.GUIDANCE;
+
   private static final Logger LOG = LoggerFactory.getLogger(Metadata.class);
   private static final String CHARTER = "charter";
   private static final long RETRY_MS = 100;

@@ -44,6 +44,9 @@ import org.slf4j.LoggerFactory;
  * ZooKeeper's own client would.
  */
 final class StoreSession implements AutoCloseable {
+  /** The root in the store that the voters run. */
+  static final String OWN_ROOT = "/magpie";
+
   private static final Logger LOG = LoggerFactory.getLogger(Store.class);
 
   // Only presence hangs on the session, so it can be long enough to outlast any election.
@@ -87,7 +90,7 @@ final class StoreSession implements AutoCloseable {
     tls = external == null ? InnerPorts.tls() : null;
     if (external == null) {
       servers = () -> addressesOf(voters.get(), config.id());
-      root = "/magpie";
+      root = OWN_ROOT;
     } else {
       ConnectStringParser parsed = new ConnectStringParser(external);
       List<InetSocketAddress> listed = new ArrayList<>(parsed.getServerAddresses());

@@ -1,7 +1,6 @@
 package dev.magpie.server.metadata;
 
 import static dev.magpie.server.metadata.Rig.await;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.metadata.voter.Voter;
@@ -26,6 +25,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class BranchTest {
   private static final String[] ALL = {"v0", "v1", "v2"};
   private static final String CONFLICT = "its history conflicts with that of";
+  // A node that has not joined asks all that it lists for their seats once a second.
+  private static final long SEARCH_MS = 1500;
 
   @TempDir Path dir;
   private VoterCluster cluster;
@@ -57,30 +58,59 @@ class BranchTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theDiskOfARestoreDrillIsKeptOut(boolean withAHandover) throws Exception {
-    cluster.found().stopAll();
-    List<Path> backups = new ArrayList<>();
-    for (String voter : ALL) {
-      backups.add(cluster.backUp(voter));
-    }
-    for (int election = 0; election < 3; election++) {
-      cluster.restart(ALL);
-    }
-    if (withAHandover) {
-      cluster.handOver("v0", "x");
-      Path seats = cluster.dataDir("v2").resolve("voters");
-      await(
-          "v2 has noted it",
-          () -> Files.exists(seats) && Files.readString(seats, ISO_8859_1).contains("\"x\""));
-    }
-    cluster.stopAll();
-    Path drill = cluster.backUp("v2");
-    for (int voter = 0; voter < ALL.length; voter++) {
-      Rig.copy(backups.get(voter), cluster.dataDir(ALL[voter]));
-    }
-    cluster.restart(ALL);
-    cluster.write("v0", 20);
+    assertKeptOut(diskFromADrill(withAHandover));
+  }
 
-    assertKeptOut(drill);
+  @Test
+  void aNodeWithoutAVoteDoesNotPassOnTheSeatsOfADrill() throws Exception {
+    Path seats = diskFromADrill(true).resolve("voters");
+    Files.copy(seats, Files.createDirectories(cluster.dataDir("n")).resolve("voters"));
+    cluster.start("n");
+
+    Thread.sleep(SEARCH_MS);
+    assertThat(cluster.node("v0").hasSeat()).isTrue();
+    cluster.assertNothingLost(ALL);
+  }
+
+  @Test
+  void norDoesAVoterWhoseDatabaseAloneWasErased() throws Exception {
+    Path seats = diskFromADrill(true).resolve("voters");
+    cluster.stop("v2");
+    Rig.delete(cluster.dataDir("v2"));
+    Files.copy(seats, Files.createDirectories(cluster.dataDir("v2")).resolve("voters"));
+    cluster.start("v2");
+
+    cluster.awaitWaiting("v2", "1 more of the voters x");
+    assertThat(cluster.node("v1").seatKeeper.seating().isVoter("v0")).isTrue();
+    cluster.assertNothingLost("v0", "v1");
+  }
+
+  @Test
+  void theHeirOfADrillGivesItsSeatBackBeforeItServes() throws Exception {
+    Path seats = diskFromADrill(true).resolve("voters");
+    Rig.delete(cluster.dataDir("x"));
+    Files.copy(seats, Files.createDirectories(cluster.dataDir("x")).resolve("voters"));
+    cluster.stop("v0");
+    cluster.start("x");
+
+    await("it has decided", () -> !cluster.node("x").hasSeat() || cluster.node("x").serves());
+    assertThat(cluster.node("x").hasSeat()).isFalse();
+    cluster.start("v0");
+    cluster.assertNothingLost(ALL);
+  }
+
+  @Test
+  void norDoesANodeTakeThemFromAVoterThatIsKeptOut() throws Exception {
+    Path drill = diskFromADrill(true);
+    cluster.stop("v2");
+    Rig.copy(drill, cluster.dataDir("v2"));
+    cluster.start("v2");
+    cluster.awaitWaiting("v2", CONFLICT);
+    cluster.start("n");
+
+    Thread.sleep(SEARCH_MS);
+    assertThat(cluster.node("n").seatKeeper.seating().isVoter("v0")).isTrue();
+    cluster.assertNothingLost("v0", "v1");
   }
 
   @Test
@@ -113,6 +143,30 @@ class BranchTest {
     cluster.assertNothingLost("v0", "v1");
   }
 
+  /** That of v2. The real cluster serves when this returns, and has gone on from the backups. */
+  private Path diskFromADrill(boolean withAHandover) throws Exception {
+    cluster.found().stopAll();
+    List<Path> backups = new ArrayList<>();
+    for (String voter : ALL) {
+      backups.add(cluster.backUp(voter));
+    }
+    for (int election = 0; election < 3; election++) {
+      cluster.restart(ALL);
+    }
+    if (withAHandover) {
+      cluster.handOver("v0", "x");
+      cluster.awaitNoted("v2", "x");
+    }
+    cluster.stopAll();
+    Path drill = cluster.backUp("v2");
+    for (int voter = 0; voter < ALL.length; voter++) {
+      Rig.copy(backups.get(voter), cluster.dataDir(ALL[voter]));
+    }
+    cluster.restart(ALL);
+    cluster.write("v0", 20);
+    return drill;
+  }
+
   /** Both still believe that they are proven. The overrule stands in for their memory of that. */
   private void resumeV1FromASnapshotBesideTheLaggingV0() throws Exception {
     cluster.found().stopAll();
@@ -134,8 +188,7 @@ class BranchTest {
     cluster.start("v2");
 
     cluster.awaitWaiting("v2", CONFLICT);
-    // A node that has not joined asks all that it lists for their seats once a second.
-    Thread.sleep(1500);
+    Thread.sleep(SEARCH_MS);
     cluster.assertNothingLost("v0", "v1");
     assertThat(cluster.node("v2").seatKeeper.hasAnotherHistory()).isTrue();
     assertThat(cluster.node("v0").seatKeeper.hasAnotherHistory()).isFalse();

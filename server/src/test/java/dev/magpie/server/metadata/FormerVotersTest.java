@@ -8,16 +8,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.metadata.voter.Voter;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seats pass on only while that is safe, and those who had them cannot take them back. */
 @Timeout(180)
 @Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
 class FormerVotersTest {
+  private static final String[] FOUNDERS = {"v0", "v1", "v2"};
+  private static final String[] HEIRS = {"heir0", "heir1", "heir2"};
+
   @TempDir Path dir;
 
   @Test
@@ -33,6 +44,23 @@ class FormerVotersTest {
 
       assertThatThrownBy(cluster.node("x").askToReplace("v0")::join)
           .hasMessageContaining("caught up: v1");
+    }
+  }
+
+  /** Only the heir had heard when all crashed, and the leaver never returns. */
+  @Test
+  void theVotersFindInTheirDatabasesThatAnHeirWithAnEmptyOneIsRight() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.handOver("v0", "x");
+      cluster.awaitNoted("x", "x");
+      cluster.write("x", 5);
+      cluster.stopAll();
+      Rig.delete(cluster.dataDir("x").resolve("voter-1"));
+      Rig.delete(cluster.dataDir("v1").resolve("voters"));
+      Rig.delete(cluster.dataDir("v2").resolve("voters"));
+
+      cluster.start("x", "v1", "v2");
+      cluster.assertNothingLost("x", "v1", "v2");
     }
   }
 
@@ -54,9 +82,7 @@ class FormerVotersTest {
   @Test
   void anErasedFounderIsToldThatItHasNoSeatThoughAllThatItListsAreGone() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
-      for (int seat = 0; seat < 3; seat++) {
-        cluster.handOver("v" + seat, "heir" + seat);
-      }
+      retireTheFounders(cluster);
       cluster.stop("v1", "v2");
       String clusterId;
       try (Metadata lingering = cluster.crash("v0")) {
@@ -67,6 +93,44 @@ class FormerVotersTest {
         await("it knows", () -> !cluster.node("v0").hasSeat());
       }
       assertThat(cluster.node("v0").join().clusterId()).isEqualTo(clusterId);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Erased founders that hear from nobody cannot tell their return from a first start",
+      withExceptions = AssertionError.class)
+  void erasedFoundersThatTheClusterDoesNotReachFoundNoOther() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      startRetiredFoundersAlone(cluster, false);
+
+      cluster.awaitWaiting("v0", "waits for an operator");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Founders that all return from backups cannot know that their seats have passed on",
+      withExceptions = AssertionError.class)
+  void restoredFoundersThatTheClusterDoesNotReachDoNotReviveThePast() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      startRetiredFoundersAlone(cluster, true);
+
+      cluster.awaitWaiting("v0", "waits for an operator");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void foundersThatHaveGoneTheirOwnWayDoTheRealVotersNoHarm(boolean fromBackups) throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      String clusterId = cluster.node("v0").join().clusterId();
+      startRetiredFoundersAlone(cluster, fromBackups);
+      cluster.node("v0").join();
+
+      cluster.start(HEIRS);
+      cluster.assertNothingLost(HEIRS);
+      assertThat(cluster.node(HEIRS[0]).join().clusterId()).isEqualTo(clusterId);
     }
   }
 
@@ -86,5 +150,35 @@ class FormerVotersTest {
       assertThat(theirs.readLatest("stray").get().exists()).isFalse();
       assertThat(member.evicted().get(1, SECONDS)).hasMessageContaining("belongs to cluster");
     }
+  }
+
+  private static void retireTheFounders(VoterCluster cluster) throws Exception {
+    for (int seat = 0; seat < FOUNDERS.length; seat++) {
+      cluster.handOver(FOUNDERS[seat], HEIRS[seat]);
+    }
+  }
+
+  /** Their disks are empty, or from before the handovers. The real voters are down. */
+  private static void startRetiredFoundersAlone(VoterCluster cluster, boolean fromBackups)
+      throws Exception {
+    Map<String, Path> backups = new HashMap<>();
+    cluster.stopAll();
+    for (String founder : FOUNDERS) {
+      backups.put(founder, cluster.backUp(founder));
+    }
+    cluster.restart(FOUNDERS);
+    retireTheFounders(cluster);
+    cluster.write(HEIRS[0], 5);
+    for (String heir : HEIRS) {
+      cluster.awaitNoted(heir, HEIRS[2]);
+    }
+    cluster.stopAll();
+    for (Map.Entry<String, Path> backup : backups.entrySet()) {
+      Rig.delete(cluster.dataDir(backup.getKey()));
+      if (fromBackups) {
+        Rig.copy(backup.getValue(), cluster.dataDir(backup.getKey()));
+      }
+    }
+    cluster.start(FOUNDERS);
   }
 }

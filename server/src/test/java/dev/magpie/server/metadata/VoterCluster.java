@@ -1,6 +1,7 @@
 package dev.magpie.server.metadata;
 
 import static dev.magpie.server.metadata.Rig.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -186,6 +187,15 @@ final class VoterCluster implements AutoCloseable {
                 .askToReplace(leaver)
                 .handle((now, no) -> no == null && now.caughtUp())
                 .get());
+  }
+
+  /** Returns once that node's disk says that the heir has a seat. */
+  void awaitNoted(String id, String heir) throws Exception {
+    Path seats = dataDir(id).resolve("voters");
+    await(
+        id + " has noted the seat of " + heir,
+        () ->
+            Files.exists(seats) && Files.readString(seats, ISO_8859_1).contains('"' + heir + '"'));
   }
 
   /** Makes some writes through that voter, and notes them as committed. */

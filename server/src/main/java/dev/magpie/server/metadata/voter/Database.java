@@ -1,6 +1,10 @@
 package dev.magpie.server.metadata.voter;
 
+import dev.magpie.protocol.Json;
+import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.metadata.DurableFiles;
+import dev.magpie.server.metadata.Metadata;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.File;
@@ -24,6 +28,7 @@ import java.util.stream.Stream;
 import java.util.zip.Adler32;
 import org.apache.jute.InputArchive;
 import org.apache.jute.Record;
+import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree.ProcessTxnResult;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -85,6 +90,12 @@ final class Database extends ZKDatabase {
 
   History history() {
     return Objects.requireNonNull(history.get());
+  }
+
+  /** The seats in the guidance, as far as this database has come; none if they never changed. */
+  List<Seat> recordedSeats() {
+    DataNode guidance = getNode(Metadata.GUIDANCE_PATH);
+    return guidance == null ? List.of() : Json.read(guidance.getData(), Guidance.class).seats();
   }
 
   /** Call once the files hold all that the last of these epochs began with. */

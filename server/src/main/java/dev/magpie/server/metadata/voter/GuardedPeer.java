@@ -132,7 +132,7 @@ final class GuardedPeer extends QuorumPeer {
     return getCurrentEpoch() == database().history().lastEpoch();
   }
 
-  private Database database() {
+  Database database() {
     return (Database) getZkDb();
   }
 
@@ -301,6 +301,10 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   private void follow(Standing leading) throws IOException {
+    // Once we have served, the others take our word for a handover.
+    if (!database().history().hasServed() && otherVoters.seating().yieldTo(leading.seats())) {
+      throw new IOException("the leader's database lacks a handover that this voter believed in");
+    }
     followed = leading;
     database().catchUpWith(getView().size(), chainOf(leading));
   }

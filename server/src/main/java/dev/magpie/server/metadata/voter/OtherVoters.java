@@ -2,7 +2,6 @@ package dev.magpie.server.metadata.voter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.runtime.Peers;
 import java.util.HashMap;
@@ -145,7 +144,9 @@ final class OtherVoters {
   /** Takes in what a node that asks us knows, unless it is of another history. */
   CompletableFuture<Boolean> learn(Standing.Ask ask) {
     return isOurs(ask.clusterId(), ask.history())
-        ? learn(ask.seats(), false, ask.roster())
+        ? learnRoster(
+            seating.learnFrom(ask.history(), !ask.roster().isEmpty(), ask.seats(), false),
+            ask.roster())
         : CompletableFuture.completedFuture(false);
   }
 
@@ -155,12 +156,12 @@ final class OtherVoters {
       return CompletableFuture.completedFuture(false);
     }
     conflicting.remove(voter);
-    return learn(its.seats(), its.proven(), its.roster());
+    return learnRoster(seating.learnFrom(its), its.roster());
   }
 
-  /** Says whether the two of us mean the same seats. */
-  private CompletableFuture<Boolean> learn(List<Seat> seats, boolean inForce, List<VoterRun> runs) {
-    return seating.learn(seats, inForce)
+  /** Does so only if the two of us mean the same seats, and says whether it has. */
+  private CompletableFuture<Boolean> learnRoster(boolean sameSeats, List<VoterRun> runs) {
+    return sameSeats
         ? roster.learn(runs).thenApply(done -> true)
         : CompletableFuture.completedFuture(false);
   }

@@ -129,11 +129,7 @@ public final class SeatKeeper implements AutoCloseable {
           exchangeWith(member.directory());
           remindFormerVoters(member.directory().view());
         } else if (tick % TICKS_BETWEEN_SEARCHES == 0) {
-          // The configuration is how an operator points a node that was long away to the cluster.
-          Stream.concat(seating.holders().stream(), config.voters().stream())
-              .map(Endpoint::peerAddress)
-              .distinct()
-              .forEach(this::ask);
+          search();
         }
         try {
           matchSeat();
@@ -144,6 +140,30 @@ public final class SeatKeeper implements AutoCloseable {
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * The configuration is how an operator points a node that was long away to the cluster. Such a
+   * node has no history by which to know a wrong disk, so it compares the answers with each other.
+   */
+  private void search() {
+    List<CompletableFuture<Optional<Standing>>> answers =
+        Stream.concat(seating.holders().stream(), config.voters().stream())
+            .map(Endpoint::peerAddress)
+            .distinct()
+            .map(this::ask)
+            .toList();
+    Futures.all(answers)
+        .thenRun(
+            () -> learnUndisputed(answers.stream().flatMap(its -> its.join().stream()).toList()));
+  }
+
+  private void learnUndisputed(List<Standing> voters) {
+    for (Standing its : voters) {
+      if (voters.stream().noneMatch(other -> other.history().conflictsWith(its.history()))) {
+        seating.learnFrom(its);
+      }
     }
   }
 
@@ -198,7 +218,9 @@ public final class SeatKeeper implements AutoCloseable {
     return seating.seats();
   }
 
-  /** Empty if the node is silent, has no seat, or is of another history. */
+  /**
+   * Empty if the node is silent, has no seat, or is of another history. Believes a proven voter.
+   */
   private CompletableFuture<Optional<Standing>> ask(String address) {
     Voter now = voter;
     History ours = now == null ? History.EMPTY : now.history();
@@ -212,7 +234,7 @@ public final class SeatKeeper implements AutoCloseable {
                     its ->
                         !OtherVoters.isStranger(clusterId, its.clusterId())
                             && !ours.conflictsWith(its.history())
-                            && seating.learn(its.seats(), its.proven())));
+                            && (!its.proven() || seating.learn(its.seats(), true))));
   }
 
   /** May be repeated. A handover is one compare-and-set, and all else follows from that. */

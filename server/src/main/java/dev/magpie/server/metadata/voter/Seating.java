@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ public final class Seating {
   private List<Seat> saved;
   // How many seats this node's voter has served among; 0 if it never has. That never changes.
   private volatile int fixedCount;
+  private volatile Supplier<List<Seat>> recorded = List::of;
 
   public Seating(NodeConfig config) throws IOException {
     self = config.self();
@@ -84,6 +86,41 @@ public final class Seating {
   /** From now on no list of another length is believed, and one of this length is kept on disk. */
   void fixCount(int count) {
     fixedCount = count;
+  }
+
+  /** {@code recorded}: the seats in the database of this node's voter. */
+  void checkAgainst(Supplier<List<Seat>> recorded) {
+    this.recorded = recorded;
+  }
+
+  /**
+   * Like {@link #learn}, for what a node with that history says. One that has never served may have
+   * its seats from a copy of the cluster, and nothing shows that. So a voter that has served
+   * listens to such a node only if it votes, and only if it tells of no handover that is unknown to
+   * the voter's own database.
+   */
+  synchronized boolean learnFrom(History teller, boolean votes, List<Seat> heard, boolean inForce) {
+    boolean credible =
+        fixedCount == 0
+            || teller.hasServed()
+            || (votes && (hasHandoversOf(heard, seats) || hasHandoversOf(heard, recorded.get())));
+    return credible ? learn(heard, inForce) : agree(seats, heard);
+  }
+
+  boolean learnFrom(Standing voter) {
+    return learnFrom(voter.history(), voter.run() != null, voter.seats(), voter.proven());
+  }
+
+  /** Takes a leader's seats if it has refused a handover of ours, and says whether it has. */
+  synchronized boolean yieldTo(List<Seat> leaders) {
+    if (hasHandoversOf(seats, leaders)) {
+      return false;
+    }
+    LOG.warn(
+        "This node's list of voters is not of the cluster's history, so it takes the leader's");
+    seats = List.copyOf(leaders);
+    claimAddress(seats);
+    return true;
   }
 
   /**
@@ -149,6 +186,14 @@ public final class Seating {
     List<Seat> changed = new ArrayList<>(seats);
     changed.set(index, seat);
     return List.copyOf(changed);
+  }
+
+  /** Whether each handover in {@code claimed} is in {@code known} too, or has been superseded. */
+  private static boolean hasHandoversOf(List<Seat> claimed, List<Seat> known) {
+    return lastHandover(claimed) == 0
+        || (agree(claimed, known)
+            && IntStream.range(0, known.size())
+                .allMatch(i -> claimed.get(i).handover() <= known.get(i).handover()));
   }
 
   private static boolean agree(List<Seat> one, List<Seat> other) {

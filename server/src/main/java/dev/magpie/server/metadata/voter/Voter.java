@@ -2,6 +2,7 @@ package dev.magpie.server.metadata.voter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Identity;
@@ -107,6 +108,7 @@ public final class Voter implements AutoCloseable {
     Roster roster = new Roster(config.dataDir(), disk, this::hangUpOn);
     otherVoters = new OtherVoters(seating, place.number(), peers, this::history, roster);
     fitness = new LeaderFitness(otherVoters, peers, this::isProven, this::resign);
+    seating.checkAgainst(this::recordedSeats);
     noteMembership();
   }
 
@@ -228,6 +230,11 @@ public final class Voter implements AutoCloseable {
     if (history().hasServed()) {
       otherVoters.seating().fixCount(history().seats());
     }
+  }
+
+  private List<Seat> recordedSeats() {
+    GuardedPeer now = peer;
+    return now == null ? List.of() : now.database().recordedSeats();
   }
 
   private boolean isProven() {

@@ -1,8 +1,10 @@
 package dev.magpie.server.metadata.voter;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.voter.Standing.Position;
 import dev.magpie.server.metadata.voter.Standing.Term;
@@ -58,6 +60,20 @@ class GuardTest {
 
     guard.proveAsOf(60_000);
     guard.awaitBackers(OURS);
+  }
+
+  @Test
+  void onlyAVoterIsBelievedWhenItSaysThatASeatHasMoved() throws Exception {
+    OtherVoters voters = otherVoters(3);
+    voters.seating().fixCount(3);
+    List<Seat> real = voters.seating().seats();
+    List<Seat> moved = Seating.with(real, 1, new Seat("v2", "drill", real.get(1).ports(), 0, 1));
+
+    voters.learn(new Standing.Ask(null, moved, List.of(), History.EMPTY, false)).get();
+    assertThat(voters.seating().seats()).isEqualTo(real);
+
+    voters.learn(new Standing.Ask(null, moved, List.of(run(2)), History.EMPTY, false)).get();
+    assertThat(voters.seating().seats()).isEqualTo(moved);
   }
 
   @Test
