@@ -27,3 +27,4 @@ One more small file and two syncs, when a voter gets a snapshot or has missed an
 ## Test
 
 `DamagedVoterTest.aVoterThatStopsAsItCatchesUpIsNoSecondBadDisk`, with missed writes and with a snapshot.
+With the fix, 13 more rounds of random kills with three voters and 14 with five set no files aside.

@@ -22,3 +22,8 @@ That node needs an operator, and if all crash before one comes, the others wait 
 ## Test
 
 `BranchTest.theDiskOfARestoreDrillIsKeptOut`, and `HistoryTest`.
+
+## Review
+
+Someone else found that the drill's seats [still reached the real voters through other nodes](bug-drill-seats-from-another-node.md), which is now fixed.
+The test does assert both the refusal and that no write is lost, but for the voters only: that the node leaves its storage shut is tested only as far as `hasAnotherHistory`.

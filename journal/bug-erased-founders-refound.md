@@ -1,6 +1,6 @@
 # Erased founders founded a second cluster, whose nodes then entered the first
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -29,3 +29,6 @@ A new session begins with one more read. The leader sends each former voter ten 
 ## Review
 
 In a rerun of the case, the erased founders joined the real cluster and were given copies like any node. So when all three were then switched off, two copies of a log were away, and replays got 503 while its group waited for them. Once they were back, all 7,348 receipts were right.
+
+Someone else noted that the first test restarts one founder, so it shows the reminder, but not that the reminder wins the race against three.
+Founders that are not reached [still found a cluster](bug-unreached-founders-refound.md); a new test shows that the real voters then keep their id and their writes.

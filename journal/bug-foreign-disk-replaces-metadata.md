@@ -21,3 +21,7 @@ Questions between voters carry the history, which is some 40 bytes for each of a
 ## Test
 
 `BranchTest.foundersThatNeverRestartedKeepAnotherClustersDiskOut`.
+
+## Review
+
+Someone else read the fix and its test, and found no way round it. They ran no new attack on it.

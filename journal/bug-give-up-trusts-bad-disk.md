@@ -21,3 +21,7 @@ If the logs of all three voters have holes, `give-up` no longer starts them.
 ## Test
 
 `DamagedVoterTest.theVoterThatIsGivenUpIsNotTheOneToTrustItsDisk`, and `VoterSearchTest`.
+
+## Review
+
+Someone else read the fix and its test, and found no way round it. They ran no new attack on it.

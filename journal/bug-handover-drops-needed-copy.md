@@ -22,3 +22,7 @@ A handover takes one more write and at least 50 ms more, and a second more when 
 ## Test
 
 `FormerVotersTest.noSeatPassesWhileAnotherVoterIsProvenButLags` and `twoEmptyVotersDoNotReviveTheDiskOfTheThird`.
+
+## Review
+
+Someone else read the fix and its test, and found no way round it. They ran no new attack on it.

@@ -23,3 +23,8 @@ While metadata is being written, each voter replaces a small file twice a second
 ## Test
 
 `DamagedVoterTest.aNewEpochDoesNotSpeakForAnOldLog`, with the history left new and with the history put back too.
+
+## Review
+
+Someone else killed voters around the recording of an epoch, and let a restored voter's log be cut back, also after a restart of all. Nothing was lost.
+A stop just before the epoch is recorded [counted as damage](bug-catch-up-counts-as-damage.md), which is now fixed.

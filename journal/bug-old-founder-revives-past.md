@@ -1,6 +1,6 @@
 # A retired founder's old disk revived the past under the cluster's id
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -22,3 +22,8 @@ Three founders whose disks all predate their retirement, such as three backups, 
 ## Test
 
 `FormerVotersTest.twoEmptyVotersDoNotReviveTheDiskOfTheThird`.
+
+## Review
+
+Someone else read the count of empty voters for first starts and for five voters, and found no case in which it stops a cluster with good disks.
+Three old backups [still revive the past](bug-restored-founders-revive-past.md), which now has its own test.

@@ -22,3 +22,7 @@ A cluster of one voter cannot be grown to three by editing its files. The docume
 ## Test
 
 `SeatCountTest`: `aVoterThatListsOnlyItselfDoesNotLeadAlone`, `norDoesItIfItHasLostItsListOfSeats` and `aSingleVoterStaysSingleWhenAllAreConfiguredForThree`.
+
+## Review
+
+Someone else read the fix and its test, and found no way round it. They ran no new attack on it.

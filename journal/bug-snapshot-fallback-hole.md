@@ -24,3 +24,8 @@ One more synced file for each epoch. A voter whose `history` is damaged copies t
 ## Test
 
 `DamagedVoterTest.noEarlierSnapshotMakesUpForOneThatCameFromTheLeader`, and `VoterSearchTest`.
+
+## Review
+
+Someone else looked for false alarms of the check for holes. Three and five real voters were killed at random syncs, with and without their unsynced writes, and one was sometimes put back to a backup;
+one run kept only five epochs in a chain. No write was lost and no hole or conflict was reported, but they found [an older false alarm](bug-catch-up-counts-as-damage.md).
