@@ -21,3 +21,7 @@ None that was measured.
 ## Test
 
 `FullHeapTest` rewrites the client's classes so that any allocation can fail. It fails each one of a run in turn, alone and with the eleven that follow, and compares the counts with what a node has stored.
+
+## Review
+
+A reviewer read each step between the outbox and the unsettled batches, and found no gap. `FullHeapTest` passed each time that it was repeated.

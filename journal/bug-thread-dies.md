@@ -14,6 +14,8 @@ The loop caught errors only around single tasks, and not checked exceptions. A t
 
 The loop catches everything around its whole turn. Before anything else runs, each of its clients restarts: it closes its connections, keeps its batches, flushes and deadline, and sets its timer anew. Listeners and clocks may throw anything. `close()` waits on the caller's thread, and closes the accounts itself at ten seconds. A loop that ends stops its clients.
 
+A class whose initializer runs out of memory is unusable for good, so `build()` initializes all that the client needs later.
+
 ## Cost
 
 After an error, all clients that share the thread connect again. `close()` waits 9.75 s for receipts, to leave the thread time to tell the listener.
@@ -21,3 +23,7 @@ After an error, all clients that share the thread connect again. `close()` waits
 ## Test
 
 `FullHeapTest`, and in `MagpieClientTest`: `aCallbackThatThrowsAnErrorOrACheckedExceptionStopsNothing`, `closingEndsWhileTheClientsThreadIsStuck` and `closingSharedThreadsSettlesTheirClientsAccounts`.
+
+## Review
+
+A reviewer had `FullHeapTest` note the class initializers that ran after `build()`, and it found five. A full heap at the first event, refusal or flush could thus have ended the client for good. They now run in `build()`, and the test demands it.

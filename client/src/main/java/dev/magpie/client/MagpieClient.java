@@ -2,16 +2,20 @@ package dev.magpie.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Credentials;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Names;
+import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -48,13 +52,27 @@ public final class MagpieClient implements AutoCloseable {
 
   private MagpieClient(
       Settings settings, long bufferBytes, EventLoop loop, Dialer dialer, InstantSource clock) {
-    Warnings.load();
+    initializeClasses();
     this.clock = clock;
     this.settings = settings;
     this.loop = loop;
     outbox = new Outbox(bufferBytes);
     SplittableRandom random = new SplittableRandom(SESSIONS.nextLong());
     sender = new Sender(settings, new SocketHost(loop, dialer, clock), outbox, random);
+  }
+
+  /**
+   * A class whose initializer runs out of memory is unusable for good, so none may be left to run
+   * at the first event, refusal or flush.
+   */
+  private static void initializeClasses() {
+    Warnings.load();
+    Tls.load();
+    Objects.requireNonNull(ClientStats.NONE);
+    Objects.requireNonNull(Reason.INVALID);
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(new Event(0, "merchant", "region", 0));
+    Batch.parse(builder.toBytes(new BatchId("source", "session", 0), 0, Batch.NO_STAMP));
   }
 
   /** The URLs are of any nodes that take events. The client learns of the others from them. */

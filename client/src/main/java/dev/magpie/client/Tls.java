@@ -37,6 +37,9 @@ final class Tls {
     this.fromNode = fromNode;
   }
 
+  /** Runs the class's initializer. */
+  static void load() {}
+
   void beginHandshake() throws IOException {
     engine.beginHandshake();
     continueHandshake();

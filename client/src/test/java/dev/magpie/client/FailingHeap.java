@@ -6,6 +6,7 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.NEWARRAY;
 
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassVisitor;
@@ -14,6 +15,9 @@ import org.objectweb.asm.MethodVisitor;
 
 /** Fails a run of allocations, in the threads that use it and in those that they start. */
 public final class FailingHeap {
+  /** The classes whose initializers have run, in any thread, since a heap was last armed. */
+  static final Set<String> INITIALIZED = ConcurrentHashMap.newKeySet();
+
   private static final InheritableThreadLocal<@Nullable FailingHeap> USED =
       new InheritableThreadLocal<>();
 
@@ -40,6 +44,9 @@ public final class FailingHeap {
   }
 
   public void arm(boolean on) {
+    if (on) {
+      INITIALIZED.clear();
+    }
     armed = on;
   }
 
@@ -57,20 +64,37 @@ public final class FailingHeap {
     }
   }
 
+  public static void initialize() {
+    INITIALIZED.add(new Throwable().getStackTrace()[1].getClassName());
+  }
+
   /** Calls {@link #allocate} before all that may allocate. An object counts at its constructor. */
   static ClassVisitor instrument(ClassVisitor next) {
     return new ClassVisitor(ASM9, next) {
       @Override
       public MethodVisitor visitMethod(
           int access, String name, String type, String signature, String[] exceptions) {
-        return new Allocations(super.visitMethod(access, name, type, signature, exceptions));
+        MethodVisitor method = super.visitMethod(access, name, type, signature, exceptions);
+        return new Allocations(method, name.equals("<clinit>"));
       }
     };
   }
 
   private static final class Allocations extends MethodVisitor {
-    Allocations(MethodVisitor next) {
+    private final boolean initializer;
+
+    Allocations(MethodVisitor next, boolean initializer) {
       super(ASM9, next);
+      this.initializer = initializer;
+    }
+
+    @Override
+    public void visitCode() {
+      super.visitCode();
+      if (initializer) {
+        super.visitMethodInsn(
+            INVOKESTATIC, "dev/magpie/client/FailingHeap", "initialize", "()V", false);
+      }
     }
 
     private void allocateIf(boolean allocates) {

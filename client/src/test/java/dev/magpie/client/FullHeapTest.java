@@ -39,12 +39,14 @@ class FullHeapTest {
                 name.contains("FullHeapTest") || name.contains("ScriptedNode")
                     ? next
                     : FailingHeap.instrument(next));
-    // A run without faults counts the allocations, and initializes the classes.
+    // A run without faults counts the allocations.
     FailingHeap counting = new FailingHeap(0, 0);
     ExecutorService threads = Executors.newFixedThreadPool(24);
     try {
       threads.submit(scenario(loader, counting)).get();
       assertThat(counting.allocations()).isGreaterThan(500);
+      // A class whose initializer runs out of memory is unusable for good.
+      assertThat(FailingHeap.INITIALIZED).as("classes that build() left uninitialized").isEmpty();
       List<Future<?>> runs = new ArrayList<>();
       for (int first = 0; first < counting.allocations(); first++) {
         runs.add(threads.submit(scenario(loader, new FailingHeap(first, failuresInARow))));

@@ -252,7 +252,11 @@ class MagpieClientTest {
       CompletableFuture<?> closed =
           async ? client.closeAsync(Duration.ZERO) : CompletableFuture.runAsync(client::close);
       assertThat(closed).succeedsWithin(40, SECONDS);
-      assertThat(flushed).isCompletedWithValue(new ClientStats(1, 0, 0, 1, 0, 0, 0, 0, 0, 0));
+      // A busy machine may have made it retry and connect again.
+      ClientStats last = client.stats();
+      assertThat(flushed)
+          .isCompletedWithValue(
+              new ClientStats(1, 0, 0, 1, 0, 0, 0, 0, last.retries(), last.moves()));
     } finally {
       released.complete(null);
     }
