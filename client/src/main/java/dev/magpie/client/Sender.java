@@ -332,6 +332,10 @@ final class Sender implements Host.Guest, EventLoop.Client {
     if (refusal.status() == Refusal.TOO_LARGE && batch.size() > 1) {
       return new Outcome.Split(refusal);
     }
+    // The refusal for which it was withdrawn did not get here, and may no longer hold.
+    if (Batch.WITHDRAWN.equals(refusal.field())) {
+      return new Outcome.Split(refusal);
+    }
     boolean withdrawn = Batch.WITHDRAWN_REGIONS.equals(refusal.field());
     // Any other refusal speaks for one attempt. Another may have been saved, so to send those
     // events under a new sequence could count them twice.

@@ -470,6 +470,21 @@ class SenderTest {
   }
 
   @Test
+  void aRetryThatFindsItsBatchWhollyWithdrawnIsSentAgainUnderANewSequence() {
+    World world = new World();
+    world.refuseAll(Refusal.overloaded("busy"));
+    List.of("r", "q").forEach(world::record);
+    world.host.run(1_000);
+    Refusal withdrawn = new Refusal(Refusal.TOO_OLD, Batch.WITHDRAWN, "the batch was withdrawn");
+    for (Node node : world.host.nodes.values()) {
+      node.refuse = batch -> batch.size() == 2 ? withdrawn : null;
+    }
+    world.host.run(10_000);
+    assertThat(world.storedEvents()).extracting(Event::region).containsExactlyInAnyOrder("r", "q");
+    assertThat(world.sender.stats().lost()).isZero();
+  }
+
+  @Test
   void aRefusedRetryIsNotSentAgainUnderANewSequence() {
     World world = new World();
     world.a.saveMs = 60_000;

@@ -33,6 +33,9 @@ public final class Batch implements BatchHead {
   /** The field that a refusal of regions names if the node has withdrawn the batch first. */
   public static final String WITHDRAWN_REGIONS = "withdrawn_regions";
 
+  /** The field that a refusal names if a stamped batch was withdrawn with none of it saved. */
+  public static final String WITHDRAWN = "withdrawn";
+
   public static final long NO_STAMP = Long.MIN_VALUE;
   public static final long NO_WATERMARK = Long.MIN_VALUE;
 

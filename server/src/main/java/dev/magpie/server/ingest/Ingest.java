@@ -325,13 +325,24 @@ public final class Ingest {
                     : CompletableFuture.failedFuture(failure));
   }
 
+  /** The Java client may have missed the refusal for which a node withdrew its batch. */
+  private static Refusal withdrawn(
+      Batch batch, List<Piece> pieces, List<CompletableFuture<OpenWindows>> datings) {
+    boolean wholly =
+        IntStream.range(0, pieces.size())
+            .filter(i -> pieces.get(i).hasEvents())
+            .allMatch(i -> datings.get(i).join().equals(OpenWindows.WITHDRAWN));
+    String field = wholly && batch.id().isStamped() ? Batch.WITHDRAWN : null;
+    return new Refusal(Refusal.TOO_OLD, field, "the batch was withdrawn");
+  }
+
   private Receipt receiptOf(
       Batch batch, List<Piece> pieces, List<CompletableFuture<OpenWindows>> datings) {
     Map<Integer, OpenWindows> redating = new HashMap<>();
     for (int i = 0; i < pieces.size(); i++) {
       OpenWindows dating = datings.get(i).join();
       if (dating.equals(OpenWindows.WITHDRAWN) && pieces.get(i).hasEvents()) {
-        throw Refusal.conflict("the batch was withdrawn");
+        throw withdrawn(batch, pieces, datings);
       }
       if (!dating.equals(OpenWindows.ALL)) {
         redating.put(pieces.get(i).group(), dating);

@@ -76,6 +76,25 @@ class RegionScenariosTest {
     assertThat(late).isCompletedWithValue(OpenWindows.WITHDRAWN);
   }
 
+  /** Its region was refused, that answer was lost, and the region is allowed now. */
+  @Test
+  void theRetryOfAStampedBatchIsToldThatItIsWhollyWithdrawn() {
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(eventIn(0, "eu"));
+    builder.add(eventIn(1, "eu"));
+    BatchId id = new BatchId(SOURCE, "stamped:session", 0);
+    world.model.withdrawn.add(id);
+    Batch batch = Batch.parse(builder.toBytes(id, 0, world.scheduler.timeOfDayMs()));
+    var withdrawal = core().ingest().withdraw(batch);
+    world.scheduler.runFor(FRESH_MS);
+    assertThat(withdrawal).isCompleted();
+
+    var field =
+        core().ingest().save(batch).handle((receipt, failure) -> ((Refusal) failure).field());
+    world.scheduler.runFor(FRESH_MS);
+    assertThat(field).isCompletedWithValue(Batch.WITHDRAWN);
+  }
+
   @Test
   void manyRefusedBatchesShareAFewVotes() {
     int before = world.metadata.proofs;

@@ -4,6 +4,8 @@ import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import java.util.function.IntPredicate;
 
 /**
  * How far one live session has come in sending its events. It only guides when a window is sealed,
@@ -64,13 +66,29 @@ final class Progress {
   }
 
   /** Notes a batch that the session has just added, in this window of the cluster's time. */
-  void add(BatchHead batch, boolean hasRedated, long window, Session session, Layout layout) {
+  void add(
+      BatchHead batch,
+      boolean hasRedated,
+      long window,
+      Session session,
+      Datings datings,
+      Layout layout) {
     long sequence = batch.id().sequence();
     heardWindow = window;
     redated |= hasRedated;
     events = (int) Math.min(Integer.MAX_VALUE, (long) events + batch.size());
+    // The Java client sends a withdrawn batch's events again, but its watermarks allow for that
+    // only
+    // once it has heard of the withdrawal, which it shows by calling the batch settled.
+    boolean resends =
+        batch.id().isStamped() && (batch.label().withdrawal() || batch.settledBelow() > 0);
+    IntPredicate toComeAgain =
+        dating -> resends && datings.get(dating).equals(OpenWindows.WITHDRAWN);
     // The sequences of a timed session are times, so it has no way to show that one is missing.
-    expected = batch.id().isTimed() ? session.highest() + 1 : session.firstMissingFrom(expected);
+    expected =
+        batch.id().isTimed()
+            ? session.highest() + 1
+            : session.firstMissingFrom(expected, toComeAgain);
     if (batch.label().hasWatermark()) {
       long markedMs = Math.max(0, batch.label().watermarkMs());
       if (sendsWatermarks() && layout.windowOf(markedMs) == layout.windowOf(markMs)) {

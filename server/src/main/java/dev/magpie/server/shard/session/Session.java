@@ -4,6 +4,7 @@ import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -89,10 +90,16 @@ final class Session {
     return place < size && sequenceAt(place) == sequence ? place : ABSENT;
   }
 
-  /** The first batch from this one on that has not come, and still may. */
-  long firstMissingFrom(long sequence) {
+  /**
+   * The first batch from this one on that has not come, and still may.
+   *
+   * @param toComeAgain by the number of a batch's dating, whether it counts as missing all the same
+   */
+  long firstMissingFrom(long sequence, IntPredicate toComeAgain) {
     long missing = Math.max(sequence, floor);
-    for (int place = placeOf(missing); place < size && sequenceAt(place) == missing; place++) {
+    for (int place = placeOf(missing);
+        place < size && sequenceAt(place) == missing && !toComeAgain.test(datingAt(place));
+        place++) {
       missing++;
     }
     return missing;

@@ -382,7 +382,7 @@ public final class Sessions {
       session.progress = new Progress();
       session.untrackedWindow = NOT_LIVE;
     }
-    session.progress.add(batch, redated, window, session, layout);
+    session.progress.add(batch, redated, window, session, datings, layout);
   }
 
   private void addExport(byte[] fingerprint, BatchHead batch, OpenWindows open) {

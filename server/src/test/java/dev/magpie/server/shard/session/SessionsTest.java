@@ -408,6 +408,29 @@ class SessionsTest {
         .isEqualTo(OpenWindows.WITHDRAWN);
   }
 
+  /** The second batch is withdrawn by a node, and the third leaves before the client hears that. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWindowAwaitsTheEventsThatAClientSendsAgainAfterAWithdrawal(boolean withdrawnFirst) {
+    long endMs = 11 * WINDOW_MS;
+    Batch withdrawal = withdrawalOf(marked(1, 1, endMs - 1));
+    Batch overtaking = marked(2, 1, endMs);
+    offer(marked(0, 0, endMs - 1));
+    offer(withdrawnFirst ? withdrawal : overtaking);
+    offer(withdrawnFirst ? overtaking : withdrawal);
+    assertThat(sessions.sourcesBehind(10)).containsExactly("api-1");
+
+    offer(marked(3, 2, endMs));
+    assertThat(sessions.sourcesBehind(10)).isEmpty();
+  }
+
+  private static Batch marked(long sequence, long settledBelow, long watermarkMs) {
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(ON_TIME);
+    BatchId id = id("stamped:s", sequence);
+    return Batch.parse(builder.toBytes(id, settledBelow, ON_TIME.timeMs(), watermarkMs));
+  }
+
   @Test
   void aTimedSessionCannotStayForEverByNamingAFarFuture() {
     assertRefused(() -> offer(batch("timed:s", 1500 * WINDOW_MS, 0, 10)), Refusal.TOO_OLD);
