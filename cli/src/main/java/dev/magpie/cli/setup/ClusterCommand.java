@@ -7,9 +7,12 @@ import static java.util.stream.Collectors.joining;
 import dev.magpie.cli.options.JsonOption;
 import dev.magpie.cli.options.LayoutOptions;
 import dev.magpie.cli.terminal.Activity;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.local.LocalCluster;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.config.NodeConfig;
@@ -17,6 +20,7 @@ import dev.magpie.server.config.Ports;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Secrets;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,9 +140,24 @@ public final class ClusterCommand {
                   + " MAGPIE_TOKEN_FILE="
                   + secrets.token(Scope.ADMIN));
         }
-        say("Ready. Stop it with: magpie cluster stop --dir " + dir);
+        String state =
+            isFull(cluster)
+                ? "Started, but the storage is full and new events are refused"
+                : "Ready";
+        say(state + ". Stop it with: magpie cluster stop --dir " + dir);
       }
       return 0;
+    }
+
+    private static boolean isFull(LocalCluster cluster) {
+      List<URI> awake =
+          cluster.nodes().stream().filter(node -> !node.isPaused()).map(LocalNode::url).toList();
+      try {
+        ClusterStatus status = new ClusterApi(awake).readOnce(NodeApi::status);
+        return status.serving() && !status.ready();
+      } catch (IOException goneAgain) {
+        return false;
+      }
     }
 
     private void secure(LocalCluster cluster) throws IOException {

@@ -129,6 +129,7 @@ class LimitsIT {
       assertThat(String.join("\n", rig.status().waitingFor())).containsAnyOf("full", "room");
       assertThat(rig.status().ready()).isFalse();
       rig.awaitPublished(rig.now());
+      Cli.ok("cluster", "start", "--dir", rig.cluster.dir());
 
       rig.cluster.kill();
       for (LocalNode node : rig.cluster.nodes()) {

@@ -1,6 +1,5 @@
 package dev.magpie.cli.e2e;
 
-import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,7 +44,7 @@ class SpentReserveIT {
       long last = rig.receipts.lastWindow();
       spendReserves(rig);
       disks.cutPower(rig.cluster.nodes());
-      startUntilServing(rig);
+      rig.cluster.start();
       spendReserves(rig);
       rig.awaitPublished(rig.now());
 
@@ -55,20 +54,6 @@ class SpentReserveIT {
           .hasMessageContaining("storage is full");
       rig.auditReplay(last);
       assertThat(rig.save(rig.node(1), id, events).saved()).isOne();
-    }
-  }
-
-  /** A full cluster does not call itself ready, so waiting for that would outlast the events. */
-  private static void startUntilServing(Rig rig) throws Exception {
-    for (LocalNode node : rig.cluster.nodes()) {
-      node.start();
-    }
-    for (LocalNode node : rig.cluster.nodes()) {
-      eventually(
-          () ->
-              assertThat(node.api().status().groups())
-                  .isNotEmpty()
-                  .allMatch(group -> group.serving() && group.copies() == 3));
     }
   }
 

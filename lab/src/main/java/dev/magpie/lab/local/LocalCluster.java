@@ -257,7 +257,8 @@ public final class LocalCluster {
 
   /**
    * Starts the nodes that are down, and returns when every node that is not paused says that the
-   * cluster is ready. Otherwise throws, with the nodes' own reasons, and leaves them running.
+   * cluster is serving, as it also does while its storage is full. Otherwise throws, with the
+   * nodes' own reasons, and leaves them running.
    */
   public void start() throws IOException, InterruptedException {
     start(reason -> {});
@@ -362,7 +363,7 @@ public final class LocalCluster {
     for (LocalNode node : awake) {
       try {
         ClusterStatus status = new NodeApi(node.url(), STATUS_SILENCE_MS).status();
-        if (!status.ready()) {
+        if (!status.serving()) {
           reasons.add(node.id() + " waits for: " + String.join("; ", status.waitingFor()));
         }
       } catch (IOException | Refusal e) {

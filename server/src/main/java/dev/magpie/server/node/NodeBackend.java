@@ -222,7 +222,17 @@ final class NodeBackend implements Backend {
     waitingFor.add(config.id() + " " + obstacle);
     return CompletableFuture.completedFuture(
         new ClusterStatus(
-            config.id(), false, waitingFor, null, null, null, 0, null, List.of(), List.of()));
+            config.id(),
+            false,
+            false,
+            waitingFor,
+            null,
+            null,
+            null,
+            0,
+            null,
+            List.of(),
+            List.of()));
   }
 
   private StatusSurvey.Report report(Joined parts) {

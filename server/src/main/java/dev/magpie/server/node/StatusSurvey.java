@@ -41,6 +41,7 @@ final class StatusSurvey {
       List<LogState> logs) {}
 
   private static final long TIMEOUT_MS = 700;
+  private static final String FULL = "storage is full, so new events are refused";
   private static final Report SILENCE =
       new Report(0, 0, ClusterStatus.Traffic.NONE, 0, List.of(), List.of());
 
@@ -133,6 +134,7 @@ final class StatusSurvey {
     return new ClusterStatus(
         context.self(),
         selfReady && troubledLogs.isEmpty(),
+        selfReady && troubledLogs.keySet().stream().allMatch(FULL::equals),
         waitingFor,
         context.settingsInForce(),
         publisher == null ? null : publisher.id(),
@@ -152,10 +154,10 @@ final class StatusSurvey {
     String trouble;
     if (state == null) {
       trouble = owner == null ? "no owner yet" : "not served by " + owner.id() + ", its owner";
-    } else if (state.trouble() == null && state.full() && !log.equals(Context.RESULTS_LOG)) {
-      trouble = "storage is full, so new events are refused";
     } else if (state.trouble() == null && state.copies() < possibleCopies) {
       trouble = "moving back to " + possibleCopies + " copies";
+    } else if (state.trouble() == null && state.full() && !log.equals(Context.RESULTS_LOG)) {
+      trouble = FULL;
     } else {
       trouble = state.trouble();
     }

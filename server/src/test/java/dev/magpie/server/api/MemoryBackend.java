@@ -214,7 +214,8 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public CompletableFuture<ClusterStatus> status() {
     return completedFuture(
-        new ClusterStatus("n1", ready, List.of(), null, null, null, 0, null, List.of(), List.of()));
+        new ClusterStatus(
+            "n1", ready, ready, List.of(), null, null, null, 0, null, List.of(), List.of()));
   }
 
   @Override
