@@ -81,9 +81,7 @@ record Delivery(
       throws InterruptedException {
     if (refusal.status() == Refusal.TOO_OLD) {
       // Another bridge has withdrawn the batch, or its number is far from the cluster's time.
-      if (!clock.synchronize()) {
-        Thread.sleep(PAUSE_MS);
-      }
+      clock.synchronize();
       return withdraw(body, offsets, null, false);
     }
     if (canHalve(refusal, body)) {

@@ -53,7 +53,6 @@ public final class KafkaBridge {
     ExecutorService senders = Executors.newCachedThreadPool();
     try (DeadLetters deadLetters = new DeadLetters(settings)) {
       ClusterClock clock = new ClusterClock(cluster);
-      clock.synchronize();
       Delivery delivery = new Delivery(cluster, clock, settings.format(), deadLetters);
       while (!stopping) {
         try (Membership member = new Membership(newConsumer(), settings, delivery, senders)) {

@@ -81,8 +81,11 @@ final class Membership implements AutoCloseable {
                     .read(records.records(partition), next.offset()));
     openLanes();
     sendCommitted();
-    collectOutcomes();
-    commit(mayPlan);
+    // Both may number a plan.
+    if (delivery.clock().isKnown(senders)) {
+      collectOutcomes();
+      commit(mayPlan);
+    }
     for (Lane lane : lanes.values()) {
       if (lane.isFull()) {
         consumer.pause(List.of(lane.partition()));

@@ -19,11 +19,18 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** One partition's plans, against a node that is scripted. */
 class DeliveryTest {
@@ -33,7 +40,20 @@ class DeliveryTest {
   private final HttpServer node =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final List<String> savedRegions = new CopyOnWriteArrayList<>();
+  private final BridgeSettings settings =
+      new BridgeSettings(
+          "t",
+          "g",
+          null,
+          null,
+          InDoubt.SKIP,
+          Map.of(),
+          new EventFormat(Map.of()),
+          Map.of("bootstrap.servers", "unused:1"));
+  private final AtomicInteger unansweredQuestions = new AtomicInteger();
   private volatile long clusterAheadMs;
+  // Whether it cannot tell of an old batch, as a cluster cannot that has seen many sessions.
+  private volatile boolean forgets;
 
   DeliveryTest() throws IOException {
     node.createContext("/", this::answer);
@@ -59,21 +79,53 @@ class DeliveryTest {
     }
   }
 
-  /** The first plan is made before any node has told the time. */
-  private Counts deliver(String... regions) throws InterruptedException {
+  @Test
+  @Timeout(120)
+  void aBridgeThatIsNotToldTheTimeWaitsForItAndSkipsNothing() throws Exception {
+    clusterAheadMs = 100 * HOUR_MS;
+    forgets = true;
+    unansweredQuestions.set(3);
+    MockConsumer<byte[], byte[]> kafka = new MockConsumer<>("earliest");
+    kafka.updateBeginningOffsets(Map.of(PARTITION, 0L));
+    ExecutorService senders = Executors.newCachedThreadPool();
+    Delivery delivery = newDelivery();
+    try (Membership member = new Membership(kafka, settings, delivery, senders)) {
+      kafka.rebalance(List.of(PARTITION));
+      member.step(true);
+      recordsOf("eu", "us").forEach(kafka::addRecord);
+      Mark mark = Mark.startingAt(0);
+      while (mark.offset() < 2) {
+        member.step(true);
+        OffsetAndMetadata committed = kafka.committed(Set.of(PARTITION)).get(PARTITION);
+        mark = committed == null ? mark : Mark.of(committed);
+      }
+      assertThat(mark.counts()).isEqualTo(new Counts(2, 0, 0));
+    } finally {
+      senders.shutdownNow();
+    }
+  }
+
+  private Delivery newDelivery() {
     URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
     ClusterApi cluster = new ClusterApi(List.of(url));
-    EventFormat format = new EventFormat(Map.of());
-    Map<String, String> kafka = Map.of("bootstrap.servers", "unused:1");
-    BridgeSettings settings =
-        new BridgeSettings("t", "g", null, null, InDoubt.SKIP, Map.of(), format, kafka);
-    ClusterClock clock = new ClusterClock(cluster);
-    Delivery delivery = new Delivery(cluster, clock, format, new DeadLetters(settings));
+    return new Delivery(
+        cluster, new ClusterClock(cluster), settings.format(), new DeadLetters(settings));
+  }
+
+  private static List<ConsumerRecord<byte[], byte[]>> recordsOf(String... regions) {
     List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
     for (String region : regions) {
       byte[] value = Json.toBytes(new Event(1, "m", region, 1));
       records.add(new ConsumerRecord<>("t", 0, records.size(), new byte[0], value));
     }
+    return records;
+  }
+
+  /** The first plan is made before any node has told the time. */
+  private Counts deliver(String... regions) throws InterruptedException {
+    Delivery delivery = newDelivery();
+    ClusterClock clock = delivery.clock();
+    List<ConsumerRecord<byte[], byte[]>> records = recordsOf(regions);
     Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.SKIP);
     lane.read(records, records.size());
     for (int plans = 0; plans < 50 && lane.mark().offset() < records.size(); plans++) {
@@ -87,16 +139,22 @@ class DeliveryTest {
   private void answer(HttpExchange request) throws IOException {
     long nowMs = System.currentTimeMillis() + clusterAheadMs;
     String path = request.getRequestURI().getPath();
-    if (path.equals("/-/ready")) {
+    if (!request.getRequestMethod().equals("POST")) {
+      // A proxy need pass only what a sender posts.
+      send(request, 404, "{}");
+      return;
+    }
+    if ("time_only=true".equals(request.getRequestURI().getQuery())) {
       request.getResponseHeaders().set(Headers.TIME, Long.toString(nowMs));
-      send(request, 200, "{}");
+      send(request, unansweredQuestions.getAndDecrement() > 0 ? 503 : 200, "{}");
       return;
     }
     JsonNode batch = Json.MAPPER.readTree(request.getRequestBody());
     List<String> regions = batch.findValuesAsText("region");
-    if (path.equals("/v1/withdrawals")) {
+    boolean untimely = Math.abs(batch.path("sequence").asLong() - nowMs) > 24 * HOUR_MS;
+    if (path.equals("/v1/withdrawals") && !(untimely && forgets)) {
       send(request, 200, "{\"saved\": []}");
-    } else if (Math.abs(batch.path("sequence").asLong() - nowMs) > 24 * HOUR_MS) {
+    } else if (untimely) {
       send(request, 409, "{\"field\": \"sequence\"}");
     } else if (regions.stream().anyMatch(region -> region.startsWith("odd"))) {
       send(

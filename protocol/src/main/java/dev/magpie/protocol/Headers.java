@@ -8,7 +8,7 @@ public final class Headers {
    */
   public static final String CLUSTER = "Magpie-Cluster";
 
-  /** In the answer of a node that is ready, the cluster's time in ms. */
+  /** The cluster's time in ms, in the answer to a sender that asks for it. */
   public static final String TIME = "Magpie-Time";
 
   private Headers() {}

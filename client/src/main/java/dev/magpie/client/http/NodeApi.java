@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
   private static final int CONNECT_MS = 2_000;
   private static final int LONG_SILENCE_MS = 30_000;
+  private static final Map<String, String> JSON_BODY = Map.of("Content-Type", "application/json");
 
   /** With these a proxy says that it got no answer, so the node may have acted or not. */
   private static final Set<Integer> PROXY_FAILURES = Set.of(408, 500, 502, 504);
@@ -83,10 +84,11 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
     return Objects.requireNonNull(joinedStatus().settings());
   }
 
-  /** The cluster's time. It needs no token, and a node that is not ready refuses. */
+  /** The cluster's time, by a route that every sender's token and proxy let through. */
   public long timeMs() throws IOException {
-    HttpURLConnection connection = connect("/-/ready", Map.of());
-    wholeAnswer(connection, null);
+    HttpURLConnection connection = connect("/v1/withdrawals?time_only=true", JSON_BODY);
+    connection.setRequestMethod("POST");
+    wholeAnswer(connection, new byte[0]);
     long timeMs = connection.getHeaderFieldLong(Headers.TIME, -1);
     if (timeMs < 0) {
       throw new IOException(url + " does not tell the cluster's time");
@@ -138,7 +140,7 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
 
   /** Sends a request with a JSON body or none, and returns the answer's body. */
   public byte[] send(String method, String path, byte @Nullable [] json) throws IOException {
-    HttpURLConnection connection = connect(path, Map.of("Content-Type", "application/json"));
+    HttpURLConnection connection = connect(path, JSON_BODY);
     connection.setRequestMethod(method);
     return wholeAnswer(connection, json);
   }

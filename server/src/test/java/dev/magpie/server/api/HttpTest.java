@@ -51,6 +51,14 @@ class HttpTest extends ServedApi {
   }
 
   @Test
+  void aSenderCanAskForTheTimeWithoutWithdrawingAnything() throws Exception {
+    HttpResponse<String> answer = call("POST", "/v1/withdrawals?time_only=true", "");
+    assertThat(answer.body()).isEqualTo("{\"saved\":[]}");
+    assertThat(answer.headers().firstValue(Headers.TIME)).hasValue("" + backend.timeMs());
+    problem(400, call("POST", "/v1/withdrawals?time_only=true", batchJson(0, 1)));
+  }
+
+  @Test
   void aStampedSessionCanGiveItsStampInJson() throws Exception {
     String body = batchJson(0, 1).replace("\"s\",", "\"stamped:s\",\"stamp_ms\":77,");
     assertThat(call("POST", "/v1/events", body).statusCode()).isEqualTo(200);

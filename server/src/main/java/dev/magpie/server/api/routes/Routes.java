@@ -8,6 +8,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.Limits;
@@ -18,6 +19,7 @@ import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.security.AuditLog;
 import dev.magpie.server.time.ClusterClock;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -61,7 +63,13 @@ public final class Routes {
   private void forSenders(Parsers parsers) {
     Traces traces = new Traces(backend, parsers);
     router.ingest("/v1/events", withBatch(parsers, backend::save));
-    router.ingest("/v1/withdrawals", withBatch(parsers, backend::withdraw));
+    Router.Handler withdraw = withBatch(parsers, backend::withdraw);
+    router.ingest(
+        "/v1/withdrawals",
+        (request, none) ->
+            "true".equals(request.parameter("time_only"))
+                ? tellTime(request)
+                : withdraw.handle(request, none));
     router.ingest(Traces.PATH, (request, none) -> traces.export(request));
   }
 
@@ -132,6 +140,15 @@ public final class Routes {
     };
   }
 
+  /** A timed session needs it, and its token or its proxy may let it use no other routes. */
+  private CompletableFuture<Response> tellTime(Request request) {
+    if (request.body().length > 0) {
+      throw Refusal.invalid("time_only", "withdraws nothing, so it takes no body");
+    }
+    Response nothingSaved = Response.json(new Withdrawal(List.of()));
+    return completedFuture(nothingSaved.with(Headers.TIME, Long.toString(backend.timeMs())));
+  }
+
   private CompletableFuture<Response> replaceRegions(Request request) {
     RegionRegistry regions = backend.regions();
     return json(
@@ -182,8 +199,7 @@ public final class Routes {
     if (!backend.ready()) {
       throw Refusal.unavailable("this node is not ready; /v1/status says what it waits for");
     }
-    String timeMs = Long.toString(backend.timeMs());
-    return text("ready").thenApply(answer -> answer.with(Headers.TIME, timeMs));
+    return text("ready");
   }
 
   private static CompletableFuture<Response> json(CompletableFuture<?> value) {
