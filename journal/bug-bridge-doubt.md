@@ -23,3 +23,7 @@ A tombstone in a checkpoint has one more field, and takes 52 bytes more for a ti
 ## Test
 
 In `SessionsTest`, `theOutcomeOfATimedSessionsLastBatchIsKnownAtAnyAge` and `anUntimelyBatchIsRefusedButCanBeWithdrawn`. In `KafkaBridgeIT`, `anUnsentPlanIsNeverInDoubtHoweverFarItsNumberIsFromNow` and `aBatchInDoubtStopsTheBridgeUntilAnOperatorDecides`.
+
+## Review
+
+A reviewer read the tombstones for a retry that counts twice or gets a false receipt: after the session begins again, after eviction, in another group of the row, and under a colliding name. None was found, since a tombstone only repeats what the live session would have said for that one number.

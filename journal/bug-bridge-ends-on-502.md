@@ -21,3 +21,7 @@ A proxy that always gives one of these makes the bridge wait and warn, where it 
 ## Test
 
 `ClusterApiTest.aProxyThatGotNoAnswerCountsAsNoAnswer`.
+
+## Review
+
+A reviewer only read the fix, and found no way round it.

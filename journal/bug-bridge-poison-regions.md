@@ -21,3 +21,7 @@ Each such region costs up to a dozen withdrawals and commits, during which its p
 ## Test
 
 `DeliveryTest.aRegionThatIsRefusedWithoutBeingNamedCostsOnlyItsOwnRecords`.
+
+## Review
+
+Only read. Halving ends, and a record is set aside only after a withdrawal has shown that it is not saved.

@@ -21,3 +21,7 @@ One more copy of each full batch. Events that nearly all have different regions 
 ## Test
 
 `BufferHeapTest` fills the default buffer in a process with 80 MiB of heap: without a node, with a silent one, and with a million regions.
+
+## Review
+
+A reviewer only read the fix, and found no way round it.

@@ -21,3 +21,7 @@ A start runs a few more small commands. With a home folder that its group may wr
 ## Test
 
 `LauncherTest.aCacheThatOthersCouldFillIsNotUsed`. It varies modes and links, but not owners, which would need root.
+
+## Review
+
+A reviewer only read the fix, and found no way round it.

@@ -21,3 +21,7 @@ A deleted folder no longer takes a node out of a local cluster.
 ## Test
 
 `LocalClusterTest.aLostFolderGetsItsConfigurationBackAndNoOtherChanges`.
+
+## Review
+
+A reviewer only read the fix, and found no way round it.

@@ -21,3 +21,7 @@ One small file is read for each connection, and for each HTTPS request of the br
 ## Test
 
 `SocketLinkTest.theClientAndTheReadersFollowTheirFileOfAuthorities`.
+
+## Review
+
+A reviewer only read the fix, and found no way round it.

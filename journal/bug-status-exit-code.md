@@ -21,3 +21,7 @@ A script that only wants the output must allow for that status.
 ## Test
 
 `ScriptOutputTest.statusFailsUnlessTheClusterIsReady`, and `WaitingIT` on real nodes.
+
+## Review
+
+A reviewer only read the fix, and found no way round it.

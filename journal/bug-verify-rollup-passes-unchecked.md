@@ -21,3 +21,7 @@ A range with a window whose summary was not stored, or has expired, no longer pa
 ## Test
 
 `VerifyCommandTest.aRollupThatLeavesOutAWindowIsNoPass`.
+
+## Review
+
+A reviewer only read the fix, and found no way round it.
