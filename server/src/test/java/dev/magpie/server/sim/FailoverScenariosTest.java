@@ -1,6 +1,7 @@
 package dev.magpie.server.sim;
 
 import static dev.magpie.server.sim.Scenario.FRESH_MS;
+import static dev.magpie.server.sim.Scenario.PROMPT_MS;
 import static dev.magpie.server.sim.Scenario.assertCompleteFor;
 import static dev.magpie.server.sim.Scenario.settled;
 import static java.util.Objects.requireNonNull;
@@ -361,6 +362,19 @@ class FailoverScenariosTest {
     leader.crash();
     world.metadata.down.lastFor(3000);
     assertCompleteFor(world, 5000, 1500);
+  }
+
+  /** Without watermarks, so that no window waits for a sender whose batch went to that node. */
+  @RepeatedTest(SEEDS)
+  void resultsStayPromptThroughTheFailureOfTheVotersLeader() {
+    Simulation world = settled(seed, Plan.onOwnMachines(5, 1000));
+    world.hosts.forEach(host -> host.workTakes(3, 5));
+    Host leader = world.hosts.get(seed % 3);
+    world.metadata.leader = leader;
+    assertCompleteFor(world, 5000, 1500);
+    leader.crash();
+    world.metadata.down.lastFor(3000);
+    assertCompleteFor(world, 5000, PROMPT_MS);
   }
 
   @RepeatedTest(2)

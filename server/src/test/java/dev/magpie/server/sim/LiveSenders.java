@@ -16,8 +16,15 @@ final class LiveSenders {
     final NavigableMap<Long, Long> watermarks = new TreeMap<>();
     long heardWindow;
     long eventsSinceSeal;
+    // Between seals that were on time. Those of a backlog come in a burst, and measure no pace.
+    long eventsThisWindow;
+    long eventsLastWindow;
     // The batches below this are settled, or too old to be taken.
     long awaitedFrom;
+
+    long markMs() {
+      return watermarks.lastEntry().getValue();
+    }
 
     boolean isWholeThrough(long sequence) {
       return sequence < awaitedFrom
@@ -38,7 +45,6 @@ final class LiveSenders {
   }
 
   private final Map<String, Session> sessions = new TreeMap<>();
-  private long events;
 
   void note(BatchId id, long settledBelow, int size, long watermarkMs, long window) {
     Session session =
@@ -49,34 +55,46 @@ final class LiveSenders {
             session.awaitedFrom, Math.max(settledBelow, id.sequence() - Source.REMEMBERED + 1));
     session.heardWindow = window;
     session.eventsSinceSeal += size;
-    events += size;
+    session.eventsThisWindow += size;
   }
 
-  void noteSeal() {
+  void noteSeal(boolean onTime) {
     for (Session session : sessions.values()) {
       session.eventsSinceSeal = 0;
+      if (onTime) {
+        session.eventsLastWindow = session.eventsThisWindow;
+        session.eventsThisWindow = 0;
+      }
     }
   }
 
+  boolean someMarkIsBehind(long timeMs) {
+    return sessions.values().stream()
+        .anyMatch(session -> session.markMs() != Batch.NO_WATERMARK && !session.isDoneBefore(timeMs));
+  }
+
   /**
-   * Those for whom the window must still wait. One that is late is excused if, at its pace since
-   * the last seal, it owes less than a thousandth of all that the group has ever saved.
+   * Those for whom the window must still wait. The late ones are excused if, at their pace since
+   * the last seal, they together owe less than a thousandth of the group's usual events.
    */
   List<String> awaited(long window, Layout layout) {
     long endMs = layout.endOf(window);
-    List<String> awaited = new ArrayList<>();
-    sessions.forEach(
-        (name, session) -> {
-          if (session.heardWindow < window - 1 || session.isDoneBefore(endMs)) {
-            return;
-          }
-          long markMs = session.watermarks.lastEntry().getValue();
-          double unheard =
-              markMs >= endMs ? 1 : Math.min(1, (endMs - (double) markMs) / layout.windowMs());
-          if (markMs == Batch.NO_WATERMARK || 1000 * unheard * session.eventsSinceSeal > events) {
-            awaited.add(name);
-          }
-        });
-    return awaited;
+    List<String> behind = new ArrayList<>();
+    boolean unmarked = false;
+    long usual = 0;
+    double owed = 0;
+    for (Map.Entry<String, Session> named : sessions.entrySet()) {
+      Session session = named.getValue();
+      usual += Math.max(session.eventsThisWindow, session.eventsLastWindow);
+      if (session.heardWindow >= window - 1 && !session.isDoneBefore(endMs)) {
+        long markMs = session.markMs();
+        double unheard =
+            markMs >= endMs ? 1 : Math.min(1, (endMs - (double) markMs) / layout.windowMs());
+        behind.add(named.getKey());
+        unmarked |= markMs == Batch.NO_WATERMARK;
+        owed += unheard * session.eventsSinceSeal;
+      }
+    }
+    return unmarked || 1000 * owed > usual ? behind : List.of();
   }
 }

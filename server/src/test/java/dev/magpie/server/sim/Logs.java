@@ -46,8 +46,6 @@ final class Logs {
   final LogChecker checker;
   final List<StorageMachine> machines;
 
-  long lastTakeoverMs;
-
   private final Simulation world;
   private final Scheduler scheduler;
   private final StoragePlan plan;

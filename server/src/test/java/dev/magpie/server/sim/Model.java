@@ -58,6 +58,7 @@ final class Model {
 
   private static final class Group {
     long sealedBelow = Long.MIN_VALUE;
+    long takenOverMs;
     boolean inCheckpoint;
     final LiveSenders senders = new LiveSenders();
     // For each entry, the last window in which it has an event.
@@ -124,6 +125,16 @@ final class Model {
     return window < groups.get(group).sealedBelow;
   }
 
+  /** A new owner may wait for 4.5 s, but only for senders whose watermarks show them behind. */
+  boolean aNewOwnerMayHold(long window) {
+    return groups.stream()
+        .anyMatch(
+            group ->
+                group.sealedBelow <= window
+                    && scheduler.nowMs() - group.takenOverMs <= 4500
+                    && group.senders.someMarkIsBehind(layout.endOf(window)));
+  }
+
   /** The cluster had to trust clocks that were fast by so much. That excuses no early expiry. */
   void allowLead(long ms) {
     allowedLeadMs = Math.max(allowedLeadMs, ms);
@@ -144,6 +155,9 @@ final class Model {
 
   void tookOver(String log) {
     serviceOf(log).tookOver();
+    if (groupLogs.contains(log)) {
+      groups.get(groupLogs.indexOf(log)).takenOverMs = scheduler.nowMs();
+    }
     if (endsInACheckpoint(log)) {
       scheduler.reach(Rare.TORN_CHECKPOINT);
     }
@@ -314,7 +328,7 @@ final class Model {
               "group %d seals %d after %d ms, without %s"
                   .formatted(group, window, sinceEndMs, awaited));
     }
-    senders.noteSeal();
+    senders.noteSeal(sinceEndMs >= 0 && sinceEndMs < layout.windowMs() + settings.graceMs());
   }
 
   private byte[] unpack(byte[] packed, boolean batches) {

@@ -41,8 +41,8 @@ final class Simulation {
   /** The scrubber must come by, to find damage that no reader has met. */
   private static final long REPAIR_MS = 30_000;
 
-  /** A new owner waits up to 4.5 s for senders that are behind, and then the result is made. */
-  private static final long HELD_AFTER_TAKEOVER_MS = 4500 + 500;
+  /** From the end of a new owner's wait for its senders until every node shows the result. */
+  private static final long PUBLISHING_MS = 500;
 
   private static final long HAND_OVER_MS = 4000;
 
@@ -289,12 +289,23 @@ final class Simulation {
     scheduler.note("the cluster is well");
     long claims = metadata.claims();
     long next = plan.layout().windowOf(scheduler.timeOfDayMs() + 2000);
-    long heldMs = logs.lastTakeoverMs + HELD_AFTER_TAKEOVER_MS - scheduler.nowMs();
-    await("every node shows window " + next, Math.max(3000 + closeMs, heldMs), () -> allShow(next));
+    awaitResult(next, 3000 + closeMs);
     Model.Published last = model.published().get((int) (next - model.firstWindow));
     demand(last.result().complete(), "results are complete");
     demand(metadata.claims() == claims, "logs stay where they are");
     logs.demandRepair(REPAIR_MS);
+  }
+
+  /** The limit gives way only while a group is seen to wait, as it may, after its own takeover. */
+  private void awaitResult(long window, long limitMs) {
+    long deadlineMs = scheduler.nowMs() + limitMs;
+    while (scheduler.nowMs() < deadlineMs && !allShow(window)) {
+      if (model.aNewOwnerMayHold(window)) {
+        deadlineMs = Math.max(deadlineMs, scheduler.nowMs() + PUBLISHING_MS);
+      }
+      scheduler.runFor(100);
+    }
+    demand(allShow(window), "every node shows window " + window);
   }
 
   void await(String what, long limitMs, BooleanSupplier condition) {

@@ -58,7 +58,6 @@ final class WatchedLogStore implements LogStore {
               // A node that was paused may hear of its takeover long after the next one.
               if (writer.mark().segment() == checker.manifestOf(log).openLedger()) {
                 model.tookOver(log);
-                logs.lastTakeoverMs = scheduler.nowMs();
               }
               if (logs.flakes()) {
                 writer.close();
