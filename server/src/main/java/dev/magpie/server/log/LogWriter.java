@@ -32,6 +32,12 @@ public interface LogWriter {
   /** Whether enough of the log's storage nodes seem well for an entry to become durable. */
   boolean reachesQuorum();
 
+  /**
+   * An idle writer cannot tell that disks hang. For as long as this keeps being called, it sends
+   * them trial writes, which add nothing to the log. False while too many of those are unanswered.
+   */
+  boolean tryDisks();
+
   /** Whether every append would fail. A writer can fail while it is idle. Thread-safe. */
   boolean hasFailed();
 

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
@@ -139,16 +140,22 @@ public final class Publisher {
     if (next != null && !folding) {
       next.becomeNext();
     }
-    if (next != null
-        && !folding
-        && !next.awaitsLargeParts()
-        && next.missingGroups().stream().allMatch(group -> isOverdue(group, next.window()))) {
+    if (next != null && !folding && !next.awaitsLargeParts() && hasWaitedEnough(next)) {
       publish(gatherings.removeFirst());
     }
     gatherings.forEach(Gathering::pursue);
     // A result is small beside its parts, so a link may carry the one and not the others.
     boolean unheard = gatherings.stream().anyMatch(Gathering::isUnheard);
     tenure.setHindrance(unheard ? "the owners' parts do not arrive" : null);
+  }
+
+  /** Groups that are silent may be waiting for the very disks that the result would need. */
+  private boolean hasWaitedEnough(Gathering next) {
+    long limitMs = context.partialAfterMs();
+    Set<Integer> missing = next.missingGroups();
+    boolean worrying = missing.stream().anyMatch(group -> isOverdue(group, next.window(), limitMs / 4));
+    return (!worrying || tenure.tryDisks())
+        && missing.stream().allMatch(group -> isOverdue(group, next.window(), limitMs));
   }
 
   /**
@@ -193,8 +200,7 @@ public final class Publisher {
    * A group that replays its log, or waits for its senders, is reachable. Its progress puts the
    * deadline off, but by no more than the longest wait.
    */
-  private boolean isOverdue(int group, long window) {
-    long partialAfterMs = context.partialAfterMs();
+  private boolean isOverdue(int group, long window, long partialAfterMs) {
     long waitedMs =
         Math.min(context.timeMs() - layout.endOf(window), loop.nowMs() - awaitedSinceMs[group]);
     return waitedMs >= partialAfterMs

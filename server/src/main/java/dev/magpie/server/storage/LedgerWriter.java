@@ -30,6 +30,7 @@ final class LedgerWriter {
   private static final int LAG_ENTRIES = 10_000;
   // Counted in ticks, so that a pause of this process is not blamed on the bookies.
   private static final int SLOW_TICKS = 4;
+  private static final long TRIAL_PAUSE_MS = 1000;
 
   /** One member's copy. It has synced all entries below {@code synced}. */
   private static final class Copy {
@@ -47,6 +48,7 @@ final class LedgerWriter {
     int ticksBehind;
     // For how long it has had entries in flight without a break.
     int ticksAwaited;
+    boolean onTrial;
 
     Copy(String node, Health.State health) {
       this.node = node;
@@ -69,6 +71,8 @@ final class LedgerWriter {
   // When each entry was added that no member has answered for yet.
   private final TreeMap<Long, Long> unansweredSinceMs = new TreeMap<>();
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
+  private final LedgerEntry marker;
+  private long triedMs = Long.MIN_VALUE / 2;
   private Runnable onChange = () -> {};
   private long added;
   private long bytes;
@@ -86,6 +90,7 @@ final class LedgerWriter {
     this.copies = members.stream().map(node -> new Copy(node, health.of(node))).toList();
     this.quorum = Segment.quorumOf(members.size());
     add(log.getBytes(UTF_8));
+    this.marker = requireNonNull(kept.get(0L));
   }
 
   long ledger() {
@@ -139,6 +144,33 @@ final class LedgerWriter {
     return count(copy -> copy.isLive() && !copy.health.isStuck()) >= quorum;
   }
 
+  /** Sends the marker again to members that have synced nothing lately. It changes no copy. */
+  void tryDisks() {
+    if (loop.nowMs() - triedMs < TRIAL_PAUSE_MS) {
+      return;
+    }
+    triedMs = loop.nowMs();
+    for (Copy copy : copies) {
+      if (isFed(copy) && !copy.onTrial && !copy.health.hasSyncedWithin(TRIAL_PAUSE_MS / 2)) {
+        copy.onTrial = true;
+        bookies
+            .append(copy.node, marker)
+            .thenAccept(answer -> loop.execute(() -> tried(copy, answer)));
+      }
+    }
+  }
+
+  private void tried(Copy copy, Added answer) {
+    copy.onTrial = false;
+    if (answer == Added.SYNCED) {
+      copy.health.noteSynced();
+    }
+  }
+
+  boolean awaitsTrial() {
+    return count(copy -> !copy.onTrial) < quorum;
+  }
+
   int fitMembers() {
     return count(copy -> !copy.dropped && copy.health.isFit());
   }
@@ -179,7 +211,7 @@ final class LedgerWriter {
   void tick() {
     for (Copy copy : copies) {
       checkPace(copy);
-      copy.ticksAwaited = copy.entriesInFlight == 0 ? 0 : copy.ticksAwaited + 1;
+      copy.ticksAwaited = copy.entriesInFlight == 0 && !copy.onTrial ? 0 : copy.ticksAwaited + 1;
       // One that is down is known to be so, and need not prove anything when it is back.
       copy.health.noteAwaited(copy.isLive() ? copy.ticksAwaited * Writers.TICK_MS : 0);
       health.use(copy.node);
@@ -201,6 +233,12 @@ final class LedgerWriter {
       copy.target = copies.stream().mapToLong(other -> other.synced).max().orElseThrow();
       copy.ticksBehind = 0;
     } else if (++copy.ticksBehind >= SLOW_TICKS && copy.health.hasJustAnswered()) {
+      copy.health.markSlow();
+    }
+    if (copy.onTrial
+        && copy.ticksAwaited >= SLOW_TICKS
+        && copy.health.hasJustAnswered()
+        && count(other -> isFed(other) && !other.onTrial) > 0) {
       copy.health.markSlow();
     }
   }

@@ -74,6 +74,8 @@ final class SegmentWriter implements LogWriter {
   private volatile long fittingBytes;
   private volatile int copies;
   private volatile boolean reachesQuorum = true;
+  private volatile boolean trialWanted;
+  private volatile boolean awaitsTrial;
   private volatile DurableMark mark;
 
   SegmentWriter(Shared shared, String log, long takenLedger, Segment segment, LedgerWriter ledger) {
@@ -144,6 +146,12 @@ final class SegmentWriter implements LogWriter {
   }
 
   @Override
+  public boolean tryDisks() {
+    trialWanted = true;
+    return !awaitsTrial || hasFailed();
+  }
+
+  @Override
   public void close() {
     shared.loop().execute(() -> fail("was closed"));
   }
@@ -191,6 +199,11 @@ final class SegmentWriter implements LogWriter {
   void tick() {
     LedgerWriter ledger = current.ledger();
     ledger.tick();
+    awaitsTrial = ledger.awaitsTrial();
+    if (trialWanted) {
+      trialWanted = false;
+      ledger.tryDisks();
+    }
     unansweredMs = ledger.unansweredMs();
     if (next != null) {
       next.ledger().tick();

@@ -127,6 +127,11 @@ public final class Tenure {
     return writer().reachesQuorum();
   }
 
+  /** See {@link LogWriter#tryDisks}. */
+  public boolean tryDisks() {
+    return writer().tryDisks();
+  }
+
   public long fittingBytes() {
     return writer().fittingBytes();
   }

@@ -246,6 +246,11 @@ class FollowerTest {
     }
 
     @Override
+    public boolean tryDisks() {
+      return true;
+    }
+
+    @Override
     public int copies() {
       return 3;
     }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Readiness;
 import dev.magpie.server.fold.EndlessProgress;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
@@ -41,6 +42,45 @@ class PartialResultScenariosTest {
       disk.slow.lastFor(1000);
     }
     assertCompleteFor(world, 70_000, 60_000);
+  }
+
+  /** It writes nothing while it waits, so only a trial can show it that they hang. */
+  @RepeatedTest(SEEDS)
+  void aPublisherWithoutGroupsGivesNoneUpWhileTwoOfThreeDisksHang() {
+    // Three logs, so one for each node.
+    Layout layout = new Layout(10_000, 4, 2, 2);
+    long partialAfterMs = seed == SEEDS ? 2000 : 8000;
+    ClusterSettings settings =
+        new ClusterSettings(layout, "auto", "auto", 500, partialAfterMs, 60_000);
+    Simulation world = settled(seed, new Plan(3, 3, settings, 600_000), StoragePlan.ON_EVERY_NODE);
+    world.scheduler.runFor(Math.floorMod(5000 - world.scheduler.timeOfDayMs(), 10_000L));
+    for (int group = 0; group < layout.groups(); group++) {
+      hang(world, world.ownerOf(Context.groupLog(group)).id, 1000);
+    }
+    assertCompleteFor(world, 70_000, 60_000);
+  }
+
+  @RepeatedTest(SEEDS)
+  void hungDisksThatTheResultsLogCanLeaveDelayNoPartialResult() {
+    Layout layout = new Layout(10_000, 4, 2, 2);
+    ClusterSettings settings =
+        new ClusterSettings(layout, "auto", "auto", false, true, 500, 8000, 1000, 60_000);
+    Plan plan = new Plan(5, 5, settings, 600_000, Readiness.EARLY, 5);
+    Simulation world = settled(seed, plan, StoragePlan.ON_EVERY_NODE);
+    world.scheduler.runFor(Math.floorMod(5000 - world.scheduler.timeOfDayMs(), 10_000L));
+    world.hosts.forEach(host -> EndlessProgress.plantIn(requireNonNull(host.life).handlers));
+    String publisher = world.ownerOf(Context.RESULTS_LOG).id;
+    requireNonNull(world.logs.checker.manifestOf(Context.RESULTS_LOG).open()).members().stream()
+        .filter(node -> !node.equals(publisher))
+        .limit(2)
+        .forEach(node -> hang(world, node, 20_000));
+    assertThat(resultsWithin(world, 5000 + 9000 + 1000)).hasSize(1);
+  }
+
+  private static void hang(Simulation world, String node, long beginsWithinMs) {
+    SimulatedDisk disk = world.logs.nodeNamed(node).disk;
+    disk.syncMs = 45_000;
+    disk.slow.lastFor(beginsWithinMs);
   }
 
   @RepeatedTest(SEEDS)

@@ -249,6 +249,11 @@ final class WatchedLogStore implements LogStore {
     }
 
     @Override
+    public boolean tryDisks() {
+      return writer.tryDisks();
+    }
+
+    @Override
     public int copies() {
       return writer.copies();
     }

@@ -50,6 +50,22 @@ class LogWritingTest extends StorageFixture {
   }
 
   @Test
+  void trialWritesChangeNothingInTheLog() throws Exception {
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    LogWriter writer = client.takeOver(LOG, 1);
+    written.append(writer, 300);
+    for (int round = 0; round < 50; round++) {
+      writer.tryDisks();
+      Thread.sleep(50);
+    }
+    await(writer::tryDisks);
+
+    assertThat(cluster.client().takeOver(LOG, 2).start()).isEqualTo(300);
+    written.check(client.store, 0);
+  }
+
+  @Test
   void aWriterFollowsOnlyTheLastBeforeIt() throws Exception {
     cluster.start("a", "b", "c");
     Client client = cluster.client();

@@ -104,6 +104,10 @@ public final class Health {
       return millisSince(heardAt) < LATE_MS;
     }
 
+    public boolean hasSyncedWithin(long ms) {
+      return millisSince(syncedAt) < ms;
+    }
+
     public void noteSynced() {
       syncedAt = loop.nowMs();
       stuckUntil = syncedAt;
