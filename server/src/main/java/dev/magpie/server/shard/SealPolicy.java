@@ -65,6 +65,8 @@ final class SealPolicy {
   // As much of that time as one long outage accounts for by itself.
   private long longCatchUpEndMs;
   private long failoverMs = Long.MIN_VALUE;
+  // Until then, a sender may still be waiting at the node whose failure made a log change hands.
+  private long strandedUntilMs;
   // For each open window, when events last came that the outage had held up.
   private final NavigableMap<Long, Long> lastArrivalMs = new TreeMap<>();
 
@@ -84,6 +86,7 @@ final class SealPolicy {
     resumedMs = nowMs;
     catchUpEndMs = nowMs + Math.min(maxWaitMs, CATCH_UP_PER_OUTAGE * outageMs);
     longCatchUpEndMs = catchUpEndMs;
+    strandedUntilMs = nowMs + MAX_RETRIES_MS;
   }
 
   /** They change when a member restarts with another file. */
@@ -139,6 +142,7 @@ final class SealPolicy {
    */
   void noteFailover(long nowMs) {
     failoverMs = nowMs;
+    strandedUntilMs = nowMs + MAX_RETRIES_MS;
   }
 
   /**
@@ -153,7 +157,9 @@ final class SealPolicy {
   /** Whether a new batch seems to have been held up by the last outage. */
   boolean wasHeldUp(BatchHead batch, long nowMs) {
     long dueBeforeMs = layout.startOf(layout.windowOf(nowMs - graceMs));
-    return nowMs <= catchUpEndMs && batch.earliestMs() < Math.max(resumedMs, dueBeforeMs);
+    return nowMs <= catchUpEndMs
+        ? batch.earliestMs() < Math.max(resumedMs, dueBeforeMs)
+        : nowMs <= strandedUntilMs && batch.earliestMs() < dueBeforeMs;
   }
 
   /** A sender that is not always late has offered such a batch, with events of this window. */
@@ -198,12 +204,15 @@ final class SealPolicy {
     long longestMs = awaited.late() ? MAX_RETRIES_MS : MAX_RETRY_MS;
     long heldMs = resumedMs + Math.max(graceMs, Math.min(longestMs, lengthMs / 2));
     // They work through a backlog in order, so an older window's events speak for this one too.
+    long backlogEndMs = Long.MIN_VALUE;
     for (long arrivalMs : lastArrivalMs.headMap(window, true).values()) {
-      heldMs = Math.max(heldMs, arrivalMs + BACKLOG_GAP_MS);
+      backlogEndMs = Math.max(backlogEndMs, arrivalMs + BACKLOG_GAP_MS);
     }
     long latestMs = Math.max(layout.endOf(window) + graceMs + MAX_RETRY_MS, longCatchUpEndMs);
-    heldMs = Math.min(heldMs, Math.min(catchUpEndMs, latestMs));
-    long reroutedMs = failoverMs + REROUTE_MS + graceMs;
+    heldMs = Math.min(Math.max(heldMs, backlogEndMs), Math.min(catchUpEndMs, latestMs));
+    // A client's patience with its node grows with the delays that it has seen, not with this outage.
+    long strandedMs = awaited.heldUp() ? strandedUntilMs : Math.min(backlogEndMs, strandedUntilMs);
+    long reroutedMs = Math.max(failoverMs + REROUTE_MS + graceMs, strandedMs);
     return awaited.late() ? Math.max(heldMs, Math.min(reroutedMs, latestMs)) : heldMs;
   }
 }

@@ -14,7 +14,7 @@ class SealPolicyTest {
   private static final long WINDOW = 100;
   private static final Layout LAYOUT = new Layout(10_000, 4, 4, 4);
   private static final long END_MS = LAYOUT.endOf(WINDOW);
-  private static final Awaited LATE = new Awaited(true, false, true, 1);
+  private static final Awaited LATE = new Awaited(true, false, true, false, 1);
 
   private final SealPolicy policy =
       new SealPolicy(

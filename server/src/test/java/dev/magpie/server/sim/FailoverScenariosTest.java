@@ -444,6 +444,15 @@ class FailoverScenariosTest {
     assertThat(world.metadata.claims() - claims).as("with balancing").isLessThan(2 * taken);
   }
 
+  /** Of ten nodes that are dealt out to four machines, every other one is on one of two. */
+  @RepeatedTest(2)
+  void aMachineWithSeveralNodesDoesNotTakeThePanelWithIt() {
+    Simulation world = settled(seed, Plan.of(10, 1000, 8000));
+    String machine = world.hosts.get(0).member.machine();
+    world.hosts.stream().filter(host -> host.member.machine().equals(machine)).forEach(Host::crash);
+    assertCompleteFor(world, 10_000, FRESH_MS);
+  }
+
   private static long takeoversForFailure(Simulation world) {
     return world.hosts.stream()
         .map(host -> requireNonNull(requireNonNull(host.core()).failover()))

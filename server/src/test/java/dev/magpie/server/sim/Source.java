@@ -46,6 +46,7 @@ final class Source {
   private long longestRetryMs = 2000;
   private boolean staysWithItsNode;
   private Host node;
+  private long strandedUntilMs;
   private LongSupplier watermark = () -> Batch.NO_WATERMARK;
 
   Source(Simulation world, String name, String session, long clockErrorMs) {
@@ -93,6 +94,11 @@ final class Source {
   void retryWithin(long ms) {
     staysWithItsNode = true;
     longestRetryMs = ms;
+  }
+
+  /** As a patient client does, it waits at a node that has failed, and only then tries others. */
+  void strand(long ms) {
+    strandedUntilMs = scheduler.nowMs() + ms;
   }
 
   /** From now on its batches have watermarks that are this far behind its clock. */
@@ -155,7 +161,9 @@ final class Source {
   }
 
   private void persist(Sent batch) {
-    if (unanswered.containsKey(batch.id().sequence())) {
+    if (scheduler.nowMs() < strandedUntilMs) {
+      scheduler.after(strandedUntilMs - scheduler.nowMs(), () -> persist(batch));
+    } else if (unanswered.containsKey(batch.id().sequence())) {
       attempt(batch);
       scheduler.after(scheduler.between(10, longestRetryMs), () -> persist(batch));
     }

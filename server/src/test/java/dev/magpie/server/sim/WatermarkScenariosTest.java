@@ -152,6 +152,27 @@ class WatermarkScenariosTest {
     assertWhole(resultsWithin(world, 8000), 0, 1500);
   }
 
+  /** A client that has lately seen slow receipts waits for seconds before it leaves its node. */
+  @RepeatedTest(SEEDS)
+  void aWindowWaitsForPunctualSendersThatAreSlowToLeaveAnIsolatedNode() {
+    addSenders(12);
+    runUntilWindowEnd(-1500);
+    Scenario.crashPauseOrCutOff(world, world.ownerOf(Context.RESULTS_LOG), 2);
+    for (int i = 0; i < 4; i++) {
+      fleet.senders.get(i).source.strand(2500 + 500L * i);
+    }
+    assertWhole(resultsWithin(world, 8000), 0, GRACE_MS + 3000);
+  }
+
+  @RepeatedTest(2)
+  void sendersThatDiedWithANodeHoldAWindowForThreeSecondsAtMost() {
+    addSenders(12);
+    Scenario.crashPauseOrCutOff(world, world.ownerOf(Context.RESULTS_LOG), 0);
+    fleet.senders.subList(0, 4).forEach(sender -> sender.dead = true);
+    assertWhole(resultsWithin(world, 8000), 0, GRACE_MS + 3000 + EARLY_MS);
+    assertWhole(resultsWithin(world, 4000), 0, GRACE_MS + EARLY_MS);
+  }
+
   @RepeatedTest(SEEDS)
   void afterACrashOfAllEveryEventStillReachesItsOwnWindow() {
     addSenders(8);

@@ -6,6 +6,7 @@ package dev.magpie.server.shard.session;
  * @param established whether some of them were already live at the last seal
  * @param unmarked whether some send no watermarks, and so can never be done
  * @param late whether some send watermarks, and are not done
- * @param owedShare an estimate of what those still owe, as a share of the group's usual events
+ * @param heldUp whether the watermark of one that had been punctual has yet to reach the end
+ * @param owedShare an estimate of what the late ones still owe, as a share of the group's usual events
  */
-public record Awaited(boolean established, boolean unmarked, boolean late, double owedShare) {}
+public record Awaited(boolean established, boolean unmarked, boolean late, boolean heldUp, double owedShare) {}

@@ -40,6 +40,11 @@ final class Progress {
     return markSequence != NO_MARK;
   }
 
+  /** Whether its watermark has reached this time, even if a batch before it is missing. */
+  boolean hasMarked(long timeMs) {
+    return markMs >= timeMs;
+  }
+
   boolean isDoneWith(long window) {
     return doneBelow > window;
   }

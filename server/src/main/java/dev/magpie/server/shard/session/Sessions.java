@@ -459,6 +459,7 @@ public final class Sessions {
     boolean established = false;
     boolean unmarked = untrackedWindow != NOT_LIVE;
     boolean late = false;
+    boolean heldUp = false;
     double usual = 0;
     double owed = 0;
     for (Session session : sessions.values()) {
@@ -469,11 +470,12 @@ public final class Sessions {
         usual += progress.usualEvents();
         if (progress.sendsWatermarks() && !progress.isDoneWith(window)) {
           late = true;
+          heldUp |= progress.wasPunctual() && !progress.hasMarked(layout.endOf(window));
           owed += progress.owedEvents(window, session, layout);
         }
       }
     }
-    return new Awaited(established, unmarked, late, usual == 0 ? 1 : owed / usual);
+    return new Awaited(established, unmarked, late, heldUp, usual == 0 ? 1 : owed / usual);
   }
 
   /** Whether the batch's session was on time until the last seal that was. */
