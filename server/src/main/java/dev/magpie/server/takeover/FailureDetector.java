@@ -13,6 +13,7 @@ import dev.magpie.server.takeover.Heartbeats.Reply;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,6 +41,11 @@ final class FailureDetector {
 
   private static final int WITNESSES = 3;
   private static final int PANEL = 5;
+
+  /** Seats that are evenly spaced in this order are spread over the zones and the machines. */
+  private static final Comparator<Member> BY_PLACE =
+      Comparator.comparing((Member node) -> Objects.toString(node.zone(), ""))
+          .thenComparing(Member::machine);
 
   /** Each time is that at which an answered heartbeat was sent, so slow replies count as lag. */
   private final class Peer {
@@ -285,7 +291,7 @@ final class FailureDetector {
    */
   private List<Member> panel() {
     List<Member> up =
-        context.directory().view().members().values().stream().filter(this::hasSession).toList();
+        context.directory().view().members().values().stream().filter(this::hasSession).sorted(BY_PLACE).toList();
     int size = Math.min(PANEL, (up.size() - 1) | 1);
     return IntStream.range(0, size).mapToObj(i -> up.get(i * up.size() / size)).toList();
   }
