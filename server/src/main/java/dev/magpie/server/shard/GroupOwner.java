@@ -363,6 +363,9 @@ final class GroupOwner {
       }
       Awaited awaited = state.sessions().awaited(window);
       unmarked = awaited.unmarked();
+      if (awaited.heldUp()) {
+        policy.noteHeldUp(window, nowMs);
+      }
       return policy.sealAtMs(
           window, awaited, !awaited.established() && marksAreUsed.getAsBoolean());
     }

@@ -67,6 +67,7 @@ final class SealPolicy {
   private long failoverMs = Long.MIN_VALUE;
   // Until then, a sender may still be waiting at the node whose failure made a log change hands.
   private long strandedUntilMs;
+  private long strandedSeenMs = Long.MIN_VALUE;
   // For each open window, when events last came that the outage had held up.
   private final NavigableMap<Long, Long> lastArrivalMs = new TreeMap<>();
 
@@ -157,15 +158,20 @@ final class SealPolicy {
   /** Whether a new batch seems to have been held up by the last outage. */
   boolean wasHeldUp(BatchHead batch, long nowMs) {
     long dueBeforeMs = layout.startOf(layout.windowOf(nowMs - graceMs));
-    return nowMs <= catchUpEndMs
-        ? batch.earliestMs() < Math.max(resumedMs, dueBeforeMs)
-        : nowMs <= strandedUntilMs && batch.earliestMs() < dueBeforeMs;
+    return nowMs <= catchUpEndMs && batch.earliestMs() < Math.max(resumedMs, dueBeforeMs);
   }
 
   /** A sender that is not always late has offered such a batch, with events of this window. */
   void noteCatchingUp(long window, long oldestOpen, long nowMs) {
     lastArrivalMs.headMap(oldestOpen).clear();
     lastArrivalMs.put(Math.max(oldestOpen, window), nowMs);
+  }
+
+  /** A sender that had been punctual has yet to reach the end of this window. */
+  void noteHeldUp(long window, long nowMs) {
+    if (nowMs >= layout.endOf(window) + graceMs) {
+      strandedSeenMs = nowMs;
+    }
   }
 
   /** The windows below this one are sealed whatever is owed. Each overdue one takes memory. */
@@ -204,14 +210,13 @@ final class SealPolicy {
     long longestMs = awaited.late() ? MAX_RETRIES_MS : MAX_RETRY_MS;
     long heldMs = resumedMs + Math.max(graceMs, Math.min(longestMs, lengthMs / 2));
     // They work through a backlog in order, so an older window's events speak for this one too.
-    long backlogEndMs = Long.MIN_VALUE;
     for (long arrivalMs : lastArrivalMs.headMap(window, true).values()) {
-      backlogEndMs = Math.max(backlogEndMs, arrivalMs + BACKLOG_GAP_MS);
+      heldMs = Math.max(heldMs, arrivalMs + BACKLOG_GAP_MS);
     }
     long latestMs = Math.max(layout.endOf(window) + graceMs + MAX_RETRY_MS, longCatchUpEndMs);
-    heldMs = Math.min(Math.max(heldMs, backlogEndMs), Math.min(catchUpEndMs, latestMs));
+    heldMs = Math.min(heldMs, Math.min(catchUpEndMs, latestMs));
     // A client's patience with its node grows with the delays that it has seen, not with this outage.
-    long strandedMs = awaited.heldUp() ? strandedUntilMs : Math.min(backlogEndMs, strandedUntilMs);
+    long strandedMs = Math.min(strandedSeenMs + BACKLOG_GAP_MS, strandedUntilMs);
     long reroutedMs = Math.max(failoverMs + REROUTE_MS + graceMs, strandedMs);
     return awaited.late() ? Math.max(heldMs, Math.min(reroutedMs, latestMs)) : heldMs;
   }

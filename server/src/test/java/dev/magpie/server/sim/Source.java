@@ -29,7 +29,7 @@ final class Source {
   private final Scheduler scheduler;
   private final Model model;
   private final Calls calls;
-  private final List<Host> hosts;
+  private List<Host> hosts;
   private final Layout layout;
   private final String name;
   private final String session;
@@ -96,8 +96,10 @@ final class Source {
     longestRetryMs = ms;
   }
 
-  /** As a patient client does, it waits at a node that has failed, and only then tries others. */
-  void strand(long ms) {
+  /** As a patient client does, it waits at a node that has failed, and then uses only the others. */
+  void strandAt(Host failed, long ms) {
+    hosts = hosts.stream().filter(host -> !host.equals(failed)).toList();
+    node = hosts.get(0);
     strandedUntilMs = scheduler.nowMs() + ms;
   }
 

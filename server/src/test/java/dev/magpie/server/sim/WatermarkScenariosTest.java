@@ -157,9 +157,10 @@ class WatermarkScenariosTest {
   void aWindowWaitsForPunctualSendersThatAreSlowToLeaveAnIsolatedNode() {
     addSenders(12);
     runUntilWindowEnd(-1500);
-    Scenario.crashPauseOrCutOff(world, world.ownerOf(Context.RESULTS_LOG), 2);
+    Host isolated = world.ownerOf(Context.RESULTS_LOG);
+    Scenario.crashPauseOrCutOff(world, isolated, 2);
     for (int i = 0; i < 4; i++) {
-      fleet.senders.get(i).source.strand(2500 + 500L * i);
+      fleet.senders.get(i).source.strandAt(isolated, 2500 + 500L * i);
     }
     assertWhole(resultsWithin(world, 8000), 0, GRACE_MS + 3000);
   }
