@@ -64,9 +64,9 @@ final class SealPolicy {
   private long catchUpEndMs;
   // As much of that time as one long outage accounts for by itself.
   private long longCatchUpEndMs;
+  private final long takenOverMs;
   private long failoverMs = Long.MIN_VALUE;
-  // Until then, a sender may still be waiting at the node whose failure made a log change hands.
-  private long strandedUntilMs;
+  // When a punctual sender was last seen to be behind although the grace had ended.
   private long strandedSeenMs = Long.MIN_VALUE;
   // For each open window, when events last came that the outage had held up.
   private final NavigableMap<Long, Long> lastArrivalMs = new TreeMap<>();
@@ -87,7 +87,7 @@ final class SealPolicy {
     resumedMs = nowMs;
     catchUpEndMs = nowMs + Math.min(maxWaitMs, CATCH_UP_PER_OUTAGE * outageMs);
     longCatchUpEndMs = catchUpEndMs;
-    strandedUntilMs = nowMs + MAX_RETRIES_MS;
+    takenOverMs = nowMs;
   }
 
   /** They change when a member restarts with another file. */
@@ -143,7 +143,6 @@ final class SealPolicy {
    */
   void noteFailover(long nowMs) {
     failoverMs = nowMs;
-    strandedUntilMs = nowMs + MAX_RETRIES_MS;
   }
 
   /**
@@ -215,9 +214,10 @@ final class SealPolicy {
     }
     long latestMs = Math.max(layout.endOf(window) + graceMs + MAX_RETRY_MS, longCatchUpEndMs);
     heldMs = Math.min(heldMs, Math.min(catchUpEndMs, latestMs));
+    long movedMs = Math.max(failoverMs, takenOverMs);
     // A client's patience with its node grows with the delays that it has seen, not with this outage.
-    long strandedMs = Math.min(strandedSeenMs + BACKLOG_GAP_MS, strandedUntilMs);
-    long reroutedMs = Math.max(failoverMs + REROUTE_MS + graceMs, strandedMs);
+    long strandedMs = Math.min(strandedSeenMs + BACKLOG_GAP_MS, movedMs + MAX_RETRIES_MS);
+    long reroutedMs = Math.max(movedMs + REROUTE_MS + graceMs, strandedMs);
     return awaited.late() ? Math.max(heldMs, Math.min(reroutedMs, latestMs)) : heldMs;
   }
 }

@@ -64,6 +64,16 @@ class SealPolicyTest {
     assertThat(waitWithOutagesOf(100, END_MS + 2300)).isEqualTo(500 + 3000);
   }
 
+  @Test
+  void aNewOwnerGivesSendersAsLongToLeaveTheFailedNodeAsTheOtherGroupsDo() {
+    ClusterSettings settings = new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 60_000);
+    SealPolicy takenOver = new SealPolicy(settings, WINDOW, END_MS - 300, END_MS + 100);
+    policy.noteFailover(END_MS + 100);
+    assertThat(takenOver.sealAtMs(WINDOW, LATE, true))
+        .isEqualTo(policy.sealAtMs(WINDOW, LATE, true))
+        .isEqualTo(END_MS + 100 + 400 + 500);
+  }
+
   /** From the window's end to its seal, while a backlog keeps arriving. */
   private long waitWithOutagesOf(long lengthMs, long fromMs) {
     for (long nowMs = fromMs; ; nowMs += lengthMs) {
