@@ -37,6 +37,9 @@ public final class Core {
   /** A new owner must make the part of every overdue window again, from the log. */
   private static final long CHEAP_MOVE_WINDOWS = 32;
 
+  /** The time that the last windows of a long backlog get. A move would throw their parts away. */
+  private static final long REST_OF_BACKLOG_MS = 5000;
+
   private final Context context;
   private final WatchedExecutor compute;
   private final Loop control;
@@ -137,6 +140,7 @@ public final class Core {
   }
 
   private final class Duties implements FailoverController.Duties {
+    private long cheapFromMs;
     @Override
     public Tenure beginTenure(String log, long epoch) {
       if (log.equals(Context.RESULTS_LOG)) {
@@ -173,8 +177,13 @@ public final class Core {
 
     @Override
     public boolean isCheapToMove() {
-      return feed.hasNewsWithin(CHEAP_MOVE_MS)
-          && context.currentWindow() - feed.latest() <= CHEAP_MOVE_WINDOWS;
+      if (!feed.hasNewsWithin(CHEAP_MOVE_MS)) {
+        return false;
+      }
+      if (context.currentWindow() - feed.latest() > CHEAP_MOVE_WINDOWS) {
+        cheapFromMs = context.timeMs() + REST_OF_BACKLOG_MS;
+      }
+      return context.timeMs() >= cheapFromMs;
     }
 
     @Override

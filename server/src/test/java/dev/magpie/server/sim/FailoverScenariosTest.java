@@ -364,11 +364,11 @@ class FailoverScenariosTest {
     assertCompleteFor(world, 5000, 1500);
   }
 
-  /** Without watermarks, so that no window waits for a sender whose batch went to that node. */
+  /** Without watermarks and with free reads, so that no lost batch or trim delays a window. */
   @RepeatedTest(SEEDS)
   void resultsStayPromptThroughTheFailureOfTheVotersLeader() {
     Simulation world = settled(seed, Plan.onOwnMachines(5, 1000));
-    world.hosts.forEach(host -> host.workTakes(3, 5));
+    world.hosts.forEach(host -> host.workTakes(0, 5));
     Host leader = world.hosts.get(seed % 3);
     world.metadata.leader = leader;
     assertCompleteFor(world, 5000, 1500);
