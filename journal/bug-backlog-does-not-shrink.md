@@ -29,3 +29,8 @@ A drain or a rebalancing waits while results are more than 32 windows behind. A 
 ## Test
 
 `SimulationTest`, whose seeds include 847.
+
+## Review
+
+Seed 847 failed again as soon as other changes gave it another story. Three logs were moved at the moment when the backlog fell to 32 windows, which
+threw their parts away and stalled the results anew. So no log is now offered for five seconds after that moment either.

@@ -28,3 +28,7 @@ One lock and one map entry for each task of the pool. A result is about six seco
 
 In `FailoverScenariosTest`: `aPublisherWhoseComputeThreadsHangLosesItsLog`, `aNodeWhoseComputeThreadsHangTakesNoLog` and
 `aNewOwnerWhoseReplayFindsNoThreadLosesItsLog`.
+
+## Review
+
+A second reader found that [a hang which has ended hides the next one](bug-second-hang-found-late.md) for a while. That is open.

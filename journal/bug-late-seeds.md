@@ -20,7 +20,8 @@ than that if the last takeover came just before it called the cluster well.
 A seal that comes over 200 ms after its grace makes no session punctual, and neither does the next one. A first attempt doubted only the
 next one, and left 59120669 failing: there the late seal was the first that the session had met.
 
-The judge keeps its limit, but lets it end no sooner than five seconds after the last takeover. All six seeds pass on `d1b29dd` with these
+The judge keeps its limit. That gives way only while a group that was taken over at most 4.5 s ago has yet to seal the window and has a sender
+whose watermark is behind. The result must then be shown within 500 ms, where the old limit left at least a second after the grace. All six seeds pass on `d1b29dd` with these
 two changes alone. Later changes give them other stories.
 
 ## Cost
@@ -30,3 +31,8 @@ A session that begins during an outage counts as punctual up to two windows late
 ## Test
 
 `GroupStateTest.aLateSenderBecomesPunctualOnlyByMeetingASealThatWasOnTime`.
+
+## Review
+
+The judge first allowed five seconds after the takeover of any log, whether or not a group had anyone to wait for. A second reader found
+that laxer than the documents, and narrowed it as described above.

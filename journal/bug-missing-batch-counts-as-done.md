@@ -23,3 +23,8 @@ A sender that skips a number, or gives a batch up without saying so, holds its g
 
 `WatermarkScenariosTest.aSessionWithAMissingBatchIsAwaitedInEveryWindow`, and `SessionsTest.aMissingBatchIsAwaitedUntilItComes`, which
 replaces a test of the old behaviour.
+
+## Review
+
+A second reader compared the new test with `docs/api.md`, by which a session with a missing batch is not done. The old test demanded the opposite, so it was wrong,
+and the new one is as strict.

@@ -15,8 +15,11 @@ that we traced it picked the dead one five times in a row.
 
 ## Fix
 
-Such a sender now gets 400 ms more, which is how long a client waits for a silent node. No finite wait can cover every run of bad luck: one
-of the 216 seeds still has redated events, which its result counts.
+Such a sender now gets 400 ms more, which is how long a client waits for a silent node.
+
+The first fix gave that time only in the groups that saw another log change hands, and 3 of 700 seeds still failed. Each of them had sealed
+600 to 700 ms after the claim, and not after 900. A group that was itself taken over did not count its own takeover, and now does. A punctual
+sender whose watermark is behind is also [awaited for longer](bug-stranded-senders-redated.md).
 
 ## Cost
 
@@ -24,5 +27,9 @@ After a takeover, a window for which a sender is behind may close 400 ms later.
 
 ## Test
 
-`WatermarkScenariosTest.throughOneFaultAtTheCloseNothingIsRedatedAndTheResultIsSoonOut`, whose ninth repetition failed without it at this
-commit.
+`WatermarkScenariosTest.throughOneFaultAtTheCloseNothingIsRedatedAndTheResultIsSoonOut`, and
+`SealPolicyTest.aNewOwnerGivesSendersAsLongToLeaveTheFailedNodeAsTheOtherGroupsDo`.
+
+## Review
+
+A second reader did not accept the remaining failures as bad luck, traced them, and found the gap that is described above.

@@ -35,3 +35,7 @@ relays in each round.
 In `FailoverScenariosTest`: `aSplitOfThePeerNetworkMovesOnlyTheLogsOfOneSideAndThoseOnce`,
 `anOwnerThatOneOfFiveNodesCanStillReachForItsStandbyKeepsItsLogs`, `aStandbyThatCannotFenceLeavesTheLogToTheNext` and
 `aNewOwnerThatCannotFenceSoonLosesItsLog`.
+
+## Review
+
+A second reader found that [one machine could hold most of the panel](bug-panel-on-one-machine.md), and fixed that.

@@ -141,6 +141,7 @@ public final class Core {
 
   private final class Duties implements FailoverController.Duties {
     private long cheapFromMs;
+
     @Override
     public Tenure beginTenure(String log, long epoch) {
       if (log.equals(Context.RESULTS_LOG)) {

@@ -153,7 +153,8 @@ public final class Publisher {
   private boolean hasWaitedEnough(Gathering next) {
     long limitMs = context.partialAfterMs();
     Set<Integer> missing = next.missingGroups();
-    boolean worrying = missing.stream().anyMatch(group -> isOverdue(group, next.window(), limitMs / 4));
+    boolean worrying =
+        missing.stream().anyMatch(group -> isOverdue(group, next.window(), limitMs / 4));
     return (!worrying || tenure.tryDisks())
         && missing.stream().allMatch(group -> isOverdue(group, next.window(), limitMs));
   }

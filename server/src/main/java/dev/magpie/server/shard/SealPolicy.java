@@ -215,7 +215,7 @@ final class SealPolicy {
     long latestMs = Math.max(layout.endOf(window) + graceMs + MAX_RETRY_MS, longCatchUpEndMs);
     heldMs = Math.min(heldMs, Math.min(catchUpEndMs, latestMs));
     long movedMs = Math.max(failoverMs, takenOverMs);
-    // A client's patience with its node grows with the delays that it has seen, not with this outage.
+    // A client's patience with its node grows with past delays, and not with this outage.
     long strandedMs = Math.min(strandedSeenMs + BACKLOG_GAP_MS, movedMs + MAX_RETRIES_MS);
     long reroutedMs = Math.max(movedMs + REROUTE_MS + graceMs, strandedMs);
     return awaited.late() ? Math.max(heldMs, Math.min(reroutedMs, latestMs)) : heldMs;

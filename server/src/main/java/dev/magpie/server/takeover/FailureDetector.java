@@ -291,7 +291,10 @@ final class FailureDetector {
    */
   private List<Member> panel() {
     List<Member> up =
-        context.directory().view().members().values().stream().filter(this::hasSession).sorted(BY_PLACE).toList();
+        context.directory().view().members().values().stream()
+            .filter(this::hasSession)
+            .sorted(BY_PLACE)
+            .toList();
     int size = Math.min(PANEL, (up.size() - 1) | 1);
     return IntStream.range(0, size).mapToObj(i -> up.get(i * up.size() / size)).toList();
   }

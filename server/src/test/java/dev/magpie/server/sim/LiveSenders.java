@@ -70,7 +70,8 @@ final class LiveSenders {
 
   boolean someMarkIsBehind(long timeMs) {
     return sessions.values().stream()
-        .anyMatch(session -> session.markMs() != Batch.NO_WATERMARK && !session.isDoneBefore(timeMs));
+        .anyMatch(
+            session -> session.markMs() != Batch.NO_WATERMARK && !session.isDoneBefore(timeMs));
   }
 
   /**

@@ -1,12 +1,12 @@
 package dev.magpie.server.sim;
 
-import static dev.magpie.server.sim.Scenario.assertCompleteFor;
 import static dev.magpie.server.sim.Scenario.settled;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.protocol.ClusterSettings;
-import dev.magpie.protocol.Layout;
-import dev.magpie.server.Context;
+import dev.magpie.server.runtime.WatchedExecutor;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -24,5 +24,23 @@ class OpenFailoverBugsTest {
     world.hosts.get(0).paused.lastFor(700);
     world.scheduler.runFor(2000);
     assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a hang that has ended passes for slow work, and raises the limit for two minutes",
+      withExceptions = AssertionError.class)
+  void aSecondHangOfTheComputeThreadsIsFoundAsSoonAsTheFirst() {
+    AtomicLong nowMs = new AtomicLong();
+    Queue<Runnable> tasks = new ArrayDeque<>();
+    WatchedExecutor compute = new WatchedExecutor(tasks::add, nowMs::get);
+    compute.execute(() -> {});
+    nowMs.addAndGet(30_000);
+    tasks.remove().run();
+
+    nowMs.addAndGet(60_000);
+    compute.execute(() -> {});
+    nowMs.addAndGet(11_000);
+    assertThat(compute.overdueMs()).isPositive();
   }
 }

@@ -96,7 +96,9 @@ final class Source {
     longestRetryMs = ms;
   }
 
-  /** As a patient client does, it waits at a node that has failed, and then uses only the others. */
+  /**
+   * As a patient client does, it waits at a node that has failed, and then uses only the others.
+   */
   void strandAt(Host failed, long ms) {
     hosts = hosts.stream().filter(host -> !host.equals(failed)).toList();
     node = hosts.get(0);
