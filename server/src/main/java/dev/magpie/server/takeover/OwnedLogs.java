@@ -124,7 +124,7 @@ final class OwnedLogs {
     long hungMs = duties.computeOverdueMs();
     if (tenure.isServing()) {
       // Standbys make a group's late parts, and that may be enough.
-      hungMs = Math.min(hungMs, duties.resultOverdueMs() - settings.replyTimeoutMs());
+      hungMs = Math.min(hungMs, duties.resultOverdueMs() - settings.longestStepMs());
     }
     stalledMs = Math.max(stalledMs, hungMs);
     String trouble = tenure.hasEnded() ? tenure.endReason() : tenure.hindrance();
