@@ -21,7 +21,7 @@ A seal that comes over 200 ms after its grace makes no session punctual, and nei
 next one, and left 59120669 failing: there the late seal was the first that the session had met.
 
 The judge keeps its limit. That gives way only while a group that was taken over at most 4.5 s ago has yet to seal the window and has a sender
-whose watermark is behind. The result must then be shown within 500 ms, where the old limit left at least a second after the grace. All six seeds pass on `d1b29dd` with these
+whose watermark is behind. The result must then be shown within 500 ms, where the old limit left at least a second after the grace. With an earlier form of that change, all six seeds passed on `d1b29dd` with these
 two changes alone. Later changes give them other stories.
 
 ## Cost
