@@ -35,4 +35,5 @@ A session that begins during an outage counts as punctual up to two windows late
 ## Review
 
 The judge first allowed five seconds after the takeover of any log, whether or not a group had anyone to wait for. A second reader found
-that laxer than the documents, and narrowed it as described above.
+that laxer than the documents, and narrowed it as described above. On `d1b29dd` with the fix of punctuality, five of the six seeds pass the narrower judge.
+Seed 59094576 does not, and has not been traced. The judge counts from the fence and the group from the end of its replay, which may be the reason.
