@@ -1,6 +1,6 @@
 # A retry could save events in any region
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -25,6 +25,7 @@ During that hour, a sender who makes up such retries can still add events to a r
 ## Test
 
 `RegionScenariosTest.aNumberThatOneGroupHasSavedLetsNoUnlistedRegionIntoAnother`. The test beside it keeps the honest retry working.
+`aNumberThatWasTakenAfterARegionWasRetiredLetsNoEventIntoIt` shows the hour that remains, and is expected to fail.
 
 ## Review
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches with regions that the cluster refuses, where a source's shards lie in two groups. */
 class RegionScenariosTest {
@@ -52,6 +53,17 @@ class RegionScenariosTest {
     world.regions.retired.lastFor(60_000);
 
     assertThat(answerTo(batch)).isEqualTo(SAVED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "For an hour, a made-up retry can save events in a retired region",
+      withExceptions = AssertionError.class)
+  void aNumberThatWasTakenAfterARegionWasRetiredLetsNoEventIntoIt() {
+    world.regions.retired.lastFor(60_000);
+    Batch batch = savedInOneGroup("eu", Regions.RETIRING);
+
+    assertThat(answerTo(batch)).isNotEqualTo(SAVED);
   }
 
   @Test
