@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultsTest extends ServedApi {
   private static final Pattern EVENT = Pattern.compile("id: (\\d+)\ndata: \\{\"window\":\\1}\n\n");
@@ -95,6 +96,23 @@ class ResultsTest extends ServedApi {
     assertSees(resumed, 111, 200);
     assertSees(expired, 100, 200);
     assertSees(early, 150, 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A stream never gets past a result that was given up",
+      withExceptions = AssertionError.class)
+  void aStreamThatIsResumedAtALostResultGoesOnAfterIt() throws Exception {
+    backend.results =
+        window -> {
+          if (window == 101) {
+            throw new Refusal(Refusal.EXPIRED, null, "the result of window 101 is lost");
+          }
+          return resultOf(window).getBytes(UTF_8);
+        };
+    backend.publish(100, 110);
+
+    assertSees(listen("", "Last-Event-ID: 100\r\n"), 102, 110);
   }
 
   @Test

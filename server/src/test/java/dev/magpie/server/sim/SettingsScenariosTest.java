@@ -83,9 +83,14 @@ class SettingsScenariosTest {
 
   @Test
   void ownersWithoutALongestWaitStillAwaitWhatAnOutageHeldUp() {
-    assertThat(redatedAfterAPause(planWaiting(500, 0)))
+    restartWith(PLAN, planWaiting(500, 0));
+    world.scheduler.runFor(5000);
+
+    world.hosts.forEach(host -> host.paused.lastFor(3000));
+
+    assertThat(Scenario.resultsWithin(world, 15_000))
         .hasSizeGreaterThan(8)
-        .isEqualTo(new SettingsScenariosTest().redatedAfterAPause(PLAN));
+        .allMatch(published -> published.result().redatedEvents() == 0);
   }
 
   @Test
@@ -99,15 +104,6 @@ class SettingsScenariosTest {
     world.scheduler.runFor(15_000);
 
     Scenario.assertCompleteFor(world, 5000, Scenario.PROMPT_MS);
-  }
-
-  private List<Long> redatedAfterAPause(Plan ofAllButTheLast) {
-    restartWith(PLAN, ofAllButTheLast);
-    world.scheduler.runFor(5000);
-    world.hosts.forEach(host -> host.paused.lastFor(3000));
-    return Scenario.resultsWithin(world, 15_000).stream()
-        .map(published -> published.result().redatedEvents())
-        .toList();
   }
 
   private void restartWith(Plan ofTheLast, Plan ofTheOthers) {
