@@ -7,26 +7,37 @@ The README lists what is still broken, worst first, among its [known issues](../
 ## Open
 
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
+- [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
+- [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
 - [Seals and results can use up the reserve](bug-reserve-used-up.md)
-- [A flood of tiny batches delays results on their way to readers](bug-tiny-batches-delay-readers.md)
+- [A restore of the metadata can lack the newest segment](bug-restore-lacks-last-segment.md)
+- [Retired founders that all return from backups revive the past](bug-restored-founders-revive-past.md)
+- [A stream never gets past a result that was given up](bug-stream-stops-at-lost-result.md)
+- [Erased founders that the cluster does not reach found another](bug-unreached-founders-refound.md)
 
 ## Partly fixed
 
+- [A sender could hold a window for long by keeping its group's thread busy](bug-busy-thread-earns-long-wait.md)
 - [A publisher that could store nothing gave up on every shard](bug-empty-results-after-outage.md)
+- [Erased founders founded a second cluster, whose nodes then entered the first](bug-erased-founders-refound.md)
 - [An old disk in an external BookKeeper or ZooKeeper lost acknowledged entries](bug-external-old-disk.md)
 - [On full processors live owners lost their logs](bug-full-processors.md)
-- [After give-up, a window could be published a second time](bug-published-again-after-give-up.md)
+- [A light sender got 429 while another source flooded its group](bug-light-sender-refused-under-flood.md)
+- [A retired founder's old disk revived the past under the cluster's id](bug-old-founder-revives-past.md)
+- [A retry could save events in any region](bug-region-limit-bypass.md)
 - [A bookie that was put back with its memory denied entries that it had taken](bug-reverted-bookie.md)
 - [A machine that is resumed from a snapshot stays trusted](bug-reverted-machine-stays-proven.md)
 - [Storage believed metadata that had gone back in time](bug-second-line.md)
 - [An export counted twice through nodes with different `[otlp]` settings](bug-span-attributes-differ.md)
 - [Spans that come again in other company count again](bug-spans-in-other-company.md)
 - [The time went back after the voters were suspended](bug-time-leaps-back.md)
+- [Tombstones hid the entries of a node that returned](bug-tombstone-hides-entry.md)
 - [Two disks that go back together lose events without a sign](bug-two-bad-disks.md)
 
 ## Fixed
 
 - [Requests whose callers hung up filled a node's heap](bug-abandoned-reads-fill-heap.md)
+- [Senders that gave up during an outage used up a node's connections](bug-abandoned-sends-use-up-slots.md)
 - [The audit's judges did not know `not_stored`](bug-audit-not-stored.md)
 - [The audit broke its table, and blamed the cluster for a suspended machine](bug-audit-report.md)
 - [A long backlog of results could fail to shrink](bug-backlog-does-not-shrink.md)
@@ -35,6 +46,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Records with odd region names stopped the Kafka bridge at every start](bug-bridge-poison-regions.md)
 - [With a wrong clock, --in-doubt skip discarded the whole topic](bug-bridge-skip-discards-all.md)
 - [In an outage the client's buffer took four times its size](bug-buffer-heap.md)
+- [A voter that stopped as it caught up counted as damaged](bug-catch-up-counts-as-damage.md)
 - [The client's README gave its timeout as 600 ms](bug-client-timeout-in-readme.md)
 - [One valid batch of colliding merchant names stopped a group's thread](bug-colliding-merchants-stall.md)
 - [A limited token could freeze a group's thread with colliding names](bug-colliding-names-stall-groups.md)
@@ -45,12 +57,14 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Different batches had the same digest, and the second got a false receipt](bug-digest-shared-by-construction.md)
 - [Three sentences in the documents were wrong](bug-documents-slips-api.md)
 - [Draining several nodes at once could move one log more than it had to](bug-drain-moves-a-log-too-many.md)
+- [Any node could pass the seats of a restore drill to the real voters](bug-drill-seats-from-another-node.md)
 - [A jump of one clock source sealed the future](bug-elapsed-time-jump.md)
 - [Empty batches got 409 once a group had forgotten old sessions](bug-empty-batch-refused-for-good.md)
 - [A group that always reported progress delayed results beyond the longest wait](bug-endless-progress.md)
 - [A replaced process could prove that it owned a log](bug-epoch-of-a-replaced-process.md)
-- [Erased founders founded a second cluster, whose nodes then entered the first](bug-erased-founders-refound.md)
+- [Equal entries of a trace export counted once if their spans had no ids](bug-equal-entries-without-ids.md)
 - [Ledgers that an external BookKeeper had moved were reported lost](bug-external-moved-ledgers.md)
+- [A fast clock source expired data early](bug-fast-clock-expires-early.md)
 - [A voter that listed five voters in a cluster of three exited](bug-five-voters-listed-exits.md)
 - [A node on a flapping link was given logs back](bug-flapping-link.md)
 - [After one failed allocation, flush() said that all was saved](bug-flush-says-saved.md)
@@ -70,14 +84,12 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [`latest` could take over three seconds behind a relay that was cut off](bug-latest-behind-a-cut-relay.md)
 - [The launcher trusted a cache that other users could fill](bug-launcher-cache.md)
 - [The time leapt against a live voter whose clock was right](bug-leap-despite-live-voter.md)
-- [A light sender got 429 while another source flooded its group](bug-light-sender-refused-under-flood.md)
 - [One lost entry stopped its group for good](bug-lost-entry-no-way-out.md)
 - [After the loss of a node's folder, cluster start turned TLS off and reset the retention](bug-lost-folder-resets-config.md)
 - [A session with a missing batch counted as done](bug-missing-batch-counts-as-done.md)
 - [A merchant's name in a URL could be taken for another](bug-name-of-another-merchant.md)
 - [Replacing the authority locked out every running client](bug-new-authority-locks-out.md)
 - [A voter with a new epoch and an old log overwrote the good voters](bug-new-epoch-old-log.md)
-- [A retired founder's old disk revived the past under the cluster's id](bug-old-founder-revives-past.md)
 - [A node with one copy could join a cluster that keeps three](bug-one-copy-node-joins.md)
 - [One node's shorter retention deleted everybody's events](bug-one-node-shortens-retention.md)
 - [A configuration could change the number of voters](bug-one-voter-forks-cluster.md)
@@ -86,12 +98,13 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [One peer's word could make the publisher delete all old results](bug-peer-expiry-trims-results.md)
 - [A read could return an entry of another cluster's log](bug-plain-reads-name-no-addressee.md)
 - [A slow machine made `fold` report progress on three events](bug-progress-on-a-short-file.md)
+- [After give-up, a window could be published a second time](bug-published-again-after-give-up.md)
 - [`latest` gave 503 everywhere although the voters had a quorum](bug-publisher-without-session.md)
+- [Questions piled up at an owner that could not write](bug-questions-pile-up-at-owner.md)
 - [status said "ready" while the cluster refused every event](bug-ready-while-full.md)
 - [record(null) threw](bug-record-null.md)
 - [One event with a refused region could cost its whole batch](bug-refused-region-costs-batch.md)
 - [Each batch with a refused region cost the voters a vote](bug-refused-region-floods-voters.md)
-- [A retry could save events in any region](bug-region-limit-bypass.md)
 - [A replay that was cut short looked whole over HTTP/1.0](bug-replay-cut-silently.md)
 - [A sender that tried the failed node again missed its window](bug-retry-after-failover-redated.md)
 - [A very old retry in the other protocol counted twice](bug-retry-in-other-protocol-counts-twice.md)
@@ -112,6 +125,8 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A summary was dropped because its result was large too](bug-summary-crowded-out.md)
 - [A step of the machine's clock failed the end-to-end tests](bug-tests-need-a-steady-clock.md)
 - [A passing error ended the client's thread, and close() then hung](bug-thread-dies.md)
+- [A node that was founding another cluster could move this cluster's time](bug-time-from-a-stranger.md)
+- [A flood of tiny batches delayed results on their way to readers](bug-tiny-batches-delay-readers.md)
 - [With BoringSSL, the client did not say that a certificate was the trouble](bug-tls-error-message.md)
 - [With TLS, build() crashed under older versions of Netty](bug-tls-older-netty.md)
 - [A token file that was cut short was believed](bug-token-file-cut-short.md)
