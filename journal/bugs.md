@@ -12,13 +12,13 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Seals and results can use up the reserve](bug-reserve-used-up.md)
 - [A restore of the metadata can lack the newest segment](bug-restore-lacks-last-segment.md)
 - [Retired founders that all return from backups revive the past](bug-restored-founders-revive-past.md)
+- [A second hang of the compute threads is found late](bug-second-hang-found-late.md)
 - [A stream never gets past a result that was given up](bug-stream-stops-at-lost-result.md)
 - [Erased founders that the cluster does not reach found another](bug-unreached-founders-refound.md)
 
 ## Partly fixed
 
 - [A sender could hold a window for long by keeping its group's thread busy](bug-busy-thread-earns-long-wait.md)
-- [A publisher that could store nothing gave up on every shard](bug-empty-results-after-outage.md)
 - [Erased founders founded a second cluster, whose nodes then entered the first](bug-erased-founders-refound.md)
 - [An old disk in an external BookKeeper or ZooKeeper lost acknowledged entries](bug-external-old-disk.md)
 - [On full processors live owners lost their logs](bug-full-processors.md)
@@ -60,6 +60,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Any node could pass the seats of a restore drill to the real voters](bug-drill-seats-from-another-node.md)
 - [A jump of one clock source sealed the future](bug-elapsed-time-jump.md)
 - [Empty batches got 409 once a group had forgotten old sessions](bug-empty-batch-refused-for-good.md)
+- [A publisher that could store nothing gave up on every shard](bug-empty-results-after-outage.md)
 - [A group that always reported progress delayed results beyond the longest wait](bug-endless-progress.md)
 - [A replaced process could prove that it owned a log](bug-epoch-of-a-replaced-process.md)
 - [Equal entries of a trace export counted once if their spans had no ids](bug-equal-entries-without-ids.md)
@@ -95,6 +96,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A configuration could change the number of voters](bug-one-voter-forks-cluster.md)
 - [A rollup of one window differed from its result](bug-one-window-rollup-differs.md)
 - [Receipts came from a node of another cluster](bug-other-cluster-at-address.md)
+- [One machine could hold most of the failure detector's panel](bug-panel-on-one-machine.md)
 - [One peer's word could make the publisher delete all old results](bug-peer-expiry-trims-results.md)
 - [A read could return an entry of another cluster's log](bug-plain-reads-name-no-addressee.md)
 - [A slow machine made `fold` report progress on three events](bug-progress-on-a-short-file.md)
@@ -114,12 +116,14 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A short struggle of most machines moved all their logs](bug-short-struggle-moves-logs.md)
 - [One window with many regions ended small publishers](bug-small-publisher-out-of-memory.md)
 - [One flipped bit in a voter's snapshot lost committed metadata](bug-snapshot-fallback-hole.md)
+- [Some checks had been loosened since 0.2.0](bug-softened-checks.md)
 - [The number of sources that were behind was wrong](bug-sources-behind-miscounted.md)
 - [Two sources could count as one](bug-sources-reporting-not-exact.md)
 - [Bad links made standbys take logs from healthy owners](bug-split-fight.md)
 - [magpie status always exited with 0](bug-status-exit-code.md)
 - [`status` showed no short segments while nodes gave up the role storage](bug-status-hides-dropped-storage.md)
 - [A store that stopped on a full disk never deleted what had expired](bug-stopped-store-keeps-garbage.md)
+- [Senders that were slow to leave an isolated node missed their window](bug-stranded-senders-redated.md)
 - [Clients moved to another cluster, and counted their events as saved](bug-strays-to-other-cluster.md)
 - [A replaced process marked its successor as leaving](bug-successor-marked-as-leaving.md)
 - [A summary was dropped because its result was large too](bug-summary-crowded-out.md)
@@ -134,6 +138,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A token could run far ahead of its rate](bug-token-runs-ahead-of-rate.md)
 - [The torture failed by its own fault for about half of all seeds](bug-torture-regions-stay-full.md)
 - [The documents described `copies = 2`, which no node accepts](bug-two-copies-documented.md)
+- [Five routes gave a status that their description lacked](bug-undocumented-400.md)
 - [One unreadable block kept a node's store down for good](bug-unreadable-index.md)
 - [verify --rollup passed windows that it did not check](bug-verify-rollup-passes-unchecked.md)
 - [On busy processors the voters kept deposing their leader](bug-voters-churn-under-load.md)

@@ -125,6 +125,11 @@ class OpenApiIT {
     }
     caller.until(404, "GET", "/v1/windows/" + (window + 100_000));
     caller.call(400, "GET", "/metrics?merchants=101");
+    for (String method : List.of("PUT", "GET", "DELETE")) {
+      caller.call(400, method, "/v1/nodes/%ff/drain");
+    }
+    caller.call(400, "DELETE", "/v1/nodes/%ff");
+    caller.call(400, "POST", "/v1/nodes/%ff/give-up");
     caller.call(404, "GET", "/assets/any/none.js");
   }
 
