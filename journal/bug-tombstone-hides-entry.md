@@ -1,27 +1,34 @@
 # Tombstones hid the entries of a node that returned
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
 It came with [tombstones](bug-lost-entry-no-way-out.md). Two nodes were given up, and the third stored tombstones for the entries that it lacked. Then one of the two returned with its disk.
-Readers on the third node were still told that the entries were lost. If the returning node lacked a single entry, its repair fetched a whole row of tombstones and wrote them over its intact entries.
+
+- Readers on the third node were still told that the entries were lost. If the returning node lacked a single entry, its repair fetched a whole row of tombstones and wrote them over its intact entries.
+- After a first fix for that, the third node still kept its tombstones. The entries had one copy while `status` called them whole, and a node that had been replaced as a member was never asked for them.
+- If the returning node lacked the first entry of a row of tombstones, a reader was told that the whole row was lost.
+- A bookie took a tombstone in the place of an intact entry from whoever sent one, such as a takeover that had been paused.
 
 ## Cause
 
-Reading and repair took a tombstone for as good a copy as the entry itself.
+Reading, repair and the bookie all took a tombstone for as good a copy as the entry itself.
 
 ## Fix
 
-A read that meets a tombstone asks every other member that is up, and prefers an intact entry. Repair ends a row of tombstones before the first entry that its own disk has.
+A tombstone now stands only for as long as no node that is up has the entry.
 
-The other members still keep their tombstones, and count them as whole copies. So such an entry has fewer copies than `status` says, and reads as lost while its node is away. A node that has meanwhile been replaced as a member is not asked at all.
-Repair would have to look for tombstones again whenever a node returns from being given up. That was not tried, for lack of time.
+Repair's check stops at tombstones, and asks for each entry all that may have it: the members, and every node that was given up while the segment existed. It stores what it finds, and sends it to the others that answered with a tombstone.
+It remembers which runs of those nodes it has asked. When another comes up, the segment counts as short until that one has answered too.
+
+A read that meets tombstones asks the other members, and reports as lost only as much of the row as all of them lack. A bookie never writes a tombstone over an intact entry.
 
 ## Cost
 
-A read of lost entries asks all members that are up, and not only one.
+A segment with tombstones is checked again whenever one of its possible holders returns, at one request for each tombstone and holder. While a member that is up has neither entry nor tombstone, a read steps over lost entries 16 at a time.
+A node notices a return at its next round of repair, so up to a second later.
 
 ## Test
 
-`DamagedCopiesTest.whatANodeBringsBackAfterItWasGivenUpIsNeitherHiddenNorOverwritten`. `aTombstoneIsReplacedOnceItsEntryHasReturned` shows what remains, and is expected to fail.
+In `DamagedCopiesTest`: `whatANodeBringsBackAfterItWasGivenUpIsNeitherHiddenNorOverwritten`, `aTombstoneIsReplacedOnceItsEntryHasReturned`, `soItIsIfTheNodeHasBeenReplacedAsAMember` and `aRowOfTombstonesEndsWhereAMemberHasAnEntry`. Also `TombstoneTest`.

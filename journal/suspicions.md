@@ -3,7 +3,6 @@
 Those who tried to break [the fixes](bugs.md) noted these by reading. None was reproduced, so none has a test. Each needs to be shown and fixed, or refuted.
 
 - A storage node that stops copies the manifests without checking the metadata first. If another branch's metadata appears in its last second, that could overwrite its good copy.
-- A row of tombstones could hide a returned node's later entry from a reader, if that node lacks the row's first entry.
 - The vouch of `give-up` names no cluster. It could reach another cluster's voter at one of our voters' addresses, if either node has an empty data folder.
 - A member that takes over a voter's address counts as that voter's clock.
 - A node whose clock source jumps again and again gains a second with each jump, until its next poll.

@@ -1,5 +1,7 @@
 package dev.magpie.server.storage;
 
+import static java.util.Comparator.comparingInt;
+
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
@@ -7,7 +9,9 @@ import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.fleet.Health;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.Segment;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Reads durable entries from whichever copy answers first. Thread-safe. */
 public final class SegmentReader {
   private static final long ASK_ANOTHER_MS = 100;
+  private static final int ENTRIES_ASKED_SINGLY = 16;
 
   private final Fleet fleet;
   private final Health health;
@@ -68,7 +73,8 @@ public final class SegmentReader {
     private final long to;
 
     private final Set<String> emptyHanded = ConcurrentHashMap.newKeySet();
-    private volatile List<LedgerEntry> tombstones = List.of();
+    // By holder, the row of tombstones with which its answer began.
+    private final Map<String, List<LedgerEntry>> tombstones = new ConcurrentHashMap<>();
     private final CompletableFuture<List<LedgerEntry>> result = new CompletableFuture<>();
 
     Read(Segment segment, List<String> holders, long from, long to) {
@@ -103,12 +109,12 @@ public final class SegmentReader {
         return;
       }
       if (!entries.isEmpty()) {
-        tombstones = entries.stream().takeWhile(LedgerEntry::isTombstone).toList();
+        tombstones.put(holder, entries.stream().takeWhile(LedgerEntry::isTombstone).toList());
       }
       emptyHanded.add(holder);
       if (!tombstones.isEmpty()
           && holders.stream().allMatch(n -> emptyHanded.contains(n) || !health.of(n).isUp())) {
-        result.complete(tombstones);
+        lostOnAll().thenAccept(result::complete);
       } else if (emptyHanded.size() == holders.size()) {
         List<String> down = holders.stream().filter(node -> !health.of(node).isUp()).toList();
         String entry = "entry " + Math.max(segment.first(), segment.indexOf(from));
@@ -120,6 +126,36 @@ public final class SegmentReader {
                     : "waiting for storage node %s, to read %s"
                         .formatted(String.join(" or ", down), entry)));
       }
+    }
+
+    /** A holder that lacks the row's first entry may have a later one, so it is asked for each. */
+    private CompletableFuture<List<LedgerEntry>> lostOnAll() {
+      List<LedgerEntry> row = Collections.min(tombstones.values(), comparingInt(List::size));
+      List<String> lacking =
+          emptyHanded.stream()
+              .filter(n -> !tombstones.containsKey(n))
+              .filter(n -> health.of(n).isUp())
+              .toList();
+      if (lacking.isEmpty()) {
+        return CompletableFuture.completedFuture(row);
+      }
+      List<CompletableFuture<Boolean>> lost =
+          row.stream()
+              .limit(ENTRIES_ASKED_SINGLY)
+              .skip(1)
+              .map(e -> noneHas(lacking, e.id()))
+              .toList();
+      return Futures.valuesOf(lost)
+          .thenApply(all -> row.subList(0, 1 + (int) all.stream().takeWhile(yes -> yes).count()));
+    }
+
+    private CompletableFuture<Boolean> noneHas(List<String> nodes, long entry) {
+      return Futures.valuesOf(
+              nodes.stream()
+                  .map(node -> fleet.bookies().read(node, segment.ledger(), entry, entry + 1))
+                  .toList())
+          .thenApply(
+              read -> read.stream().flatMap(List::stream).allMatch(LedgerEntry::isTombstone));
     }
   }
 }

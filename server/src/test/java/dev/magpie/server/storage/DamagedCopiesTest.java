@@ -1,12 +1,13 @@
 package dev.magpie.server.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.manifest.Manifest;
@@ -16,9 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The last entry of a log rots, so that no later entry tells that it was acknowledged. */
 @Tag("slow")
@@ -90,13 +92,55 @@ class DamagedCopiesTest extends StorageFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "repair takes a tombstone for a whole copy",
-      withExceptions = AssertionError.class)
   void aTombstoneIsReplacedOnceItsEntryHasReturned() throws Exception {
     returnWithEntriesThatWereGivenUp();
 
-    assertThatCode(() -> checkHeldBy("c", written)).doesNotThrowAnyException();
+    Client reader = cluster.client();
+    awaitReturnedEntriesOn("c", reader);
+    cluster.stop("a");
+    checkHeldBy("c", written);
+    awaitLoss(reader, 10);
+    assertThat(reader.store.read(LOG, 11, 12).join()).containsExactly(new byte[] {1});
+  }
+
+  @Test
+  void soItIsIfTheNodeHasBeenReplacedAsAMember() throws Exception {
+    cluster.add("d");
+    giveUpAllEntries();
+    Client client = cluster.client();
+    cluster.start("d");
+    StorageCluster.await(() -> client.manifest(LOG).segments().get(0).members().contains("d"));
+    // Whichever place d has taken, a is left out.
+    client
+        .store
+        .manifests()
+        .update(LOG, now -> now.withMembers(now.segments().get(0), List.of("b", "c", "d")))
+        .join();
+
+    // Without room, it does not become a member again.
+    cluster.node("a").maxStoredBytes = 1;
+    cluster.start("a");
+
+    awaitReturnedEntriesOn("c", client);
+    awaitReturnedEntriesOn("d", client);
+    cluster.stop("a");
+    written.check(client.store, 0);
+  }
+
+  /** Repair would soon make the copies equal, so it is kept from reading the manifests. */
+  @Test
+  void aRowOfTombstonesEndsWhereAMemberHasAnEntry() throws Exception {
+    giveUpAllEntries();
+    cluster.node("c").documents().out = true;
+    cluster.node("a").maxStoredBytes = 1;
+    cluster.start("a");
+    Client reader = cluster.client();
+    StorageCluster.await(
+        () -> Stream.of("a", "c").allMatch(n -> reader.store.health().of(n).isUp()));
+
+    LostEntries lost = LostEntries.in(catchThrowable(reader.store.read(LOG, 10, 12)::join));
+
+    assertThat(requireNonNull(lost).end()).isEqualTo(11);
   }
 
   @Test
@@ -169,6 +213,16 @@ class DamagedCopiesTest extends StorageFixture {
 
   /** Node c gets a tombstone for each entry. Then a returns with all of them but entry 10. */
   private void returnWithEntriesThatWereGivenUp() throws Exception {
+    giveUpAllEntries();
+    try (Client client = cluster.client()) {
+      cluster.start("a");
+      client.takeOver(LOG, 3);
+    }
+    cluster.node("a").awaitRepair();
+    cluster.node("c").awaitRepair();
+  }
+
+  private void giveUpAllEntries() throws Exception {
     cluster.start("a", "b", "c");
     try (Client client = cluster.client()) {
       LogWriter writer = writeToThree(client, 1);
@@ -186,11 +240,21 @@ class DamagedCopiesTest extends StorageFixture {
       client.store.declareLost("a").join();
       client.store.declareLost("b").join();
       awaitLoss(client, 11);
-      cluster.start("a");
-      client.takeOver(LOG, 3);
     }
-    cluster.node("a").awaitRepair();
-    cluster.node("c").awaitRepair();
+  }
+
+  private void awaitReturnedEntriesOn(String node, Client client) throws Exception {
+    Manifest manifest = client.manifest(LOG);
+    Bookies bookies = client.store.fleet().bookies();
+    for (long index : LongStream.range(0, 12).filter(each -> each != 10).toArray()) {
+      Segment segment = manifest.segments().get(manifest.placeOf(index));
+      long entry = segment.entryOf(index);
+      StorageCluster.await(
+          () ->
+              bookies.read(node, segment.ledger(), entry, entry + 1).join().stream()
+                  .anyMatch(read -> !read.isTombstone()),
+          () -> "entry " + index + " on " + node);
+    }
   }
 
   /** A receipt says only that two of the three members have an entry. */

@@ -88,8 +88,7 @@ final class GuardedBookie implements Bookie, LocalStore {
       long ledger = LedgerEntry.ledgerOf(entry);
       long id = LedgerEntry.idOf(entry);
       Consumer<Boolean> answer = answerTo(entry, callback, context);
-      // Each try of a takeover sends the same entries, which would use up the reserve.
-      if (!disk.hasRoom() && check(ledger, id) >= 0) {
+      if (isNeedless(entry)) {
         store.confirm(context, answer);
       } else {
         guard.restore(ledger, id, () -> store.add(entry, true, context, answer));
@@ -147,7 +146,7 @@ final class GuardedBookie implements Bookie, LocalStore {
     if (entry == null) {
       return -1;
     }
-    int size = entry.readableBytes();
+    int size = LedgerEntry.isTombstone(entry) ? TOMBSTONE : entry.readableBytes();
     entry.release();
     return size;
   }
@@ -297,6 +296,18 @@ final class GuardedBookie implements Bookie, LocalStore {
     if (!LedgerEntry.isIntact(entry)) {
       throw new IOException("the entry was damaged on its way");
     }
+  }
+
+  /**
+   * A tombstone replaces nothing. And each try of a takeover writes the same entries back, which
+   * would use up the reserve.
+   */
+  private boolean isNeedless(ByteBuf writeBack) throws IOException {
+    long ledger = LedgerEntry.ledgerOf(writeBack);
+    long id = LedgerEntry.idOf(writeBack);
+    return LedgerEntry.isTombstone(writeBack)
+        ? check(ledger, id) >= TOMBSTONE
+        : !disk.hasRoom() && check(ledger, id) > TOMBSTONE;
   }
 
   private static Consumer<Boolean> answerTo(ByteBuf entry, WriteCallback callback, Object context) {

@@ -5,9 +5,12 @@ import java.util.Set;
 
 /** This node's own ledgers, as {@link Repair} sees them. Thread-safe, and calls may block. */
 public interface LocalStore {
+  /** What {@link #check} gives for an entry that was given up. No other is so small. */
+  int TOMBSTONE = 0;
+
   Set<Long> ledgers() throws IOException;
 
-  /** The size of the entry on this disk, or -1 if it is missing or damaged. */
+  /** The size of the entry on this disk, {@link #TOMBSTONE}, or -1 if it is missing or damaged. */
   int check(long ledger, long entryId) throws IOException;
 
   /** Whether all that can be read of the ledger would outlast a power cut. Does not block. */

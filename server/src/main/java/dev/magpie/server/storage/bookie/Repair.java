@@ -85,8 +85,9 @@ public final class Repair {
    *
    * @param end those that were read are intact up to this one
    * @param lacksNext the entry {@code end} is missing or damaged
+   * @param tombstones so many were found in a row from {@code end} on
    */
-  private record Checked(long end, long bytes, boolean lacksNext) {}
+  private record Checked(long end, long bytes, boolean lacksNext, int tombstones) {}
 
   private interface DiskCall<T> {
     T run() throws IOException;
@@ -105,6 +106,7 @@ public final class Repair {
   private final Executor workers;
   private final long startedMs;
   private final Scrubber scrubber;
+  private final Tombstones tombstones;
 
   // By ledger: its entries below this id are known to be intact and synced here.
   private final Map<Long, Long> intactBelow = new HashMap<>();
@@ -137,6 +139,7 @@ public final class Repair {
     this.workers = workers;
     this.startedMs = loop.nowMs();
     this.scrubber = new Scrubber(disk::check, 0);
+    this.tombstones = new Tombstones(fleet, store.health());
     loop.execute(this::round);
   }
 
@@ -230,6 +233,7 @@ public final class Repair {
     Set<Long> listed = closed.stream().map(Closed::ledger).collect(Collectors.toSet());
     intactBelow.keySet().retainAll(listed);
     setbacks.keySet().retainAll(listed);
+    tombstones.keepOnly(listed);
     List<Closed> mine = closed.stream().filter(c -> isMine(c.segment())).toList();
     // Damage seldom comes alone, so one bad entry casts doubt on those before it too.
     guard
@@ -237,6 +241,9 @@ public final class Repair {
         .forEach(
             (ledger, entry) -> intactBelow.computeIfPresent(ledger, (id, n) -> entry < n ? 0 : n));
     for (Closed segment : mine) {
+      if (tombstones.takeUpAgain(segment.segment(), writeOffs)) {
+        intactBelow.put(segment.ledger(), 0L);
+      }
       intactBelow.computeIfAbsent(
           segment.ledger(),
           id ->
@@ -438,6 +445,9 @@ public final class Repair {
               }
               intactBelow.put(segment.ledger(), checked.end());
               bytesThisRound += checked.bytes();
+              if (checked.tombstones() > 0) {
+                return replaceTombstones(segment, checked.end(), checked.tombstones());
+              }
               return checked.lacksNext() ? fetch(segment, checked.end()) : completedFuture(null);
             }),
         advanced -> {
@@ -460,13 +470,33 @@ public final class Repair {
           for (long cost = 0; entry < segment.entries() && cost < BYTES_A_CHECK; entry++) {
             int size = disk.check(segment.ledger(), entry);
             if (size < 0) {
-              return new Checked(entry, bytes, true);
+              return new Checked(entry, bytes, true, 0);
+            }
+            if (size == LocalStore.TOMBSTONE) {
+              return new Checked(entry, bytes, false, countTombstones(segment, entry));
             }
             bytes += size;
             cost += Math.max(size, PAGE_BYTES);
           }
-          return new Checked(entry, bytes, false);
+          return new Checked(entry, bytes, false, 0);
         });
+  }
+
+  /** Runs on a worker. */
+  private int countTombstones(Closed segment, long first) throws IOException {
+    int count = 1;
+    while (count < Math.min(Tombstones.AT_ONCE, segment.entries() - first)
+        && disk.check(segment.ledger(), first + count) == LocalStore.TOMBSTONE) {
+      count++;
+    }
+    return count;
+  }
+
+  /** The tombstones that remain count as a whole copy, until another node can be asked. */
+  private CompletableFuture<Void> replaceTombstones(Closed segment, long first, int count) {
+    return tombstones
+        .replace(segment.segment(), first, count, lastWriteOffs)
+        .thenRunAsync(() -> intactBelow.put(segment.ledger(), first + count), loop);
   }
 
   /** Copies some entries from another member. */
@@ -483,8 +513,8 @@ public final class Repair {
                     fleet
                         .tombstonesFor(segment.segment(), from, segment.entries(), lastWriteOffs)
                         .thenCompose(
-                            lost -> lost.isEmpty() ? failedFuture(failure) : completedFuture(lost)))
-            .thenCompose(this::sparingIntactEntries),
+                            lost ->
+                                lost.isEmpty() ? failedFuture(failure) : completedFuture(lost))),
         entries ->
             then(
                 Futures.valuesOf(
@@ -495,26 +525,13 @@ public final class Repair {
                   if (!answers.stream().allMatch(Bookies.Added.SYNCED::equals)) {
                     return LogException.failed("the disk does not take the copy");
                   }
-                  intactBelow.put(segment.ledger(), from + entries.size());
+                  // Tombstones are left for the next check, which looks for their entries.
+                  if (!entries.get(0).isTombstone()) {
+                    intactBelow.put(segment.ledger(), from + entries.size());
+                  }
                   bytesThisRound += entries.stream().mapToLong(LedgerEntry::size).sum();
                   return completedFuture(null);
                 }));
-  }
-
-  /** Ends a row of tombstones before the first entry that this disk still has. */
-  private CompletableFuture<List<LedgerEntry>> sparingIntactEntries(List<LedgerEntry> fetched) {
-    LedgerEntry first = fetched.get(0);
-    if (!first.isTombstone()) {
-      return completedFuture(fetched);
-    }
-    return onDisk(
-        () -> {
-          int lacking = 1;
-          while (lacking < fetched.size() && disk.check(first.ledger(), first.id() + lacking) < 0) {
-            lacking++;
-          }
-          return fetched.subList(0, lacking);
-        });
   }
 
   /**

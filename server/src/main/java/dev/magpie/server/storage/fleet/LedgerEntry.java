@@ -37,6 +37,10 @@ public record LedgerEntry(
     return ledgerBytes < 0;
   }
 
+  public static boolean isTombstone(ByteBuf bytes) {
+    return bytes.getLong(bytes.readerIndex() + 3 * Long.BYTES) < 0;
+  }
+
   public static boolean isIntact(ByteBuf bytes) {
     if (bytes.readableBytes() < PAYLOAD_OFFSET) {
       return false;

@@ -70,6 +70,14 @@ final class TestBookie implements AutoCloseable {
     run.bookie().recoveryAddEntry(entryOf(ledger, id, size), callback, this, SELF.key(0));
   }
 
+  CompletableFuture<Boolean> addTombstone(long ledger, long id) throws Exception {
+    CompletableFuture<Boolean> synced = new CompletableFuture<>();
+    WriteCallback callback = (code, l, e, address, context) -> synced.complete(code == 0);
+    ByteBuf tombstone = LedgerEntry.tombstone(ledger, id).writeTo(Unpooled.buffer());
+    run.bookie().recoveryAddEntry(tombstone, callback, this, SELF.key(0));
+    return synced;
+  }
+
   /** What it would tell a recovery. An entry that it serves must have the right bytes. */
   Knows ask(long ledger, long id, int size) throws IOException {
     try {
