@@ -1,6 +1,7 @@
 package dev.magpie.server.metadata;
 
 import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ZooKeeper;
 
 /**
@@ -11,17 +12,17 @@ public final class BookieRegistrations {
   public static final long UNKNOWN = -1;
 
   private final ZooKeeper zooKeeper;
-  private final String folder;
+  private final String root;
 
   public BookieRegistrations(ZooKeeper zooKeeper, String ledgersRoot) {
     this.zooKeeper = zooKeeper;
-    this.folder = ledgersRoot + "/available/";
+    this.root = ledgersRoot;
   }
 
   /** The run that was registered at some moment after the call, or {@link #UNKNOWN}. */
   public CompletableFuture<Long> runOf(String bookie) {
     CompletableFuture<Long> run = new CompletableFuture<>();
-    String path = folder + bookie;
+    String path = root + "/available/" + bookie;
     zooKeeper.sync(
         path,
         (synced, p, context) ->
@@ -33,5 +34,16 @@ public final class BookieRegistrations {
                 null),
         null);
     return run;
+  }
+
+  /** Whether the bookie's cookie is gone, which only an operator's command brings about. */
+  public CompletableFuture<Boolean> isDecommissioned(String bookie) {
+    CompletableFuture<Boolean> gone = new CompletableFuture<>();
+    zooKeeper.exists(
+        root + "/cookies/" + bookie,
+        false,
+        (code, path, context, stat) -> gone.complete(code == Code.NONODE.intValue()),
+        null);
+    return gone;
   }
 }

@@ -9,6 +9,9 @@ import dev.magpie.server.Folders;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.storage.bookie.Disk;
+import dev.magpie.server.storage.fleet.Bookies;
+import dev.magpie.server.storage.fleet.Bookies.Added;
+import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Segment;
 import java.io.IOException;
@@ -22,7 +25,6 @@ import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class ExternalBookKeeperTest extends StorageFixture {
@@ -84,9 +86,6 @@ class ExternalBookKeeperTest extends StorageFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "auto-recovery closes a ledger by BookKeeper's rule, which believes an old disk",
-      withExceptions = AssertionError.class)
   void aLedgerThatBookKeeperClosesOnTheWordOfAnOldDiskLosesNothing() throws Exception {
     try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
       leaveTheLastEntriesOnOneAbsentBookie(stock);
@@ -96,6 +95,60 @@ class ExternalBookKeeperTest extends StorageFixture {
             manifestIn(store).openLedger(), BookKeeper.DigestType.CRC32C, "magpie".getBytes(UTF_8));
         stock.start("b");
         assertThat(StorageCluster.takeOver(store, LOG, 2).start()).isEqualTo(20);
+
+        // BookKeeper repairs and moves only what lies before the end that it knows.
+        long ledger = manifestIn(store).segments().get(0).ledger();
+        await(() -> recoverer.getLedgerMetadata(ledger).join().getLastEntryId() == 20);
+        stock.stop("b");
+        written.check(store, 0);
+      }
+    }
+  }
+
+  @Test
+  void aBookieIsAwaitedUntilItIsDecommissioned() throws Exception {
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      leaveTheLastEntriesOnOneAbsentBookie(stock);
+      try (LedgerLogStore store = open(stock);
+          BookKeeper recoverer = stock.client()) {
+        recoverer.openLedger(
+            manifestIn(store).openLedger(), BookKeeper.DigestType.CRC32C, "magpie".getBytes(UTF_8));
+        stock.start("d");
+        await(() -> Stream.of("a", "c", "d").allMatch(node -> store.health().of(node).isUp()));
+        assertThatThrownBy(store.takeOver(LOG, 2)::join).hasMessageContaining("storage node b");
+
+        stock.deleteCookieOf("b");
+
+        assertThat(StorageCluster.takeOver(store, LOG, 2).start()).isEqualTo(10);
+      }
+    }
+  }
+
+  /**
+   * It is asked directly, as by a deposed writer that has heard of neither takeover nor restart.
+   */
+  @Test
+  void aBookieThatHasForgottenAFenceAcknowledgesNothing() throws Exception {
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      stock.start("a", "b", "c");
+      FaultyDocuments documents = new FaultyDocuments(cluster.metadata.documents());
+      try (LedgerLogStore deposed =
+              LedgerLogStore.external(stock.uri, "c", documents, cluster.settings);
+          LedgerLogStore next = open(stock)) {
+        await(() -> Stream.of("a", "b", "c").allMatch(node -> deposed.health().of(node).isUp()));
+        written.append(StorageCluster.takeOver(deposed, LOG, 1), 10);
+        documents.out = true;
+        Folders.copy(stock.diskOf("a").resolve("journal"), folder.resolve("old"));
+        long ledger = manifestIn(next).openLedger();
+        StorageCluster.takeOver(next, LOG, 2).close();
+        stock.stop("a");
+        putJournalBack(stock.diskOf("a"), folder.resolve("old"));
+        stock.start("a");
+
+        Bookies bookies = deposed.fleet().bookies();
+        LedgerEntry late = LedgerEntry.of(ledger, 11, 10, 1, new byte[1]);
+        await(() -> bookies.append("a", late).join() != Added.FAILED);
+        assertThat(bookies.append("a", late).join()).isNotEqualTo(Added.SYNCED);
       }
     }
   }

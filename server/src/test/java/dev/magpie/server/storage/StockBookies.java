@@ -7,12 +7,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
 import org.apache.bookkeeper.common.component.LifecycleComponentStack;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.meta.MetadataDrivers;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.server.EmbeddedServer;
 import org.apache.bookkeeper.server.conf.BookieConfiguration;
 
@@ -61,6 +64,21 @@ final class StockBookies implements AutoCloseable {
     for (String name : names) {
       requireNonNull(running.remove(name)).close();
     }
+  }
+
+  /** The last step of BookKeeper's {@code decommissionbookie}. */
+  void deleteCookieOf(String name) throws Exception {
+    MetadataDrivers.runFunctionWithRegistrationManager(
+        new ServerConfiguration().setMetadataServiceUri(uri),
+        registry -> {
+          try {
+            BookieId id = BookieId.parse(name);
+            registry.removeCookie(id, registry.readCookie(id).getVersion());
+            return name;
+          } catch (BookieException e) {
+            throw new AssertionError(e);
+          }
+        });
   }
 
   BookKeeper client() throws Exception {

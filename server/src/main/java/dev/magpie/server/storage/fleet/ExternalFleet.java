@@ -18,17 +18,20 @@ import java.io.IOException;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
@@ -41,6 +44,7 @@ import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.meta.zk.ZKMetadataDriverBase;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
+import org.apache.bookkeeper.versioning.Versioned;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +64,7 @@ public final class ExternalFleet implements Fleet {
   private final String clusterId;
   private final BookKeeper bookKeeper;
   private final LedgerIdGenerator ids;
-  private final BookieConnections bookies;
+  private final ExternalBookies bookies;
   private final BookieRegistrations registrations;
   private final Loop loop;
   private final AtomicLong newestLedger = new AtomicLong(-1);
@@ -86,17 +90,11 @@ public final class ExternalFleet implements Fleet {
     conf.setNumWorkerThreads(1);
     conf.setDelayEnsembleChange(true);
     conf.setEnableParallelRecoveryRead(true);
+    byte[] key;
     try {
-      byte[] key = DigestManager.generateMasterKey(PASSWORD);
+      key = DigestManager.generateMasterKey(PASSWORD);
       bookKeeper = new BookKeeper(conf);
       ids = bookKeeper.getLedgerManagerFactory().newLedgerIdGenerator();
-      bookies =
-          new BookieConnections(
-              sockets,
-              bookKeeper.getBookieAddressResolver(),
-              node -> node,
-              node -> key,
-              (node, ledger) -> ledger);
     } catch (BKException | NoSuchAlgorithmException e) {
       throw new IOException("cannot use the BookKeeper at " + metadataUri, e);
     } catch (InterruptedException e) {
@@ -110,6 +108,8 @@ public final class ExternalFleet implements Fleet {
     registrations =
         new BookieRegistrations(
             driver.getZk(), ZKMetadataDriverBase.resolveZkLedgersRootPath(conf));
+    bookies =
+        new ExternalBookies(sockets, bookKeeper.getBookieAddressResolver(), key, registrations);
     RegistrationClient registry = bookKeeper.getMetadataClientDriver().getRegistrationClient();
     registry.watchWritableBookies(
         registered -> {
@@ -166,52 +166,62 @@ public final class ExternalFleet implements Fleet {
                     id.completeExceptionally(BKException.create(code));
                   }
                 }));
-    CompletableFuture<List<Long>> runs =
-        Futures.valuesOf(members.stream().map(registrations::runOf).toList());
+    Map<String, CompletableFuture<Long>> asked = new HashMap<>();
+    members.forEach(node -> asked.put(node, registrations.runOf(node)));
     return inTime(
         id.thenCompose(
             ledger -> {
               ours.put(ledger, log);
               newestLedger.accumulateAndGet(ledger, Math::max);
-              return runs.thenCompose(
-                      theirs ->
-                          bookKeeper
-                              .getLedgerManager()
-                              .createLedgerMetadata(
-                                  ledger, metadataOf(ledger, log, members, theirs)))
+              return Futures.all(List.copyOf(asked.values()))
+                  .thenCompose(
+                      answered -> {
+                        Map<String, Long> runs = new HashMap<>();
+                        asked.forEach((node, run) -> runs.put(node, run.join()));
+                        bookies.noteMade(ledger, runs);
+                        return bookKeeper
+                            .getLedgerManager()
+                            .createLedgerMetadata(ledger, metadataOf(ledger, log, members, runs));
+                      })
                   .thenApply(unused -> ledger);
             }));
   }
 
   /**
-   * BookKeeper's recovery believes a bookie whose disk has gone back in time. So ours comes first,
-   * and puts every entry that may have been acknowledged on two bookies again.
+   * BookKeeper's recovery believes a bookie whose disk has gone back in time. So ours decides, even
+   * where auto-recovery has closed the ledger already: the log may go on beyond that end.
    */
   @Override
   public CompletableFuture<End> recover(Segment open) {
-    return inTime(bookKeeper.getLedgerMetadata(open.ledger()))
+    CompletableFuture<WriteOffs.Listing> notAwaited = decommissioned(open.members());
+    return inTime(
+            bookKeeper
+                .getLedgerMetadata(open.ledger())
+                .thenCombine(
+                    notAwaited,
+                    (metadata, writeOffs) ->
+                        new Recovery(
+                                bookies,
+                                loop,
+                                open,
+                                writeOffs,
+                                (node, claim) -> weigh(node, claim, metadata))
+                            .beyond(metadata.isClosed() ? metadata.getLastEntryId() : -1)))
+        .thenCompose(Recovery::run)
         .thenCompose(
-            metadata ->
-                metadata.isClosed()
-                    ? completedFuture(End.at(open.first()))
-                    : new Recovery(
-                            bookies,
-                            loop,
-                            open,
-                            WriteOffs.Listing.NONE,
-                            (node, claim) -> weigh(node, claim, metadata))
-                        .run())
-        .thenCompose(
-            end ->
-                closeLedger(open.ledger())
-                    .thenCompose(
-                        entries ->
-                            entries > 0
-                                ? completedFuture(end.atLeast(open.indexOf(entries)))
-                                : LogException.failed(
-                                    "every copy of the entries from "
-                                        + open.first()
-                                        + " on is lost")));
+            end -> closeLedger(open.ledger()).thenApply(n -> end.atLeast(open.indexOf(n))));
+  }
+
+  /** To decommission a bookie is the operator's way of giving it up. */
+  private CompletableFuture<WriteOffs.Listing> decommissioned(List<String> members) {
+    CompletableFuture<WriteOffs.Listing> all = completedFuture(WriteOffs.Listing.NONE);
+    for (String node : members) {
+      all =
+          all.thenCombine(
+              registrations.isDecommissioned(node),
+              (listing, gone) -> gone ? listing.with(node, Long.MAX_VALUE) : listing);
+    }
+    return all;
   }
 
   /** Only the run in which the ledger was made can know that it never had an entry. */
@@ -247,12 +257,20 @@ public final class ExternalFleet implements Fleet {
     return inTime(bookKeeper.getLedgerMetadata(segment.ledger()))
         .thenApply(
             metadata ->
-                metadata.getAllEnsembles().values().stream()
-                    .flatMap(List::stream)
-                    .map(BookieId::getId)
+                Stream.concat(
+                        holdersIn(metadata).stream(),
+                        segment.members().stream().filter(writable::contains))
                     .distinct()
                     .toList())
         .exceptionally(failure -> segment.members());
+  }
+
+  private static List<String> holdersIn(LedgerMetadata metadata) {
+    return metadata.getAllEnsembles().values().stream()
+        .flatMap(List::stream)
+        .map(BookieId::getId)
+        .distinct()
+        .toList();
   }
 
   @Override
@@ -275,12 +293,10 @@ public final class ExternalFleet implements Fleet {
   }
 
   private LedgerMetadata metadataOf(
-      long ledger, String log, List<String> members, List<Long> runs) {
+      long ledger, String log, List<String> members, Map<String, Long> runs) {
     Map<String, byte[]> custom = new HashMap<>();
     custom.put(OWNER, (clusterId + "/" + log).getBytes(UTF_8));
-    for (int i = 0; i < members.size(); i++) {
-      custom.put(RUN_OF + members.get(i), bytesOf(runs.get(i)));
-    }
+    runs.forEach((node, run) -> custom.put(RUN_OF + node, bytesOf(run)));
     return LedgerMetadataBuilder.create()
         .withId(ledger)
         .withEnsembleSize(members.size())
@@ -313,36 +329,93 @@ public final class ExternalFleet implements Fleet {
   private void tidy() {
     try {
       for (Map.Entry<String, Manifest> change : Map.copyOf(untidy).entrySet()) {
-        tidy(change.getKey(), change.getValue());
-        untidy.remove(change.getKey(), change.getValue());
+        if (tidy(change.getKey(), change.getValue())) {
+          untidy.remove(change.getKey(), change.getValue());
+        }
       }
     } catch (IOException | RuntimeException e) {
       LOG.debug("Will try again to close and delete old ledgers", e);
     }
   }
 
-  private void tidy(String log, Manifest manifest) throws IOException {
+  /** Says whether it has done all. */
+  private boolean tidy(String log, Manifest manifest) throws IOException {
     if (Futures.millisSince(scannedAt) > Duration.ofHours(1).toMillis()) {
       scan();
       scannedAt = System.nanoTime();
     }
     manifest.segments().forEach(segment -> ours.put(segment.ledger(), log));
     LongPredicate garbage = manifest.garbage();
-    List<Long> old =
-        ours.keySet().stream()
-            .filter(ledger -> ledger < manifest.openLedger() && log.equals(ours.get(ledger)))
-            .sorted()
-            .toList();
-    for (long ledger : old) {
-      if (garbage.test(ledger)) {
+    for (long ledger : new TreeSet<>(ours.keySet())) {
+      if (ledger < manifest.openLedger() && log.equals(ours.get(ledger)) && garbage.test(ledger)) {
         inTime(bookKeeper.newDeleteLedgerOp().withLedgerId(ledger).execute()).join();
         ours.remove(ledger);
         closed.remove(ledger);
-      } else if (!closed.contains(ledger)) {
-        closeLedger(ledger).join();
-        closed.add(ledger);
+        bookies.forget(ledger);
       }
     }
+    boolean done = true;
+    for (int place = 0; place < manifest.segments().size() - 1; place++) {
+      Segment segment = manifest.segments().get(place);
+      if (closed.contains(segment.ledger())) {
+        continue;
+      }
+      long entries = segment.entryOf(manifest.endOf(place));
+      if (closeLedger(segment.ledger()).join() >= entries || lengthen(segment, entries)) {
+        closed.add(segment.ledger());
+        bookies.forget(segment.ledger());
+      } else {
+        done = false;
+      }
+    }
+    return done;
+  }
+
+  /**
+   * Corrects a ledger that BookKeeper has closed too early, since it repairs and moves nothing
+   * beyond the end that it knows. The entries go first to where it now keeps the ledger.
+   *
+   * @return false if that cannot be done yet
+   */
+  private boolean lengthen(Segment segment, long entries) {
+    LedgerManager ledgers = bookKeeper.getLedgerManager();
+    Versioned<LedgerMetadata> old = inTime(ledgers.readLedgerMetadata(segment.ledger())).join();
+    List<String> holders = holdersIn(old.getValue());
+    long bytes = old.getValue().getLength();
+    for (long next = old.getValue().getLastEntryId() + 1; next < entries; ) {
+      List<LedgerEntry> read = readFromAny(segment, holders, next, entries);
+      List<CompletableFuture<Boolean>> copies = read.stream().map(e -> copy(e, holders)).toList();
+      if (read.isEmpty() || Futures.valuesOf(copies).join().contains(false)) {
+        return false;
+      }
+      next += read.size();
+      bytes = read.get(read.size() - 1).ledgerBytes();
+    }
+    LedgerMetadata longer =
+        LedgerMetadataBuilder.from(old.getValue())
+            .withLastEntryId(Math.max(entries - 1, old.getValue().getLastEntryId()))
+            .withLength(bytes)
+            .build();
+    inTime(ledgers.writeLedgerMetadata(segment.ledger(), longer, old.getVersion())).join();
+    return true;
+  }
+
+  private List<LedgerEntry> readFromAny(Segment segment, List<String> holders, long from, long to) {
+    return Stream.concat(segment.members().stream(), holders.stream())
+        .distinct()
+        .map(node -> bookies.read(node, segment.ledger(), from, to).join())
+        .filter(read -> !read.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /** Says whether a quorum has taken it. */
+  private CompletableFuture<Boolean> copy(LedgerEntry entry, List<String> holders) {
+    return Futures.valuesOf(holders.stream().map(node -> bookies.restore(node, entry)).toList())
+        .thenApply(
+            answers ->
+                Collections.frequency(answers, Bookies.Added.SYNCED)
+                    >= Segment.quorumOf(holders.size()));
   }
 
   /** Finds the ledgers that a crashed node made or trimmed, and did not live to delete. */
