@@ -5,21 +5,22 @@ Status: fixed.
 ## How it showed
 
 In the simulation one machine's clock source ran at double speed. The cluster's time stayed right, but that machine trimmed its logs after little more than half their retention.
+After a first fix it still did so while a voter was down, and a clock source that jumped still made data expire early.
 
 ## Cause
 
-A log's served time was counted in its owner's elapsed time alone.
+A log's served time was counted in its owner's elapsed time alone. The first fix bounded it by the cluster's time, but that [runs fast too while a voter is down](bug-fast-clock-with-a-voter-down.md).
+A gap in the owner's elapsed time counted as one second.
 
 ## Fix
 
-A moment now counts only if it passes in the cluster's time too, which the voters correct four times a second.
-
-If the cluster's time itself runs fast, as [it can while a voter is down](bug-fast-clock-with-a-voter-down.md), a fast owner still expires data early.
+Served time no longer rests on the cluster's time. From one poll to the next, a node compares its own elapsed time with each voter's, and counts only the share that has passed for most voters.
+Of two voters that is the slower, which is always safe here, since keeping data for longer loses nothing. A gap counts for nothing. The polls show a change of speed up to a second late, so data is kept for one second more.
 
 ## Cost
 
-While the cluster's time runs at half speed, data ages at half speed too.
+Data is kept for a second longer, and does not age while its owner hears no quorum of the voters. Links whose delay varies make it age a little more slowly.
 
 ## Test
 
-`ClockRateScenariosTest.aFastClockSourceExpiresNothingEarly`.
+`ClockRateScenariosTest.aFastClockSourceExpiresNothingEarly`, `norDoesItWhileAVoterIsDown` and `aClockSourceThatJumpsAgainAndAgainGainsNothingInAll`.

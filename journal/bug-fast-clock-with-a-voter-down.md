@@ -15,7 +15,7 @@ Of two voters' times the later one is followed, unless their clocks agree on the
 None is possible for three nodes. Each of the two sees just what it would see if the other machine's clock source ran slow, and then the later time is the right one. Any rule is wrong in one of the two cases.
 In a larger cluster the nodes without a vote could decide it, which is not built.
 
-Nothing is lost or counted twice by it, but windows are sealed early and events are redated. The data that the fast machine owns ages at its rate. Stopping that machine, or starting the absent voter, should end the drift.
+Nothing is lost or counted twice by it, but windows are sealed early and events are redated. [Nothing expires early](bug-fast-clock-expires-early.md). Stopping that machine, or starting the absent voter, should end the drift.
 
 ## Cost
 

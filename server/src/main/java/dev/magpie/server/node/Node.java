@@ -6,7 +6,6 @@ import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
-import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
 import dev.magpie.server.metadata.Identity;
@@ -208,7 +207,7 @@ public final class Node implements AutoCloseable {
   }
 
   /** The voters, who are known before there is a cluster; without any, the first few members. */
-  private List<String> timeReferences() {
+  private List<ClusterClock.Voter> timeReferences() {
     Metadata member = metadata;
     if (member == null && !founding && !(config.has(Role.VOTER) && peers.hasCluster())) {
       // It has no use for the time yet, and the voters may be busy with a crowd and an election.
@@ -216,11 +215,16 @@ public final class Node implements AutoCloseable {
       return List.of();
     }
     if (!config.voters().isEmpty() || member == null) {
-      return seating.holders().stream().map(Endpoint::peerAddress).toList();
+      return seating.holders().stream()
+          .map(one -> new ClusterClock.Voter(one.id(), one.peerAddress()))
+          .toList();
     }
     List<Member> members = List.copyOf(member.directory().view().members().values());
     int odd = Math.min(5, (members.size() - 1) | 1);
-    return members.stream().limit(odd).map(Member::peerAddress).toList();
+    return members.stream()
+        .limit(odd)
+        .map(one -> new ClusterClock.Voter(one.id(), one.peerAddress()))
+        .toList();
   }
 
   private int stretch() {

@@ -46,7 +46,6 @@ public final class Publisher {
   private static final long PAUSED_MS = 1000;
 
   private static final long LATE_MS = 500;
-  private static final long TRIM_PAUSE_MS = 600_000;
 
   private record Prepared(byte[] json, SummaryRef summary) {}
 
@@ -101,7 +100,7 @@ public final class Publisher {
     Arrays.fill(progressMs, lastTickMs);
     tenure.beginServing();
     tenure.repeat(TICK_MS, this::tick);
-    tenure.repeat(TRIM_PAUSE_MS, this::trim);
+    tenure.repeat(feed.expiryPauseMs(), this::trim);
   }
 
   /** If it fails, the next one makes up for it. */

@@ -24,7 +24,7 @@ final class ResultExpiry {
     this.tenure = tenure;
     this.feed = feed;
     this.served = new ServedTime(tenure.loop(), clock, last.stamp());
-    this.pauseMs = Stamp.checkPauseMs(feed.retentionMs());
+    this.pauseMs = feed.expiryPauseMs();
     this.durable = last.stamp();
     this.expired = last.expired();
   }

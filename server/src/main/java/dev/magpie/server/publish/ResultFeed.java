@@ -144,6 +144,11 @@ public final class ResultFeed {
     return Objects.requireNonNull(logged.get()).summariesBelow();
   }
 
+  /** How often to look for results and summaries that have expired, and to trim them. */
+  public long expiryPauseMs() {
+    return Stamp.checkPauseMs(retentionMs());
+  }
+
   /** For results: the longest that any member has been told. */
   long retentionMs() {
     return SharedSettings.longest(

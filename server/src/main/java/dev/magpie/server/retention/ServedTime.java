@@ -7,34 +7,34 @@ import dev.magpie.server.runtime.TimeOfDay;
  * For how long a log has had a running writer, over all its owners. Each owner goes on from the
  * {@link Stamp} of the log's last entry. Belongs to the owner's loop.
  *
- * <p>A moment counts only if it passes in both the node's elapsed time and the cluster's time. The
- * first may run fast, and the second may leap.
+ * <p>A moment counts only if it passes for both this node and most voters, since any one machine's
+ * clock source may run fast or jump.
  */
 public final class ServedTime {
-  /** An owner reads this many times a second, so a longer gap means that it was paused. */
+  /** It may count this much too much, until the polls of the voters show a fast clock source. */
+  static final long MAX_EXCESS_MS = 1000;
+
+  /** An owner reads this many times a second, so a longer gap is a pause or a jump. */
   private static final long MAX_GAP_MS = 1000;
 
   private final Loop loop;
   private final TimeOfDay clock;
-  private long servedMs;
+  private double servedMs;
   private long readMs;
-  // The latest so far, since the voters set a node back again and again if it runs fast.
-  private long reachedMs;
 
   public ServedTime(Loop loop, TimeOfDay clock, Stamp last) {
     this.loop = loop;
     this.clock = clock;
-    this.reachedMs = clock.timeMs();
-    this.servedMs = last.servedMs();
+    this.servedMs = (double) last.servedMs();
     this.readMs = loop.nowMs();
   }
 
   public long ms() {
     long nowMs = loop.nowMs();
-    long timeMs = Math.max(reachedMs, clock.timeMs());
-    servedMs += Math.min(Math.min(nowMs - readMs, timeMs - reachedMs), MAX_GAP_MS);
+    if (nowMs - readMs <= MAX_GAP_MS) {
+      servedMs += clock.pace() * (double) (nowMs - readMs);
+    }
     readMs = nowMs;
-    reachedMs = timeMs;
-    return servedMs;
+    return (long) servedMs;
   }
 }

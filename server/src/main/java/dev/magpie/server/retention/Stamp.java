@@ -46,9 +46,10 @@ public record Stamp(long servedMs, long settledBelow) {
    */
   public CompletableFuture<Long> expiredBelow(
       long retentionMs, long from, long to, LongFunction<CompletableFuture<Stamp>> stampAt) {
-    return servedMs < retentionMs
+    long surelyMs = servedMs - ServedTime.MAX_EXCESS_MS;
+    return surelyMs < retentionMs
         ? CompletableFuture.completedFuture(NONE.settledBelow)
-        : lastUpTo(servedMs - retentionMs, NONE, from, to, stampAt).thenApply(Stamp::settledBelow);
+        : lastUpTo(surelyMs - retentionMs, NONE, from, to, stampAt).thenApply(Stamp::settledBelow);
   }
 
   /** A binary search, in which {@code best} is the last stamp before {@code from} that will do. */

@@ -29,7 +29,6 @@ final class Archivist {
 
   private static final long TICK_MS = 500;
   private static final long FIRST_TRIM_MS = 5000;
-  private static final long TRIM_PAUSE_MS = 600_000;
   private static final byte[] NOT_STORED = {};
 
   private final Context context;
@@ -52,7 +51,7 @@ final class Archivist {
 
   void start() {
     tenure.repeat(TICK_MS, this::advance);
-    tenure.schedule(FIRST_TRIM_MS, () -> tenure.repeat(TRIM_PAUSE_MS, this::trim));
+    tenure.schedule(FIRST_TRIM_MS, () -> tenure.repeat(feed.expiryPauseMs(), this::trim));
   }
 
   private void advance() {

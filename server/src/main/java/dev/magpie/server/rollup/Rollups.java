@@ -101,15 +101,23 @@ public final class Rollups {
     }
     // "Not published" is never said from a view that may lag.
     return (to <= feed.latest() ? completedFuture(to) : feed.confirmedLatest())
-        .thenComposeAsync(
-            latest -> {
-              Question<A> question =
-                  about.apply(
-                      Span.of(
-                          from, to, context.firstWindow(), archive.oldestKept(), feed.latest()));
-              return share(question);
-            },
-            loop);
+        .thenComposeAsync(latest -> answer(from, to, about), loop);
+  }
+
+  /** If windows expire while they are read, a second try names them as expired. */
+  private <A> CompletableFuture<Answer> answer(
+      long from, long to, Function<Span, Question<A>> about) {
+    long oldest = archive.oldestKept();
+    return share(about.apply(spanOf(from, to)))
+        .exceptionallyCompose(
+            failure ->
+                archive.oldestKept() > Math.max(from, oldest)
+                    ? share(about.apply(spanOf(from, to)))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private Span spanOf(long from, long to) {
+    return Span.of(from, to, context.firstWindow(), archive.oldestKept(), feed.latest());
   }
 
   private <A> CompletableFuture<Answer> share(Question<A> question) {

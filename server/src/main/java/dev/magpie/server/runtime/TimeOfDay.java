@@ -9,4 +9,12 @@ public interface TimeOfDay {
   default boolean mayBeBehind() {
     return false;
   }
+
+  /**
+   * The share of this node's elapsed time that has lately passed for most voters too. It is below 1
+   * if this node's clock source may be fast, and 0 while they are out of reach.
+   */
+  default double pace() {
+    return 1;
+  }
 }

@@ -58,6 +58,9 @@ public final class ClusterClock implements TimeOfDay {
   record TimeQuery(@Nullable Keeper keeper, @Nullable Long voterClockMs)
       implements Peers.Request<Times> {}
 
+  /** A node whose clock has a say. Whoever else answers at its address has none. */
+  public record Voter(String id, String address) {}
+
   /** A node from which a voter can learn the time. */
   record Keeper(String address, long timeMs) {}
 
@@ -125,7 +128,7 @@ public final class ClusterClock implements TimeOfDay {
   private final Member self;
   private final long windowMs;
   private final @Nullable Long rememberedMs;
-  private final Supplier<List<String>> voters;
+  private final Supplier<List<Voter>> voters;
   private final CompletableFuture<Void> agreed = new CompletableFuture<>();
   private final Stopwatch stopwatch;
   private final AtomicReference<@Nullable String> keeper = new AtomicReference<>();
@@ -133,6 +136,7 @@ public final class ClusterClock implements TimeOfDay {
   private final AtomicBoolean heardDissent = new AtomicBoolean();
   private volatile @Nullable Kept kept;
   private volatile Poll lastPoll = Poll.NONE;
+  private volatile double pace;
   // For how long all clocks have agreed on one that the time does not follow, and on which.
   private volatile long agreedForMs;
   private long agreedClock;
@@ -146,7 +150,7 @@ public final class ClusterClock implements TimeOfDay {
    * Starts at once.
    *
    * @param rememberedMs the cluster's time when this node last ran, if it knows
-   * @param voters the peer addresses of an odd number of nodes, the same on every node
+   * @param voters an odd number of nodes, the same on every node
    * @param stretch by how much to lengthen the pause between polls
    */
   public ClusterClock(
@@ -156,7 +160,7 @@ public final class ClusterClock implements TimeOfDay {
       Member self,
       long windowMs,
       @Nullable Long rememberedMs,
-      Supplier<List<String>> voters,
+      Supplier<List<Voter>> voters,
       IntSupplier stretch) {
     this.loop = loop;
     this.peers = peers;
@@ -172,7 +176,7 @@ public final class ClusterClock implements TimeOfDay {
         LeapOrder.class,
         order -> {
           long gapsMs = stopwatch.read().gapsMs();
-          return poll(voters.get()).thenApplyAsync(poll -> obey(order, poll, gapsMs), loop);
+          return pollVoters().thenApplyAsync(poll -> obey(order, poll, gapsMs), loop);
         });
     loop.repeat(
         POLL_MS,
@@ -216,6 +220,11 @@ public final class ClusterClock implements TimeOfDay {
     Kept own = kept;
     Reading now = stopwatch.read();
     return own != null && own.gapMs(now) > 0;
+  }
+
+  @Override
+  public double pace() {
+    return pace;
   }
 
   /** How far this machine's own clock is ahead of the cluster's time. */
@@ -286,8 +295,9 @@ public final class ClusterClock implements TimeOfDay {
   private void pollAndAdjust(long pauseMs) {
     Kept before = kept;
     afterPoll(
-        voters.get(),
+        this::pollVoters,
         poll -> {
+          pace = poll.paceSince(lastPoll);
           lastPoll = poll;
           if (kept == null) {
             start(poll);
@@ -302,14 +312,14 @@ public final class ClusterClock implements TimeOfDay {
         });
     String other = keeper.getAndSet(null);
     if (other != null) {
-      afterPoll(List.of(other), this::learnFromKeeper);
+      afterPoll(() -> poll(List.of(other)), this::learnFromKeeper);
     }
   }
 
-  private void afterPoll(List<String> addresses, Consumer<Poll> then) {
+  private void afterPoll(Supplier<CompletableFuture<Poll>> polling, Consumer<Poll> then) {
     long gapsMs = stopwatch.read().gapsMs();
     loop.after(
-        poll(addresses),
+        polling.get(),
         poll -> {
           if (isUnbrokenSince(gapsMs)) {
             then.accept(poll);
@@ -353,12 +363,19 @@ public final class ClusterClock implements TimeOfDay {
         && poll.bearsOut(one, loop.nowMs());
   }
 
+  private CompletableFuture<Poll> pollVoters() {
+    List<Voter> asked = voters.get();
+    return poll(asked.stream().map(Voter::address).toList()).thenApply(poll -> poll.from(asked));
+  }
+
   /** Never fails. */
   private CompletableFuture<Poll> poll(List<String> addresses) {
     TimeQuery query =
         new TimeQuery(
             kept == null || mayBeBehind() ? null : new Keeper(self.peerAddress(), timeMs()),
-            voters.get().contains(self.peerAddress()) ? wall.millis() : null);
+            voters.get().stream().anyMatch(voter -> voter.id().equals(self.id()))
+                ? wall.millis()
+                : null);
     return Futures.valuesOf(addresses.stream().map(address -> ask(address, query)).toList())
         .thenApply(all -> new Poll(all.stream().flatMap(Optional::stream).toList(), all.size()));
   }

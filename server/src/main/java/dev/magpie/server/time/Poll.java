@@ -1,6 +1,7 @@
 package dev.magpie.server.time;
 
 import dev.magpie.server.time.ClusterClock.Times;
+import dev.magpie.server.time.ClusterClock.Voter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -42,8 +43,20 @@ record Poll(List<Reply> replies, int voters) {
       return offsetOf(theirs.timeAt(times.elapsedMs() - leftOutMs));
     }
 
+    /** How fast its elapsed time ran, as a share of this node's, and 1 at most. */
+    double paceSince(Reply earlier) {
+      // Polls overlap, and may end in either order.
+      long theirsMs = Math.abs(times.elapsedMs() - earlier.times.elapsedMs());
+      long oursMs = Math.abs(middleMs() - earlier.middleMs());
+      return theirsMs >= oursMs ? 1 : (double) theirsMs / (double) oursMs;
+    }
+
     private long offsetOf(long timeMs) {
-      return timeMs - (sentMs + receivedMs) / 2;
+      return timeMs - middleMs();
+    }
+
+    private long middleMs() {
+      return (sentMs + receivedMs) / 2;
     }
 
     Stream<Estimate> estimate(long leftOutMs) {
@@ -70,6 +83,15 @@ record Poll(List<Reply> replies, int voters) {
       }
       return own.offsetMs() > latest.offsetMs() ? latest : own;
     }
+  }
+
+  /** Without the answers of other nodes that were found at these voters' addresses. */
+  Poll from(List<Voter> asked) {
+    return new Poll(
+        replies.stream()
+            .filter(reply -> asked.contains(new Voter(reply.times().node(), reply.address())))
+            .toList(),
+        voters);
   }
 
   boolean hasQuorum() {
@@ -141,6 +163,20 @@ record Poll(List<Reply> replies, int voters) {
   boolean bearsOut(Timeline timeline, long nowMs) {
     return majorityClock().stream()
         .anyMatch(clock -> Math.abs(timeline.timeAt(nowMs) - nowMs - clock) <= TOLERANCE_MS);
+  }
+
+  /** The pace that more than half of all voters have kept since that poll, or else 0. */
+  double paceSince(Poll earlier) {
+    return replies.stream()
+        .flatMap(
+            reply ->
+                earlier.replies.stream()
+                    .filter(before -> before.address().equals(reply.address()))
+                    .map(reply::paceSince))
+        .sorted(Comparator.reverseOrder())
+        .skip(voters / 2)
+        .findFirst()
+        .orElse(0.0);
   }
 
   /** For how long each voter that answered has found all clocks to agree on another time. */

@@ -33,6 +33,35 @@ class ClockRateScenariosTest {
     assertThat(statusesOf(world, window)).containsOnly(Refusal.EXPIRED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItWhileAVoterIsDown(boolean ofThePublisher) {
+    Host fast = world.ownerOf(ofThePublisher ? Context.RESULTS_LOG : Context.groupLog(0));
+    world.hosts.get(fast.index == 2 ? 1 : 2).crash();
+    world.scheduler.runFor(5000);
+    runAtDoubleSpeed(fast);
+    world.model.allowLead(Scenario.HOUR_MS);
+    long window = world.model.latest();
+
+    world.scheduler.runFor(RETENTION_MS - 3000);
+    assertThat(statusesOf(world, window)).containsOnly(SERVED);
+
+    world.scheduler.runFor(RETENTION_MS);
+    assertThat(statusesOf(world, window)).containsOnly(Refusal.EXPIRED);
+  }
+
+  @Test
+  void aClockSourceThatJumpsAgainAndAgainGainsNothingInAll() {
+    Life life = requireNonNull(world.hosts.get(1).life);
+    // A single jump gains a second, until the next poll.
+    world.model.allowLead(1200);
+    world.scheduler.every(300, () -> life.jump(60_000));
+
+    world.scheduler.runFor(30_000);
+
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 1200);
+  }
+
   /** To both voters this is the same as if the other's clock source ran slow. */
   @Test
   @ExpectedToFail(

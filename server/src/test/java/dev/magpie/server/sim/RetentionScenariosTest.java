@@ -9,11 +9,15 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.server.Context;
 import dev.magpie.server.node.Core;
+import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Retry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -96,6 +100,54 @@ class RetentionScenariosTest {
       world.scheduler.runFor(3500);
     }
     assertThat(statusesOf(world, window)).containsOnly(Refusal.EXPIRED);
+  }
+
+  @RepeatedTest(2)
+  void theLogsOfResultsAndSummariesStopGrowingAfterOneRetention() {
+    Simulation world = settled(seed, plan(4000));
+    world.scheduler.runFor(RETENTION_MS);
+    List<String> logs = List.of(Context.RESULTS_LOG, Context.SUMMARIES_LOG);
+    List<Long> oldest =
+        logs.stream()
+            .map(log -> requireNonNull(world.logs.checker.manifestOf(log).open()).first())
+            .toList();
+
+    world.scheduler.runFor(3 * RETENTION_MS / 2);
+
+    assertThat(oldest).allMatch(index -> index > 0);
+    for (int i = 0; i < logs.size(); i++) {
+      assertThat(world.logs.checker.manifestOf(logs.get(i)).firstIndex())
+          .as(logs.get(i))
+          .isGreaterThanOrEqualTo(oldest.get(i));
+    }
+  }
+
+  @RepeatedTest(1)
+  void aRollupWhoseWindowExpiresMeanwhileSaysSoAndIsNotRefused() {
+    // Without ranks in its summary, a rollup of one window reads that window's result too.
+    ClusterSettings settings =
+        new ClusterSettings(
+            new Layout(1000, 12, 2, 6), "auto", "auto", true, true, 500, 4000, 60_000, 5000);
+    Simulation world = settled(seed, new Plan(3, 3, settings, 5000));
+    world.scheduler.runFor(10_000);
+    Host reader = world.hosts.get((world.ownerOf(Context.RESULTS_LOG).index + 1) % 3);
+    Core core = requireNonNull(reader.core());
+    reader.logDelayMs = 700;
+    reader.slowLogs.lastFor(HOUR_MS);
+
+    List<CompletableFuture<Rollups.Answer>> answers = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      long oldest = core.feed().oldestKept();
+      answers.add(core.rollups().rollup(oldest, oldest));
+      world.scheduler.runFor(1100);
+    }
+    world.await("all are answered", 10_000, () -> answers.stream().allMatch(Future::isDone));
+
+    assertThat(answers)
+        .noneMatch(CompletableFuture::isCompletedExceptionally)
+        .flatMap(answer -> answer.join().missing())
+        .extracting(Missing::reason)
+        .contains(Missing.EXPIRED);
   }
 
   static Plan plan(long partialAfterMs) {

@@ -163,7 +163,11 @@ final class Simulation {
     }
     Loop control = life.newLoop();
     Peers peers = network.peersOf(life);
-    List<String> voters = hosts.stream().limit(plan.voters()).map(voter -> voter.id).toList();
+    List<ClusterClock.Voter> voters =
+        hosts.stream()
+            .limit(plan.voters())
+            .map(voter -> new ClusterClock.Voter(voter.id, voter.id))
+            .toList();
     ClusterClock clock =
         new ClusterClock(
             control,

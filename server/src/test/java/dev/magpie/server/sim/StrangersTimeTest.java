@@ -18,23 +18,25 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /**
- * A new cluster is being founded at the address of a voter that has gone. Its node has no cluster
- * id yet, so neither side refuses the other.
+ * Another node has the address of a voter that has gone. It is a member, or founds a new cluster
+ * and has no cluster id yet, so neither side refuses the other.
  */
 class StrangersTimeTest {
   private static final long HOUR_MS = 3_600_000;
+  private static final String ELSEWHERE = "elsewhere";
   private static final List<String> OUR_VOTERS = List.of("a", "b", "c");
 
   private final Scheduler scheduler = new Scheduler(1, line -> {});
   private final Map<String, Node> nodes = new HashMap<>();
+  private long commonErrorMs;
 
   @Test
   void theFounderOfAnotherClusterDoesNotMoveOurTime() {
     ClusterClock ours = startOurCluster(0);
 
     // It has begun its time before any of our polls reaches it.
-    Node founder = new Node("c", false, HOUR_MS, List.of("elsewhere"));
-    nodes.put("elsewhere", founder);
+    Node founder = new Node("c", false, HOUR_MS, List.of(ELSEWHERE));
+    nodes.put(ELSEWHERE, founder);
     scheduler.runFor(1000);
     nodes.put("c", founder);
     scheduler.runFor(5000);
@@ -56,6 +58,19 @@ class StrangersTimeTest {
     scheduler.runFor(5000);
 
     assertThat(leadOf(founder.clock)).isBetween(-1000L, 1000L);
+  }
+
+  @Test
+  void aMemberAtAVotersAddressDoesNotMakeAQuorumForALeap() {
+    ClusterClock ours = startOurCluster(0);
+    nodes.put("c", new Node("member", true, 0, OUR_VOTERS));
+    scheduler.runFor(5000);
+    nodes.remove("b");
+
+    commonErrorMs = HOUR_MS;
+    scheduler.runFor(2 * ClusterClock.AGREEMENT_MS);
+
+    assertThat(leadOf(ours)).isBetween(-1000L, 1000L);
   }
 
   /** Without its voter at "c". */
@@ -83,11 +98,16 @@ class StrangersTimeTest {
           new ClusterClock(
               this,
               this,
-              () -> Instant.ofEpochMilli(scheduler.timeOfDayMs() + clockErrorMs),
+              () -> Instant.ofEpochMilli(scheduler.timeOfDayMs() + clockErrorMs + commonErrorMs),
               self,
               1000,
               null,
-              () -> voters,
+              () ->
+                  voters.stream()
+                      .map(
+                          voter ->
+                              new ClusterClock.Voter(voter.equals(ELSEWHERE) ? id : voter, voter))
+                      .toList(),
               () -> 1);
     }
 
