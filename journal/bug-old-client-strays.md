@@ -1,11 +1,11 @@
 # The client of 0.2 can move to another cluster
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
-This is what is left of [the bug about straying clients](bug-strays-to-other-cluster.md). If an address that a client of 0.2 has learnt passes to a node of another cluster, the client can turn to it.
-It then counts its events as saved, and its own cluster's results lack them.
+This is what was left of [the bug about straying clients](bug-strays-to-other-cluster.md). If an address that a client of 0.2 had learnt passed to a node of another cluster, the client could turn to it.
+It then counted its events as saved, and its own cluster's results lacked them.
 
 ## Cause
 
@@ -13,20 +13,32 @@ That client does not read the cluster's id in the greeting, and sends nothing th
 
 ## Fix
 
-None is possible in the node, which gets the same bytes from a client that has strayed as from one of its own. These ways were weighed on paper:
+It no longer learns any address. The nodes' addresses in the greeting, and the hint of a better node in the other replies, have moved to the ends of those replies, where that client does not look.
+The fields that it reads are empty. So it dials only the URLs that its owner gave it. Even if one of those leads to a stranger, it learns none of the stranger's other nodes.
 
-| Way | Why not |
-|---|---|
-| Tell that client of no other nodes | It could no longer go on through another node when the given ones fail, and a given address can pass to a stranger too. |
-| Put the id into the URLs that it learns | It uses only their host and port, so the id never comes back. |
-| Refuse an unknown session whose earlier batches are said to be settled | An honest client looks the same if its first batches were refused, or if its session has expired. It would be locked out for good. |
+Putting the id into the URLs does not work: the client uses only their host and port, so the id never comes back.
 
-Upgrade the client, or give each cluster its own authority, so that the client does not trust the stranger.
+What remains is a URL in the client's own settings that has come to lead to another cluster. Take a removed node's URL out of the settings, upgrade the client, or give each cluster its own authority.
+
+## Why no fix is possible
+
+This is about what remains. Take two runs, in each of which a client of 0.2 has the single URL X.
+
+1. X is a node of cluster A, which greets the client. Before the client has an event, X passes to cluster B. The client connects again, and sends its first batch.
+2. X is a node of B all along. The client starts, connects, and sends its first batch.
+
+The client keeps nothing of A's greeting that reaches the wire, and the clusters do not know of each other. So B gets the same bytes in both runs. If it saves the batch, the events of the first run are lost to A.
+If it refuses, it refuses every client of 0.2.
+
+A client that strays later says that its earlier batches are settled, in a session that B does not know. But so does B's own client if its first batches were refused as invalid, which stores nothing,
+or if it was idle until its session was forgotten. To refuse those would lock honest senders out for good (P18, P24).
 
 ## Cost
 
-None.
+A client of 0.2 fails over only among the URLs that it was given. With a single URL, it keeps its events until that node is back, and drops and counts those that its buffer cannot hold.
+It also no longer moves to its group's owner, so most of its batches are forwarded once. That was not measured.
 
 ## Test
 
-`OldClientIT.itGetsNoReceiptFromAnotherCluster`, which is expected to fail.
+`FramesTest.noFieldThatTheOldClientReadsHasAnAddress`, and on a real node `OldClientIT.itIsGreetedAndItsBatchIsSavedOnce`.
+What remains is shown by `OldClientIT.itGetsNoReceiptFromAnotherCluster`, which is expected to fail.

@@ -20,7 +20,7 @@ Over HTTP, answers name the cluster in the header `Magpie-Cluster`. `ClusterPin`
 At first that check came after the token's, so a secured stranger's 401 would have ended a bridge; it now comes first. The first fix also missed the streams that `top` and `verify` follow, which now share their command's pin,
 and `magpie load`, which handed its clients the addresses of nodes that were down as if the user had given them.
 
-The id holds for the given URLs too, since those addresses can be reused just as well. Two cases cannot be helped from the node's side. The client of 0.2 is still served, but it [does not read the id](bug-old-client-strays.md).
+The id holds for the given URLs too, since those addresses can be reused just as well. Two cases cannot be helped from the node's side. The client of 0.2 is still served, but it [does not read the id](bug-old-client-strays.md), so it is now told no addresses.
 And a process that is started with a URL of the wrong cluster has no way to know that.
 
 ## Cost

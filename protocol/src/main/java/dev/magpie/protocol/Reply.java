@@ -8,13 +8,17 @@ import org.jspecify.annotations.Nullable;
  * What a node sends in one of the {@link Frames}.
  *
  * <pre>
- * greeting = 0 windowMs nodeCount url* [timeMs [clusterId]]
- * saved    = 1 sequence betterNode saved redatedCount (index windowStep)*
- * refused  = 2 sequence betterNode status field detail
+ * greeting = 0 windowMs oldNodes [timeMs [clusterId [nodes]]]
+ * saved    = 1 sequence oldBetterNode saved redatedCount (index windowStep)* [betterNode]
+ * refused  = 2 sequence oldBetterNode status field detail [betterNode]
+ * nodes    = count url*
  * </pre>
  *
  * Numbers and text are written by {@link ByteSink}; absent text is empty. Sequences, times and
  * window steps are signed. Readers ignore bytes after these, so that later versions can add fields.
+ *
+ * <p>The old fields are where version 0.2 has its addresses, and today's nodes leave them empty. The
+ * client of 0.2 cannot check a cluster's id, and an address that it learnt can pass to a stranger.
  */
 public sealed interface Reply {
   /** The frame's payload, without its length. */
@@ -42,19 +46,29 @@ public sealed interface Reply {
 
     @Override
     public byte[] toBytes() {
-      ByteSink out = new ByteSink(64).unsigned(KIND).unsigned(windowMs).unsigned(nodes.size());
+      ByteSink out = new ByteSink(64).unsigned(KIND).unsigned(windowMs);
+      if (timeMs != Batch.NO_STAMP) {
+        out.unsigned(0).signed(timeMs).text(clusterId);
+      }
+      out.unsigned(nodes.size());
       nodes.forEach(out::text);
-      return (timeMs == Batch.NO_STAMP ? out : out.signed(timeMs).text(clusterId)).toBytes();
+      return out.toBytes();
     }
 
     private static Greeting read(ByteSource in) {
       long windowMs = in.unsigned();
+      List<String> oldNodes = readNodes(in);
+      long timeMs = in.hasMore() ? in.signed() : Batch.NO_STAMP;
+      String clusterId = in.hasMore() ? in.text() : "";
+      return new Greeting(windowMs, in.hasMore() ? readNodes(in) : oldNodes, timeMs, clusterId);
+    }
+
+    private static List<String> readNodes(ByteSource in) {
       List<String> nodes = new ArrayList<>();
       for (int left = in.count(); left > 0; left--) {
         nodes.add(in.text());
       }
-      long timeMs = in.hasMore() ? in.signed() : Batch.NO_STAMP;
-      return new Greeting(windowMs, nodes, timeMs, in.hasMore() ? in.text() : "");
+      return nodes;
     }
   }
 
@@ -64,19 +78,19 @@ public sealed interface Reply {
 
     @Override
     public byte[] toBytes() {
-      ByteSink out = new ByteSink(32).unsigned(KIND).signed(sequence).text(orEmpty(betterNode));
+      ByteSink out = new ByteSink(32).unsigned(KIND).signed(sequence).text("");
       out.unsigned(receipt.saved()).unsigned(receipt.redated().size());
       long window = 0;
       for (Receipt.Redated event : receipt.redated()) {
         out.unsigned(event.index()).signed(event.window() - window);
         window = event.window();
       }
-      return out.toBytes();
+      return endWith(betterNode, out);
     }
 
     private static Saved read(ByteSource in) {
       long sequence = in.signed();
-      String betterNode = orNull(in.text());
+      String oldBetterNode = in.text();
       int saved = atMost(Batch.MAX_EVENTS, in.unsigned());
       List<Receipt.Redated> redated = new ArrayList<>();
       long window = 0;
@@ -85,7 +99,7 @@ public sealed interface Reply {
         window += in.signed();
         redated.add(new Receipt.Redated(index, window));
       }
-      return new Saved(sequence, new Receipt(saved, redated), betterNode);
+      return new Saved(sequence, new Receipt(saved, redated), readBetterNode(in, oldBetterNode));
     }
   }
 
@@ -95,16 +109,16 @@ public sealed interface Reply {
 
     @Override
     public byte[] toBytes() {
-      ByteSink out = new ByteSink(128).unsigned(KIND).signed(sequence).text(orEmpty(betterNode));
+      ByteSink out = new ByteSink(128).unsigned(KIND).signed(sequence).text("");
       out.unsigned(refusal.status()).text(orEmpty(refusal.field())).text(refusal.detail());
-      return out.toBytes();
+      return endWith(betterNode, out);
     }
 
     private static Refused read(ByteSource in) {
       long sequence = in.signed();
-      String betterNode = orNull(in.text());
+      String oldBetterNode = in.text();
       Refusal refusal = new Refusal(atMost(999, in.unsigned()), orNull(in.text()), in.text());
-      return new Refused(sequence, refusal, betterNode);
+      return new Refused(sequence, refusal, readBetterNode(in, oldBetterNode));
     }
   }
 
@@ -117,6 +131,14 @@ public sealed interface Reply {
       case Refused.KIND -> Refused.read(in);
       default -> throw ByteSource.malformed("unknown kind of reply");
     };
+  }
+
+  private static byte[] endWith(@Nullable String betterNode, ByteSink out) {
+    return (betterNode == null ? out : out.text(betterNode)).toBytes();
+  }
+
+  private static @Nullable String readBetterNode(ByteSource in, String old) {
+    return orNull(in.hasMore() ? in.text() : old);
   }
 
   private static int atMost(int limit, long number) {

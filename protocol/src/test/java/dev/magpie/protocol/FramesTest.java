@@ -26,12 +26,39 @@ class FramesTest {
     assertThat(Reply.parse(refused.toBytes())).usingRecursiveComparison().isEqualTo(refused);
   }
 
+  /** That client would dial them without checking whose they have become. */
+  @Test
+  void noFieldThatTheOldClientReadsHasAnAddress() {
+    List<String> nodes = List.of("http://a:1");
+    Reply.Greeting greeting = new Reply.Greeting(10_000, nodes, 5, "a-cluster");
+    ByteSource fields = new ByteSource(greeting.toBytes());
+    assertThat(List.of(fields.unsigned(), fields.unsigned())).containsExactly(0L, 10_000L);
+    assertThat(fields.count()).as("addresses").isZero();
+    assertThat(Reply.parse(greeting.toBytes())).isEqualTo(greeting);
+
+    for (Reply reply :
+        List.of(
+            new Reply.Saved(7, RECEIPT, "http://b:2"),
+            new Reply.Refused(7, Refusal.overloaded("busy"), "http://b:2"))) {
+      fields = new ByteSource(reply.toBytes());
+      fields.unsigned();
+      assertThat(fields.signed()).isEqualTo(7);
+      assertThat(fields.text()).as("a better node").isEmpty();
+      assertThat(Reply.parse(reply.toBytes())).usingRecursiveComparison().isEqualTo(reply);
+    }
+  }
+
   @Test
   void aReplyCutShortIsRefused() {
+    Reply withoutHint = new Reply.Saved(7, RECEIPT, null);
     byte[] whole = new Reply.Saved(7, RECEIPT, "http://b:2").toBytes();
     for (int length = 0; length < whole.length; length++) {
       byte[] part = Arrays.copyOf(whole, length);
-      assertThatThrownBy(() -> Reply.parse(part)).isInstanceOf(Refusal.class);
+      if (length == withoutHint.toBytes().length) {
+        assertThat(Reply.parse(part)).isEqualTo(withoutHint);
+      } else {
+        assertThatThrownBy(() -> Reply.parse(part)).isInstanceOf(Refusal.class);
+      }
     }
   }
 

@@ -46,8 +46,7 @@ class OldClientIT {
         ByteSource greeting = read(socket);
         assertThat(greeting.unsigned()).as("kind").isZero();
         assertThat(greeting.unsigned()).isEqualTo(rig.layout.windowMs());
-        assertThat(greeting.count()).isOne();
-        assertThat(greeting.text()).isEqualTo(url.toString());
+        assertThat(greeting.count()).as("addresses, which it would keep and trust").isZero();
 
         Receipt receipt = save(socket);
         assertThat(receipt.saved()).isEqualTo(2);
@@ -58,11 +57,11 @@ class OldClientIT {
     }
   }
 
-  /** It moves to any node that greets it, and nothing that it sends names a cluster. */
+  /** It stays with any node that greets it, and nothing that it sends names a cluster. */
   @Test
   @ExpectedToFail(
       value =
-          "The client of 0.2 gets receipts from another cluster at an address that it has learnt",
+          "The client of 0.2 gets receipts from another cluster at an address that it was given",
       withExceptions = AssertionError.class)
   void itGetsNoReceiptFromAnotherCluster() throws Exception {
     try (Rig ours = new Rig(1, 1);
