@@ -1,26 +1,29 @@
-# A stream never gets past a result that was given up
+# A stream never got past a result that was given up
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
-A reviewer found it by reading, and a test of the API then showed it. A stream breaks off at a window whose result is lost. A reader that resumes after its last result
-meets the same window again, until that expires. So `magpie top` would stall. It takes two bad disks and a `give-up` to lose a result.
+A reviewer found it by reading, and a test of the API then showed it. A stream broke off at a window whose result is lost. A reader that resumed after its last result
+met the same window again, until that expired. So `magpie top` would stall. It takes two bad disks and a `give-up` to lose a result.
 
 ## Cause
 
-[The fix that keeps such windows from being published again](bug-published-again-after-give-up.md) answers 410 for them. `EventStream` skips only what lies before the oldest kept window,
-and the refusal does not say where the lost windows end.
+[The fix that keeps such windows from being published again](bug-published-again-after-give-up.md) answers 410 for them, and `EventStream` ended at any refusal.
 
 ## Fix
 
-None has been tried. A stream that has sent nothing yet could begin after the lost windows, as it does after expired ones. The earlier behaviour, a window that changed, was worse, so that fix stays.
-Meanwhile a reader gets past the loss by starting without `Last-Event-ID`.
+For a window that gets 410 although it has not expired, the stream sends an event of the type `lost`, and goes on. So every window still has one event, and the ids have no gap.
+To skip such windows in silence would have been simpler, but a reader could not have told that from a fault.
+
+The Java feed accepts a gap between two results only if the stream has called each window in it lost. `top` names those windows, `verify --follow` reports them as not checked, and the dashboard shows an alert.
 
 ## Cost
 
-None.
+The stream has a second type of event. A browser's `EventSource` does not hand it to `onmessage`, but a script that takes every `data` line for a result must now look at the type.
+A long run of lost windows is read one by one. A range of results that includes one is still broken off there, with a line that says why.
 
 ## Test
 
-`ResultsTest.aStreamThatIsResumedAtALostResultGoesOnAfterIt`, which is expected to fail.
+`ResultsTest.aStreamThatIsResumedAtALostResultGoesOnAfterIt`, `aStreamNamesEachLostResultInItsPlace` and `aResultThatIsOutOfReachIsNotCalledLost`;
+`ClusterApiTest.aFeedGoesOnAfterResultsThatAreCalledLostAndAfterNoOtherGap`; and on real nodes `DamagedJournalIT.noWindowIsPublishedAgainAfterEveryCopyOfTheResultsIsGivenUp`.

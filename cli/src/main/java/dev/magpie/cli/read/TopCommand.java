@@ -59,12 +59,20 @@ public final class TopCommand implements Callable<Integer> {
         latest
             .map(result -> ResultFeed.from(cluster, result.window()))
             .orElseGet(() -> ResultFeed.live(cluster))) {
+      long expected = latest.map(WindowResult::window).orElse(Long.MAX_VALUE);
       // Asking for errors also flushes, and a closed pipe ends the command.
       while (!out.checkError()) {
         Optional<ResultFeed.Arrival> next = feed.next(patienceMs);
         if (next.isPresent()) {
           WindowResult result = next.get().result();
           json.print(result, ResultView.newPage("") + ResultView.render(result, rows));
+          if (result.window() > expected) {
+            spec.commandLine()
+                .getErr()
+                .println(
+                    "The results of windows " + expected + " to " + (result.window() - 1) + " are lost.");
+          }
+          expected = result.window() + 1;
         } else {
           spec.commandLine().getErr().println("The next result is overdue. " + feed.trouble());
         }

@@ -169,10 +169,18 @@ public final class VerifyCommand implements Callable<Integer> {
           window++) {
         long dueMs = Math.max(0, verifier.layout().endOf(window) - System.currentTimeMillis());
         Optional<ResultFeed.Arrival> next = feed.next(dueMs + GIVE_UP_MS);
-        if (next.isEmpty() || next.get().result().window() != window) {
+        if (next.isEmpty()) {
           throw new IOException("window " + window + " did not come. " + feed.trouble());
         }
-        check(verifier, next.get().result());
+        WindowResult result = next.get().result();
+        if (result.window() > window) {
+          long lastGone = Math.min(last, result.window() - 1);
+          report(new Unchecked(window, lastGone, "the result is lost, or has expired"));
+          window = result.window();
+        }
+        if (window <= last) {
+          check(verifier, result);
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.magpie.cli.e2e;
 
+import dev.magpie.client.http.ResultFeed;
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -113,6 +114,11 @@ class DamagedJournalIT {
           () ->
               assertThatThrownBy(() -> rig.node(1).api().result(last))
                   .hasMessageContaining("is lost"));
+      try (ResultFeed feed = ResultFeed.from(rig.cluster.urls(), last)) {
+        assertThat(feed.next(Eventually.LIMIT_MS).map(next -> next.result().window()))
+            .as("the stream's first result after the loss")
+            .hasValueSatisfying(window -> assertThat(window).isGreaterThan(last));
+      }
     }
   }
 

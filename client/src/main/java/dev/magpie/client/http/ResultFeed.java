@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Results as they are published: each once, in order and without gaps. It listens to all the given
+ * Results as they are published: each once, in order, and with a gap only where a node has said that the results are lost. It listens to all the given
  * nodes at once and takes whichever is first, so a dead or paused node costs no time.
  */
 public final class ResultFeed implements AutoCloseable {
@@ -103,7 +103,8 @@ public final class ResultFeed implements AutoCloseable {
         new ResultStream(node.exchange(node.connect("/v1/stream", resume), null))) {
       for (String json; (json = stream.next()) != null; ) {
         long nowMs = System.currentTimeMillis();
-        if (!offer(new Arrival(Json.MAPPER.readValue(json, WindowResult.class), nowMs))) {
+        Arrival arrival = new Arrival(Json.MAPPER.readValue(json, WindowResult.class), nowMs);
+        if (!offer(arrival, stream.lostBefore())) {
           return;
         }
       }
@@ -111,13 +112,13 @@ public final class ResultFeed implements AutoCloseable {
   }
 
   /** False if taking this result would leave a gap, so that its stream must start again. */
-  private synchronized boolean offer(Arrival arrival) throws InterruptedException {
+  private synchronized boolean offer(Arrival arrival, long lostBefore) throws InterruptedException {
     long window = arrival.result().window();
     Long last = lastWindow;
     if (last != null && window <= last) {
       return true;
     }
-    if (begun && last != null && window > last + 1) {
+    if (begun && last != null && window - lostBefore > last + 1) {
       trouble = "a stream went from window " + last + " to " + window;
       return false;
     }

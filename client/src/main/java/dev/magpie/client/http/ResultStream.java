@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class ResultStream implements Closeable {
   private static final String DATA = "data:";
 
+  private static final String LOST = "event: lost";
+
   private final BufferedReader lines;
+  private long lostBefore;
 
   public ResultStream(InputStream body) {
     lines = new BufferedReader(new InputStreamReader(body, UTF_8));
@@ -25,15 +28,28 @@ public final class ResultStream implements Closeable {
    */
   public @Nullable String next() throws IOException {
     String data = null;
+    boolean lost = false;
+    lostBefore = 0;
     for (String line;
         !Thread.currentThread().isInterrupted() && (line = lines.readLine()) != null; ) {
       if (line.startsWith(DATA)) {
         data = line.substring(DATA.length());
+      } else if (line.equals(LOST)) {
+        lost = true;
+      } else if (line.isEmpty() && lost) {
+        lostBefore++;
+        lost = false;
+        data = null;
       } else if (line.isEmpty() && data != null) {
         return data;
       }
     }
     return null;
+  }
+
+  /** How many windows just before the last result that was given have lost theirs for good. */
+  public long lostBefore() {
+    return lostBefore;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.magpie.client.http;
 
+import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -158,6 +159,34 @@ class ClusterApiTest {
       assertThat(named.take()).isEqualTo("ours");
       assertThat(feed.next(0)).isEmpty();
     }
+  }
+
+  @Test
+  void aFeedGoesOnAfterResultsThatAreCalledLostAndAfterNoOtherGap() throws Exception {
+    String lost = "event: lost\nid: %1$d\ndata: {\"lost_window\":%1$d}\n\n";
+    String events = eventOf(7) + lost.formatted(8) + lost.formatted(9) + eventOf(10) + eventOf(12);
+    Semaphore streams = new Semaphore(0);
+    URI node =
+        serve(
+            exchange -> {
+              streams.release();
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write(events.getBytes(UTF_8));
+              exchange.close();
+            });
+
+    try (ResultFeed feed = ResultFeed.from(List.of(node), 7)) {
+      // The feed asks again only when it has read all that it will of the first answer.
+      streams.acquire(2);
+      assertThat(feed.next(0).map(next -> next.result().window())).contains(7L);
+      assertThat(feed.next(0).map(next -> next.result().window())).contains(10L);
+      assertThat(feed.next(0)).isEmpty();
+    }
+  }
+
+  private static String eventOf(long window) {
+    String lists = "\"missing_shards\":[],\"top_merchants\":[],\"regions\":[]";
+    return "id: %1$d\ndata: {\"window\":%1$d,%2$s}\n\n".formatted(window, lists);
   }
 
   @Test

@@ -99,9 +99,6 @@ class ResultsTest extends ServedApi {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A stream never gets past a result that was given up",
-      withExceptions = AssertionError.class)
   void aStreamThatIsResumedAtALostResultGoesOnAfterIt() throws Exception {
     backend.results =
         window -> {
@@ -113,6 +110,40 @@ class ResultsTest extends ServedApi {
     backend.publish(100, 110);
 
     assertSees(listen("", "Last-Event-ID: 100\r\n"), 102, 110);
+  }
+
+  @Test
+  void aStreamNamesEachLostResultInItsPlace() throws Exception {
+    backend.results =
+        window -> {
+          if (window == 101 || window == 102) {
+            throw new Refusal(Refusal.EXPIRED, null, "the result is lost");
+          }
+          return resultOf(window).getBytes(UTF_8);
+        };
+    backend.publish(100, 100);
+    Socket reader = listen("", "");
+    assertSees(reader, 100, 100);
+    backend.publish(100, 103);
+
+    assertThat(readUntil(reader, resultOf(103)))
+        .containsSubsequence(
+            "event: lost\nid: 101\ndata: {\"lost_window\":101}\n\n",
+            "event: lost\nid: 102\ndata: {\"lost_window\":102}\n\n",
+            "id: 103\n");
+  }
+
+  @Test
+  void aResultThatIsOutOfReachIsNotCalledLost() throws Exception {
+    backend.results =
+        window -> {
+          throw Refusal.unavailable("no copy answers");
+        };
+    backend.publish(100, 103);
+
+    assertThat(new String(listen("?from=100", "").getInputStream().readAllBytes(), UTF_8))
+        .contains("no copy answers")
+        .doesNotContain("lost");
   }
 
   @Test

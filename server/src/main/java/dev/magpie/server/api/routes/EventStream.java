@@ -1,5 +1,7 @@
 package dev.magpie.server.api.routes;
 
+import java.util.concurrent.CompletionException;
+import dev.magpie.server.runtime.Loop;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -13,7 +15,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
-/** One reader's server-sent events: every result from some window on, with the window as its id. */
+/**
+ * One reader's server-sent events: one for every window from some window on, with the window as its
+ * id. It holds the result, or says that the result is lost.
+ */
 final class EventStream implements StreamedBody {
   private static final byte[] OPENING = "retry: 1000\n\n".getBytes(UTF_8);
   private static final byte[] KEEP_ALIVE = ": waiting\n\n".getBytes(UTF_8);
@@ -69,7 +74,22 @@ final class EventStream implements StreamedBody {
       next = known.first();
     }
     sentAny = true;
-    return results.page(next, known.latest()).thenApply(this::encode);
+    return completedFuture(next)
+        .thenCompose(window -> results.page(window, known.latest()))
+        .thenApply(this::encode)
+        .exceptionally(this::passIfLost);
+  }
+
+  /** A window that is gone although it has not expired was given up, and will never be readable. */
+  private List<byte[]> passIfLost(Throwable failure) {
+    if (!(Loop.cause(failure) instanceof Refusal refusal)
+        || refusal.status() != Refusal.EXPIRED
+        || next < backend.known().first()) {
+      throw new CompletionException(Loop.cause(failure));
+    }
+    long lost = next++;
+    return List.of(
+        ("event: lost\nid: " + lost + "\ndata: {\"lost_window\":" + lost + "}\n\n").getBytes(UTF_8));
   }
 
   private List<byte[]> encode(List<byte[]> page) {

@@ -122,6 +122,14 @@ const wrongTime = (disagreement) =>
     "If the clocks are right, the times on this page are wrong, and requests count in other windows than their own.",
   ]);
 
+/** It stays for as long as the page does, since the loss is final. */
+function lostResults({ from, to }, { window_ms }) {
+  const span = period({ start_ms: from * window_ms, end_ms: (to + 1) * window_ms });
+  return alert("partial", `Lost: ${counted(to - from + 1, "result")}`, [
+    `The results for ${span} were on disks that an operator has given up.`,
+  ]);
+}
+
 /** A partial window is on screen for only seconds, and the operator may have looked away. */
 function earlierTrouble({ charts, answer, isLive, range }) {
   const bad = charts.points.filter((point) => point.status === "partial");
@@ -175,6 +183,7 @@ export function drawAlerts(scene) {
   show(
     byId("alerts"),
     live.timeDisagreement && scene.view !== "nodes" && wrongTime(live.timeDisagreement),
+    live.lostResults && scene.view !== "nodes" && lostResults(live.lostResults, live.settings.layout),
     overdueMs() > 0 && scene.view !== "nodes" && overdue(scene),
     marks.map((mark) => ({ partial, delayed, redated })[mark](scene)),
     scene.error &&

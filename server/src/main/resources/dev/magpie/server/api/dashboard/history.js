@@ -21,6 +21,9 @@ export function remember(result) {
   hold(result.window, { ...result, from: result.window, to: result.window });
 }
 
+/** The window's result is lost, so it is no use asking for it. */
+export const forget = (window) => hold(window, null);
+
 /** Fetches the results that are wanted and not held, a run at a time. */
 class Backfill extends Remote {
   constructor() {
@@ -65,7 +68,7 @@ export function resultOf(window, chartsLoading) {
     chartsLoading && results.has(window)
       ? { value: [results.get(window - 1), results.get(window)] }
       : forAnswer.read(window - 1, window);
-  if (value === null) return { error: "it has expired, or lies before the cluster's first" };
+  if (value === null) return { error: "it has expired, is lost, or lies before the cluster's first" };
   return value ? { value, previous } : { error };
 }
 
