@@ -1,5 +1,7 @@
 package dev.magpie.server.api.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.base.Utf8;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Limits;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -133,6 +136,24 @@ public record Request(
       case "gzip", "x-gzip" -> true;
       default -> throw Refusal.invalid("Content-Encoding", "must be gzip or identity");
     };
+  }
+
+  /**
+   * So many bytes from each end of the content, a character for each. Of a compressed body it gives
+   * only the start, or less if that would be dear to find.
+   */
+  public String ends(int bytes) {
+    int length = Math.min(bytes, body.length);
+    if (!gzipped()) {
+      return new String(body, 0, length, ISO_8859_1)
+          + new String(body, body.length - length, length, ISO_8859_1);
+    }
+    byte[] start = new byte[bytes];
+    try (InputStream in = new GzipMembers(Arrays.copyOf(body, length))) {
+      return new String(start, 0, Math.max(0, in.read(start)), ISO_8859_1);
+    } catch (IOException cutShortOrMalformed) {
+      return "";
+    }
   }
 
   /** The body as it was before any compression. */

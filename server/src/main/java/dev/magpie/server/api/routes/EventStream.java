@@ -1,7 +1,5 @@
 package dev.magpie.server.api.routes;
 
-import java.util.concurrent.CompletionException;
-import dev.magpie.server.runtime.Loop;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -10,10 +8,12 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Backend.Published;
 import dev.magpie.server.api.http.StreamedBody;
+import dev.magpie.server.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /**
  * One reader's server-sent events: one for every window from some window on, with the window as its
@@ -89,7 +89,8 @@ final class EventStream implements StreamedBody {
     }
     long lost = next++;
     return List.of(
-        ("event: lost\nid: " + lost + "\ndata: {\"lost_window\":" + lost + "}\n\n").getBytes(UTF_8));
+        ("event: lost\nid: " + lost + "\ndata: {\"lost_window\":" + lost + "}\n\n")
+            .getBytes(UTF_8));
   }
 
   private List<byte[]> encode(List<byte[]> page) {

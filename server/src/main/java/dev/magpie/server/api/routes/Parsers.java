@@ -1,20 +1,28 @@
 package dev.magpie.server.api.routes;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.FairBudget;
 import dev.magpie.server.api.FairBudget.Caller;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.runtime.Loop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that inflate and parse senders' bodies. A small body can be dear, and its sender can
@@ -29,14 +37,41 @@ final class Parsers {
     }
   }
 
+  /** Its tasks are tiny, so they run on the JDK's timer, and there is nothing to close. */
+  private static final class Timers implements Loop {
+    @Override
+    public long nowMs() {
+      return NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {
+      CompletableFuture.delayedExecutor(delayMs, MILLISECONDS, Runnable::run).execute(task);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      schedule(0, task);
+    }
+  }
+
+  /** Larger bodies are parsed here, since the event loops also carry the nodes' pings. */
+  private static final int INLINE_BYTES = 64 << 10;
+
+  private static final int PREVIEW_BYTES = 1024;
+  private static final Pattern SOURCE = Pattern.compile("\"source\"\\s*+:\\s*+\"([^\"]*+)\"");
+
   private final ThreadPoolExecutor threads;
   private final FairBudget places;
+  private final Pacer pacer;
   private final long patienceNanos;
 
   Parsers(Limits limits) {
     int count =
         Math.min(HeapShares.ofThisProcess().parsers(), Runtime.getRuntime().availableProcessors());
-    places = new FairBudget(count + Math.max(16, limits.connections() / 8), 7);
+    int placeCount = count + Math.max(16, limits.connections() / 8);
+    places = new FairBudget(placeCount, 7);
+    pacer = new Pacer(new Timers(), placeCount, limits.patienceMs() / 12);
     threads =
         new ThreadPoolExecutor(
             count,
@@ -48,6 +83,48 @@ final class Parsers {
     // So that there is nothing to close.
     threads.allowCoreThreadTimeOut(true);
     patienceNanos = MILLISECONDS.toNanos(limits.patienceMs() / 12);
+  }
+
+  /** Parses a batch in JSON, at the pace at which the action answers its sender's large ones. */
+  <T> CompletableFuture<T> withBatch(
+      Request request, Function<Batch, CompletableFuture<T>> action) {
+    if (!request.gzipped() && request.body().length <= INLINE_BYTES) {
+      return completedFuture(BatchJson.parse(request.body())).thenCompose(action);
+    }
+    Caller caller = Caller.of(request.grant().token(), request.caller());
+    String sender = String.join("\n", caller.token(), caller.host(), sourceOf(request));
+    return pacer
+        .await(sender)
+        .thenCompose(
+            turn ->
+                completedFuture(request)
+                    .thenCompose(same -> run(request, () -> parse(request, turn)))
+                    .thenCompose(action)
+                    .whenComplete((answer, failure) -> turn.end(isBackpressure(failure))));
+  }
+
+  private static Batch parse(Request request, Pacer.Turn turn) {
+    byte[] content = request.content();
+    Batch batch = BatchJson.parse(content);
+    if (content.length <= INLINE_BYTES) {
+      turn.cancel();
+    }
+    return batch;
+  }
+
+  /**
+   * A guess from the two ends of the body, where JSON has the source unless it is padded, or "". It
+   * only tells apart senders that share a token and an address, so a wrong one does no harm.
+   */
+  private static String sourceOf(Request request) {
+    Matcher source = SOURCE.matcher(request.ends(PREVIEW_BYTES));
+    return source.find() ? source.group(1) : "";
+  }
+
+  private static boolean isBackpressure(@Nullable Throwable failure) {
+    return failure != null
+        && Loop.cause(failure) instanceof Refusal refusal
+        && refusal.status() == Refusal.OVERLOADED;
   }
 
   /** Throws a {@link Refusal}, or fails with one, if there is too much to parse. */

@@ -28,9 +28,6 @@ import java.util.function.Function;
 
 /** What each HTTP method and path does. */
 public final class Routes {
-  /** Larger bodies are parsed by a worker, since the event loops also carry the nodes' pings. */
-  private static final int INLINE_BYTES = 64 << 10;
-
   /** A status asks every node, and each open dashboard wants one every few seconds. */
   private static final long SURVEY_PAUSE_MS = 200;
 
@@ -132,11 +129,7 @@ public final class Routes {
       Parsers parsers, Function<Batch, CompletableFuture<T>> action) {
     return (request, none) -> {
       request.grant().checkRate();
-      CompletableFuture<Batch> batch =
-          request.gzipped() || request.body().length > INLINE_BYTES
-              ? parsers.run(request, () -> BatchJson.parse(request.content()))
-              : completedFuture(BatchJson.parse(request.body()));
-      return json(batch.thenApply(request.grant()::admit).thenCompose(action));
+      return json(parsers.withBatch(request, batch -> action.apply(request.grant().admit(batch))));
     };
   }
 

@@ -1,0 +1,160 @@
+package dev.magpie.server.api.routes;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.runtime.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Congestion control for each sender's large bodies. A body costs much before any group can refuse
+ * it, so a sender may have only a window of them between parsing and answer. The others wait
+ * unparsed, which costs no processor and keeps their sender from trying again. Thread-safe.
+ *
+ * <p>The window grows by one with each prompt answer, and is halved by a slow one or by
+ * backpressure. A sender that waits for each answer before its next body is never held up.
+ */
+final class Pacer {
+  private static final int FIRST_WINDOW = 2;
+
+  /** An answer that takes longer shows that the cluster is behind. */
+  private static final long SLOW_MS = 500;
+
+  /**
+   * A body that waits for an owner that is gone must not keep its sender's others back for good.
+   */
+  private static final long LONGEST_TURN_MS = 2500;
+
+  /** It exists only while its sender has a turn, or waits for one. */
+  private static final class Lane {
+    final Queue<Turn> waiting = new ArrayDeque<>();
+    int window = FIRST_WINDOW;
+    int running;
+  }
+
+  /** One body's place in its sender's window. */
+  final class Turn {
+    private final String sender;
+    private final Lane lane;
+    private final CompletableFuture<Turn> begun = new CompletableFuture<>();
+    private long begunMs;
+    private boolean ended;
+
+    private Turn(String sender, Lane lane) {
+      this.sender = sender;
+      this.lane = lane;
+    }
+
+    /** Only the first call counts. */
+    void end(boolean backpressure) {
+      long pauseMs;
+      synchronized (Pacer.this) {
+        if (!markEnded()) {
+          return;
+        }
+        long tookMs = loop.nowMs() - begunMs;
+        boolean congested = backpressure || tookMs > SLOW_MS;
+        lane.window =
+            congested ? Math.max(1, lane.window / 2) : Math.min(mostWaiting, lane.window + 1);
+        // Even one body at a time can be all that the cluster does, so the others get as long.
+        boolean pause = congested && !lane.waiting.isEmpty();
+        pauseMs = pause ? Math.min(Math.max(tookMs, SLOW_MS), LONGEST_TURN_MS - tookMs) : 0;
+      }
+      if (pauseMs > 0) {
+        loop.schedule(pauseMs, this::free);
+      } else {
+        free();
+      }
+    }
+
+    /** The body has turned out to be small, so its answer is not waited for. */
+    void cancel() {
+      if (markEnded()) {
+        free();
+      }
+    }
+
+    private boolean markEnded() {
+      synchronized (Pacer.this) {
+        boolean first = !ended;
+        ended = true;
+        return first;
+      }
+    }
+
+    private void free() {
+      synchronized (Pacer.this) {
+        if (--lane.running == 0 && lane.waiting.isEmpty()) {
+          lanes.remove(sender);
+        }
+      }
+      advance(lane);
+    }
+
+    private void giveUp() {
+      synchronized (Pacer.this) {
+        if (!lane.waiting.remove(this)) {
+          return;
+        }
+        if (lane.running == 0 && lane.waiting.isEmpty()) {
+          lanes.remove(sender);
+        }
+      }
+      begun.completeExceptionally(tooMuch());
+    }
+  }
+
+  private final Loop loop;
+  private final int mostWaiting;
+  private final long patienceMs;
+  private final Map<String, Lane> lanes = new HashMap<>();
+
+  /** The limits are those of one sender. */
+  Pacer(Loop loop, int mostWaiting, long patienceMs) {
+    this.loop = loop;
+    this.mostWaiting = mostWaiting;
+    this.patienceMs = patienceMs;
+  }
+
+  /** Completes when the body may be parsed, or fails with a {@link Refusal}. */
+  CompletableFuture<Turn> await(String sender) {
+    Turn turn;
+    synchronized (this) {
+      Lane lane = lanes.computeIfAbsent(sender, first -> new Lane());
+      if (lane.waiting.size() >= mostWaiting) {
+        return CompletableFuture.failedFuture(tooMuch());
+      }
+      turn = new Turn(sender, lane);
+      lane.waiting.add(turn);
+    }
+    advance(turn.lane);
+    if (!turn.begun.isDone()) {
+      loop.schedule(patienceMs, turn::giveUp);
+    }
+    return turn.begun;
+  }
+
+  private void advance(Lane lane) {
+    List<Turn> due = new ArrayList<>();
+    synchronized (this) {
+      while (lane.running < lane.window && !lane.waiting.isEmpty()) {
+        Turn turn = lane.waiting.remove();
+        turn.begunMs = loop.nowMs();
+        lane.running++;
+        due.add(turn);
+      }
+    }
+    for (Turn turn : due) {
+      loop.schedule(LONGEST_TURN_MS, () -> turn.end(true));
+      turn.begun.complete(turn);
+    }
+  }
+
+  private static Refusal tooMuch() {
+    return Refusal.overloaded("this source sends more at once than the cluster can save");
+  }
+}
