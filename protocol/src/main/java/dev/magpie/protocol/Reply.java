@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Numbers and text are written by {@link ByteSink}; absent text is empty. Sequences, times and
  * window steps are signed. Readers ignore bytes after these, so that later versions can add fields.
  *
- * <p>The old fields are where version 0.2 has its addresses, and today's nodes leave them empty. The
- * client of 0.2 cannot check a cluster's id, and an address that it learnt can pass to a stranger.
+ * <p>The old fields are where version 0.2 has its addresses, and today's nodes leave them empty.
+ * The client of 0.2 cannot check a cluster's id, and an address that it learnt can pass to a
+ * stranger.
  */
 public sealed interface Reply {
   /** The frame's payload, without its length. */

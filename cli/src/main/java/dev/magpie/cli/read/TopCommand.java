@@ -70,7 +70,11 @@ public final class TopCommand implements Callable<Integer> {
             spec.commandLine()
                 .getErr()
                 .println(
-                    "The results of windows " + expected + " to " + (result.window() - 1) + " are lost.");
+                    "The results of windows "
+                        + expected
+                        + " to "
+                        + (result.window() - 1)
+                        + " are lost.");
           }
           expected = result.window() + 1;
         } else {

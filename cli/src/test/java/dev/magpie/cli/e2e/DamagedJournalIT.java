@@ -1,12 +1,12 @@
 package dev.magpie.cli.e2e;
 
-import dev.magpie.client.http.ResultFeed;
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.client.http.NodeApi;
+import dev.magpie.client.http.ResultFeed;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.server.storage.bookie.Disk;

@@ -15,8 +15,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Results as they are published: each once, in order, and with a gap only where a node has said that the results are lost. It listens to all the given
- * nodes at once and takes whichever is first, so a dead or paused node costs no time.
+ * Results as they are published: each once, in order, and with a gap only where a node has said
+ * that the results are lost. It listens to all the given nodes at once and takes whichever is
+ * first, so a dead or paused node costs no time.
  */
 public final class ResultFeed implements AutoCloseable {
   /** A result, and the wall-clock time at which it first arrived. */

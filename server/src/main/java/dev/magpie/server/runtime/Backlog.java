@@ -39,11 +39,19 @@ public final class Backlog {
   }
 
   public boolean hasRoom(String token, String source, long weight, long limit) {
-    return isCommon(weight, limit) || hasShare(token, source, weight, limit);
+    return isCommon(weight, limit) || hasShare(token, source, weight, limit, 0);
   }
 
   /** Null if the batch's sender has no room for it. */
   public @Nullable Place tryAdd(Batch batch, long batchBytes, long limit) {
+    return tryAdd(batch, batchBytes, limit, 0);
+  }
+
+  /**
+   * For a limit that is lower than memory demands. Until the real bytes reach {@code memoryLimit},
+   * a large batch also gets in if its source has nothing waiting.
+   */
+  public @Nullable Place tryAdd(Batch batch, long batchBytes, long limit, long memoryLimit) {
     String token = batch.label().token();
     String source = batch.id().source();
     long weight = weightOf(batchBytes, batch.size());
@@ -52,7 +60,7 @@ public final class Backlog {
       return new Place(token, source, weight, 0);
     }
     synchronized (this) {
-      if (!hasShare(token, source, weight, limit)) {
+      if (!hasShare(token, source, weight, limit, memoryLimit)) {
         return null;
       }
       Place place = new Place(token, source, weight, countedOf(weight, limit));
@@ -77,13 +85,17 @@ public final class Backlog {
     return bytes() + weight <= limit / COMMON_FRACTION;
   }
 
-  private synchronized boolean hasShare(String token, String source, long weight, long limit) {
+  private synchronized boolean hasShare(String token, String source, long weight, long limit, long memoryLimit) {
     long free = limit - commonBytes.get() - share.total();
     if (share.heldBy(token) == 0) {
       return free > 0;
     }
     long counted = countedOf(weight, limit);
-    return (counted == weight || bytes() < limit) && share.allows(token, source, counted, free);
+    boolean fits =
+        counted == weight
+            || bytes() < limit
+            || (bytes() + weight <= memoryLimit && share.heldBy(token, source) == 0);
+    return fits && share.allows(token, source, counted, free);
   }
 
   private synchronized void addShared(Place place, int sign) {

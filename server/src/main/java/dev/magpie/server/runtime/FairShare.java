@@ -73,6 +73,10 @@ public final class FairShare {
     return tokens.getOrDefault(token, NOBODY).held;
   }
 
+  public long heldBy(String token, String source) {
+    return tokens.getOrDefault(token, NOBODY).sources.getOrDefault(source, 0L);
+  }
+
   /** Those that hold something. */
   public Iterable<String> tokens() {
     return tokens.keySet();

@@ -1,5 +1,7 @@
 package dev.magpie.server.shard;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
@@ -28,26 +30,23 @@ final class Inbox {
   /** Roughly what a waiting batch takes beside its bytes. */
   private static final int OVERHEAD_BYTES = 300;
 
-  /**
-   * The limit can fall below what a flood already holds, which leaves no share for anyone. So while
-   * it is lowered, small batches have this much more room to share.
-   */
-  private static final int RESERVE_BYTES = 128 << 10;
+  record Letter(Batch batch, CompletableFuture<OpenWindows> answer, long postedMs) {
+    int bytes() {
+      return batch.bytes().length + OVERHEAD_BYTES;
+    }
 
-  private static final int SMALL_BATCH_BYTES = 8 << 10;
-
-  record Letter(
-      Batch batch,
-      CompletableFuture<OpenWindows> answer,
-      long postedMs,
-      Backlog backlog,
-      Backlog.Place place) {}
+    long weight() {
+      return Backlog.weightOf(bytes(), batch.size());
+    }
+  }
 
   private final Tenure tenure;
   private final Runnable onFirstLetter;
   private List<Letter> letters = new ArrayList<>();
-  private final Backlog unanswered = new Backlog();
-  private final Backlog reserve = new Backlog();
+  // The unanswered letters that count against the limit, oldest first. Others were over their share.
+  private final Map<Letter, Backlog.Place> places = new LinkedHashMap<>();
+  private Backlog backlog = new Backlog();
+  private long unansweredBytes;
   private long limitBytes = MAX_BYTES;
   private @Nullable Refusal closed;
 
@@ -61,25 +60,26 @@ final class Inbox {
     if (closed != null) {
       return CompletableFuture.failedFuture(closed);
     }
-    int bytes = batch.bytes().length + OVERHEAD_BYTES;
-    Backlog backlog = unanswered;
-    Backlog.Place place = backlog.tryAdd(batch, bytes, Math.min(limitBytes, roomBytes));
-    if (place == null
-        && bytes <= SMALL_BATCH_BYTES
-        && limitBytes < Math.min(MAX_BYTES, roomBytes)) {
-      backlog = reserve;
-      place = backlog.tryAdd(batch, bytes, Math.min(RESERVE_BYTES, roomBytes - unanswered.bytes()));
-    }
-    if (place == null) {
+    Letter letter = new Letter(batch, new CompletableFuture<>(), tenure.loop().nowMs());
+    long uncountedBytes = unansweredBytes - backlog.bytes();
+    if (!tryPlace(letter, Math.min(MAX_BYTES, roomBytes) - uncountedBytes)) {
       return CompletableFuture.failedFuture(Refusal.overloaded("a shard has too much to save"));
     }
-    Letter letter =
-        new Letter(batch, new CompletableFuture<>(), tenure.loop().nowMs(), backlog, place);
+    unansweredBytes += letter.weight();
     letters.add(letter);
     if (letters.size() == 1) {
       onFirstLetter.run();
     }
     return letter.answer();
+  }
+
+  private boolean tryPlace(Letter letter, long roomBytes) {
+    Backlog.Place place =
+        backlog.tryAdd(letter.batch(), letter.bytes(), Math.min(limitBytes, roomBytes), roomBytes);
+    if (place != null) {
+      places.put(letter, place);
+    }
+    return place != null;
   }
 
   synchronized int waiting() {
@@ -95,15 +95,39 @@ final class Inbox {
 
   /** A wait from before {@code servingSinceMs} says nothing about the group's pace. */
   synchronized void answered(List<Letter> taken, long servingSinceMs) {
-    long unansweredBytes = unanswered.bytes();
-    taken.forEach(letter -> letter.backlog().remove(letter.place()));
-    long bytes = unansweredBytes - unanswered.bytes();
+    long bytesBefore = unansweredBytes;
+    for (Letter letter : taken) {
+      unansweredBytes -= letter.weight();
+      Backlog.Place place = places.remove(letter);
+      if (place != null) {
+        backlog.remove(place);
+      }
+    }
     long waitedMs = tenure.loop().nowMs() - Math.max(taken.get(0).postedMs(), servingSinceMs);
     long fitting =
-        waitedMs > LONGEST_WAIT_MS && unansweredBytes > MIN_BYTES
-            ? unansweredBytes * LONGEST_WAIT_MS / waitedMs
-            : limitBytes + bytes / 4;
+        waitedMs > LONGEST_WAIT_MS && bytesBefore > MIN_BYTES
+            ? bytesBefore * LONGEST_WAIT_MS / waitedMs
+            : limitBytes + (bytesBefore - unansweredBytes) / 4;
+    long limitBefore = limitBytes;
     limitBytes = Math.max(MIN_BYTES, Math.min(MAX_BYTES, fitting));
+    if (limitBytes < limitBefore) {
+      shareAgain();
+    }
+  }
+
+  /**
+   * A flood may hold more than the whole new limit, which would leave nothing for anyone else. So
+   * what a sender holds beyond its new share stops counting. Its newest letters are the ones that
+   * count, and so it is refused until the older ones are answered.
+   */
+  private void shareAgain() {
+    List<Letter> oldestFirst = List.copyOf(places.keySet());
+    backlog = new Backlog();
+    for (int i = oldestFirst.size() - 1; i >= 0; i--) {
+      if (!tryPlace(oldestFirst.get(i), MAX_BYTES)) {
+        places.remove(oldestFirst.get(i));
+      }
+    }
   }
 
   /** Refuses all letters from now on, and returns those that were still waiting. */

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultsTest extends ServedApi {
   private static final Pattern EVENT = Pattern.compile("id: (\\d+)\ndata: \\{\"window\":\\1}\n\n");

@@ -42,13 +42,30 @@ class InboxTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A light sender's batch of over 8 KB gets 429 until a flood's backlog has drained",
-      withExceptions = AssertionError.class)
   void aLightSendersLargerBatchGetsInToo() {
     lowerTheLimitBelowAFlood();
 
     assertThat(inbox.post(batchOf("light"), Long.MAX_VALUE)).isNotDone();
+  }
+
+  @Test
+  void aLightSenderGetsInBesideAFloodOfBatchesThatAreEachAsLargeAsTheLimit() {
+    inbox.post(batchOf("flood", 4000), Long.MAX_VALUE);
+    List<Inbox.Letter> first = inbox.takeAll();
+    while (!inbox.post(batchOf("flood", 4000), Long.MAX_VALUE).isCompletedExceptionally()) {
+      nowMs += 1000;
+    }
+    inbox.answered(first, 0);
+
+    assertThat(inbox.post(batchOf("light", 1000), Long.MAX_VALUE)).isNotDone();
+    assertThat(inbox.post(batchOf("flood", 4000), Long.MAX_VALUE)).isCompletedExceptionally();
+  }
+
+  @Test
+  void whatAFloodHoldsBeyondItsShareStillTakesTheNodesRoom() {
+    lowerTheLimitBelowAFlood();
+
+    assertThat(inbox.post(batchOf("light"), 4 << 20)).isCompletedExceptionally();
   }
 
   @Test
@@ -77,9 +94,13 @@ class InboxTest {
   }
 
   private static Batch batchOf(String source) {
+    return batchOf(source, 500);
+  }
+
+  private static Batch batchOf(String source, int events) {
     return Batch.of(
         new BatchId(source, "session", 0),
-        Collections.nCopies(500, new Event(0, "s".repeat(128), "eu", 1)));
+        Collections.nCopies(events, new Event(0, "s".repeat(128), "eu", 1)));
   }
 
   private int fill() {
