@@ -1,6 +1,6 @@
 # A light sender got 429 while another source flooded its group
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -12,20 +12,17 @@ A group that is slow lowers the limit of its inbox. The new limit could be less 
 
 ## Fix
 
-While the limit is lowered, batches of up to 8 KB that find no room may use a reserve of 128 KB, which is shared by the same rule as the inbox. A larger batch still waits for the backlog to drain, whoever sends it.
-So do small ones once the reserve is full. Each gets 429 and is saved by a later try.
+When the limit falls, the inbox shares it out again among the batches that wait, newest first, by the usual rule. Those that get no place stay, but count only against the node's memory.
+So the flood holds its share of the new limit and no more, and there is room beside it. It is itself refused until its older batches are answered.
+A batch that is large for the lowered limit also gets in if its source has nothing waiting.
 
-A larger reserve would also let in more when all senders are equally heavy, and so undo the limit. The way to go on is to stop counting against the others what a sender holds beyond its share of the new limit. That was not built.
+The first fix was a reserve of 128 KB for batches of up to 8 KB. A reviewer showed that a light sender's batch of 65 KB was still refused, and a larger reserve would have undone the limit. The reserve is gone.
 
 ## Cost
 
-A slow group may have 128 KB more waiting.
+While a flood's backlog drains, a slow group can have up to half its limit more waiting, and up to four large batches of different sources. The inbox keeps a map entry for each batch.
 
 ## Test
 
-`InboxTest.aLightSenderGetsInThoughTheLimitHasFallenBelowWhatAFloodHolds`. What remains is shown by `InboxTest.aLightSendersLargerBatchGetsInToo`, which is expected to fail.
-The drill that found it, `glutton`, showed no light sender refused after the fix. In that run four results were 11 to 13 s late, while another cluster ran on the same processors.
-
-## Review
-
-Someone who did not write the fix showed that a light sender's batch of 65 KB is still refused. So the bug is now called partly fixed, and has a test for the rest.
+`InboxTest.aLightSenderGetsInThoughTheLimitHasFallenBelowWhatAFloodHolds`, `aLightSendersLargerBatchGetsInToo` and `aLightSenderGetsInBesideAFloodOfBatchesThatAreEachAsLargeAsTheLimit`.
+The drill that found it, `glutton`, also showed [another bug](bug-flood-of-large-bodies.md).

@@ -85,7 +85,8 @@ public final class Backlog {
     return bytes() + weight <= limit / COMMON_FRACTION;
   }
 
-  private synchronized boolean hasShare(String token, String source, long weight, long limit, long memoryLimit) {
+  private synchronized boolean hasShare(
+      String token, String source, long weight, long limit, long memoryLimit) {
     long free = limit - commonBytes.get() - share.total();
     if (share.heldBy(token) == 0) {
       return free > 0;

@@ -1,14 +1,14 @@
 package dev.magpie.server.shard;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.runtime.Backlog;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,8 @@ final class Inbox {
   private final Tenure tenure;
   private final Runnable onFirstLetter;
   private List<Letter> letters = new ArrayList<>();
-  // The unanswered letters that count against the limit, oldest first. Others were over their share.
+  // The unanswered letters that count against the limit, oldest first. Others were over their
+  // share.
   private final Map<Letter, Backlog.Place> places = new LinkedHashMap<>();
   private Backlog backlog = new Backlog();
   private long unansweredBytes;

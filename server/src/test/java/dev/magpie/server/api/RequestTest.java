@@ -14,6 +14,8 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.Random;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +54,15 @@ class RequestTest {
     request.headers().set("Content-Encoding", "gzip");
 
     assertThat(new String(request.content(), UTF_8)).isEqualTo("first, last");
+  }
+
+  @Test
+  void theStartOfACompressedBodyIsSeenWithoutTheRest() throws IOException {
+    String numbers = Arrays.toString(new Random(1).longs(10_000).toArray());
+    Request request = requestFor("/v1/events", gzip("first, " + numbers));
+    request.headers().set("Content-Encoding", "gzip");
+
+    assertThat(request.ends(1024)).startsWith("first, ").hasSizeLessThanOrEqualTo(1024);
   }
 
   private static byte[] gzip(String text) throws IOException {

@@ -11,7 +11,6 @@ import dev.magpie.server.takeover.Tenure;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InboxTest {
   private long nowMs;

@@ -1,7 +1,6 @@
 package dev.magpie.server.api.routes;
 
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * Congestion control for each sender's large bodies. A body costs much before any group can refuse
@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * backpressure. A sender that waits for each answer before its next body is never held up.
  */
 final class Pacer {
-  private static final int FIRST_WINDOW = 2;
+  private static final int FIRST_WINDOW = 1;
 
   /** An answer that takes longer shows that the cluster is behind. */
   private static final long SLOW_MS = 500;
@@ -28,6 +28,13 @@ final class Pacer {
    * A body that waits for an owner that is gone must not keep its sender's others back for good.
    */
   private static final long LONGEST_TURN_MS = 2500;
+
+  interface Timers {
+    long nowMs();
+
+    /** Runs the task later on another thread, unless it is cancelled. */
+    Future<?> schedule(long delayMs, Runnable task);
+  }
 
   /** It exists only while its sender has a turn, or waits for one. */
   private static final class Lane {
@@ -41,6 +48,8 @@ final class Pacer {
     private final String sender;
     private final Lane lane;
     private final CompletableFuture<Turn> begun = new CompletableFuture<>();
+    // Ends the wait, and later the turn.
+    private Future<?> timer = CompletableFuture.completedFuture(null);
     private long begunMs;
     private boolean ended;
 
@@ -56,7 +65,7 @@ final class Pacer {
         if (!markEnded()) {
           return;
         }
-        long tookMs = loop.nowMs() - begunMs;
+        long tookMs = timers.nowMs() - begunMs;
         boolean congested = backpressure || tookMs > SLOW_MS;
         lane.window =
             congested ? Math.max(1, lane.window / 2) : Math.min(mostWaiting, lane.window + 1);
@@ -65,7 +74,7 @@ final class Pacer {
         pauseMs = pause ? Math.min(Math.max(tookMs, SLOW_MS), LONGEST_TURN_MS - tookMs) : 0;
       }
       if (pauseMs > 0) {
-        loop.schedule(pauseMs, this::free);
+        timers.schedule(pauseMs, this::free);
       } else {
         free();
       }
@@ -82,6 +91,7 @@ final class Pacer {
       synchronized (Pacer.this) {
         boolean first = !ended;
         ended = true;
+        timer.cancel(false);
         return first;
       }
     }
@@ -108,14 +118,14 @@ final class Pacer {
     }
   }
 
-  private final Loop loop;
+  private final Timers timers;
   private final int mostWaiting;
   private final long patienceMs;
   private final Map<String, Lane> lanes = new HashMap<>();
 
   /** The limits are those of one sender. */
-  Pacer(Loop loop, int mostWaiting, long patienceMs) {
-    this.loop = loop;
+  Pacer(Timers timers, int mostWaiting, long patienceMs) {
+    this.timers = timers;
     this.mostWaiting = mostWaiting;
     this.patienceMs = patienceMs;
   }
@@ -129,12 +139,10 @@ final class Pacer {
         return CompletableFuture.failedFuture(tooMuch());
       }
       turn = new Turn(sender, lane);
+      turn.timer = timers.schedule(patienceMs, turn::giveUp);
       lane.waiting.add(turn);
     }
     advance(turn.lane);
-    if (!turn.begun.isDone()) {
-      loop.schedule(patienceMs, turn::giveUp);
-    }
     return turn.begun;
   }
 
@@ -143,15 +151,14 @@ final class Pacer {
     synchronized (this) {
       while (lane.running < lane.window && !lane.waiting.isEmpty()) {
         Turn turn = lane.waiting.remove();
-        turn.begunMs = loop.nowMs();
+        turn.begunMs = timers.nowMs();
+        turn.timer.cancel(false);
+        turn.timer = timers.schedule(LONGEST_TURN_MS, () -> turn.end(true));
         lane.running++;
         due.add(turn);
       }
     }
-    for (Turn turn : due) {
-      loop.schedule(LONGEST_TURN_MS, () -> turn.end(true));
-      turn.begun.complete(turn);
-    }
+    due.forEach(turn -> turn.begun.complete(turn));
   }
 
   private static Refusal tooMuch() {

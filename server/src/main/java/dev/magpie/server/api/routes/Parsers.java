@@ -16,6 +16,7 @@ import dev.magpie.server.runtime.Loop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
@@ -38,20 +39,17 @@ final class Parsers {
   }
 
   /** Its tasks are tiny, so they run on the JDK's timer, and there is nothing to close. */
-  private static final class Timers implements Loop {
+  private static final class SystemTimers implements Pacer.Timers {
     @Override
     public long nowMs() {
       return NANOSECONDS.toMillis(System.nanoTime());
     }
 
     @Override
-    public void schedule(long delayMs, Runnable task) {
-      CompletableFuture.delayedExecutor(delayMs, MILLISECONDS, Runnable::run).execute(task);
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      schedule(0, task);
+    public Future<?> schedule(long delayMs, Runnable task) {
+      CompletableFuture<Boolean> timer = new CompletableFuture<>();
+      timer.thenRun(task);
+      return timer.completeOnTimeout(true, delayMs, MILLISECONDS);
     }
   }
 
@@ -71,7 +69,7 @@ final class Parsers {
         Math.min(HeapShares.ofThisProcess().parsers(), Runtime.getRuntime().availableProcessors());
     int placeCount = count + Math.max(16, limits.connections() / 8);
     places = new FairBudget(placeCount, 7);
-    pacer = new Pacer(new Timers(), placeCount, limits.patienceMs() / 12);
+    pacer = new Pacer(new SystemTimers(), placeCount, limits.patienceMs() / 12);
     threads =
         new ThreadPoolExecutor(
             count,
@@ -98,8 +96,8 @@ final class Parsers {
         .thenCompose(
             turn ->
                 completedFuture(request)
-                    .thenCompose(same -> run(request, () -> parse(request, turn)))
-                    .thenCompose(action)
+                    .thenCompose(same -> run(request, () -> action.apply(parse(request, turn))))
+                    .thenCompose(Function.identity())
                     .whenComplete((answer, failure) -> turn.end(isBackpressure(failure))));
   }
 

@@ -1,0 +1,127 @@
+package dev.magpie.server.api.routes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+
+class PacerTest {
+  private static final int MOST_WAITING = 100;
+  private static final long PATIENCE_MS = 5000;
+
+  private record Timer(long dueMs, FutureTask<?> task) {}
+
+  private final List<Timer> timers = new ArrayList<>();
+  private final Queue<Pacer.Turn> running = new ArrayDeque<>();
+  private long nowMs;
+  private int refused;
+  private final Pacer pacer =
+      new Pacer(
+          new Pacer.Timers() {
+            @Override
+            public long nowMs() {
+              return nowMs;
+            }
+
+            @Override
+            public Future<?> schedule(long delayMs, Runnable task) {
+              FutureTask<?> timer = new FutureTask<>(task, null);
+              timers.add(new Timer(nowMs + delayMs, timer));
+              return timer;
+            }
+          },
+          MOST_WAITING,
+          PATIENCE_MS);
+
+  @Test
+  void theWindowDoublesWhileAnswersArePromptAndShrinksWhenTheyAreSlow() {
+    offer(100);
+    for (int window : List.of(1, 2, 4, 8)) {
+      assertThat(running).hasSize(window);
+      answerAllAfter(10);
+    }
+
+    answerAllAfter(800);
+    pass(799);
+    assertThat(running).as("during the pause").isEmpty();
+    pass(1);
+    assertThat(running).hasSize(1);
+  }
+
+  @Test
+  void backpressureIsFollowedByAPauseHoweverPromptItWas() {
+    offer(2);
+    running.remove().end(true);
+    pass(499);
+    assertThat(running).isEmpty();
+    pass(1);
+    assertThat(running).hasSize(1);
+  }
+
+  @Test
+  void aSenderThatWaitsForEachAnswerIsNeverHeldUp() {
+    offer(50);
+    for (int i = 0; i < 5; i++) {
+      CompletableFuture<Pacer.Turn> turn = pacer.await("light");
+      assertThat(turn).isCompleted();
+      pass(1000);
+      turn.join().end(i % 2 == 0);
+    }
+  }
+
+  @Test
+  void bodiesThatAreNeverAnsweredHoldNoneBackForGood() {
+    offer(MOST_WAITING + 11);
+    assertThat(refused).isEqualTo(10);
+    pass(PATIENCE_MS - 1);
+    assertThat(running).hasSize(2);
+    pass(1);
+    assertThat(running.size() + refused).isEqualTo(MOST_WAITING + 11);
+
+    pass(PATIENCE_MS);
+    running.forEach(turn -> turn.end(false));
+    running.clear();
+    offer(2);
+    assertThat(running).as("a late answer frees no second place").hasSize(1);
+  }
+
+  @Test
+  void anAnsweredBodyLeavesNoTimerBehind() {
+    offer(2);
+    running.remove().cancel();
+    running.remove().end(false);
+
+    assertThat(timers).allMatch(timer -> timer.task().isCancelled());
+  }
+
+  private void offer(int bodies) {
+    for (int i = 0; i < bodies; i++) {
+      pacer
+          .await("heavy")
+          .thenAccept(running::add)
+          .whenComplete((begun, failure) -> refused += failure == null ? 0 : 1);
+    }
+  }
+
+  private void answerAllAfter(long ms) {
+    pass(ms);
+    for (int left = running.size(); left > 0; left--) {
+      running.remove().end(false);
+    }
+  }
+
+  private void pass(long ms) {
+    for (long endMs = nowMs + ms; nowMs < endMs; ) {
+      nowMs++;
+      List.copyOf(timers).stream()
+          .filter(timer -> timer.dueMs() == nowMs)
+          .forEach(timer -> timer.task().run());
+    }
+  }
+}
