@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,6 +215,12 @@ public final class Batch implements BatchHead {
   /** The same batch, from a sender whose tries under one number need not have the same events. */
   public Batch allowedToDiffer() {
     return new Batch(this, label.allowedToDiffer(size == 0 ? 0 : latestMs - earliestMs), limits);
+  }
+
+  /** The same batch, with a digest that takes its regions' names by this hash. */
+  public Batch digestedWith(ToLongFunction<String> regionHash) {
+    Survey survey = checkEvents(regions.stream().mapToLong(regionHash).toArray());
+    return new Batch(this, label.withDigest(survey.digest), limits);
   }
 
   /** The same batch, from a sender that gave its watermark beside the events. */

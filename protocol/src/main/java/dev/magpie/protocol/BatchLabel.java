@@ -41,6 +41,16 @@ public record BatchLabel(
         digest, true, madeMs, stamped ? 0 : spanMs, stamped, withdrawal, token, watermarkMs);
   }
 
+  /** For asking whether these very events are saved. */
+  public BatchLabel notAllowedToDiffer() {
+    return new BatchLabel(digest, false, madeMs, spreadMs, stamped, withdrawal, token, watermarkMs);
+  }
+
+  BatchLabel withDigest(int other) {
+    return new BatchLabel(
+        other, mayDiffer, madeMs, spreadMs, stamped, withdrawal, token, watermarkMs);
+  }
+
   public BatchLabel withToken(String name) {
     return new BatchLabel(
         digest, mayDiffer, madeMs, spreadMs, stamped, withdrawal, name, watermarkMs);

@@ -21,6 +21,9 @@ public interface RegionRegistry {
   /** The same, but a region that was retired within the last hour passes too. */
   boolean knewAllLately(List<String> regions);
 
+  /** A hash of any name that is the same on every node, and that no sender can work out. */
+  long secretHashOf(String region);
+
   /** Registers all of these or none, unless the token would then have registered over its limit. */
   CompletableFuture<Void> register(List<String> regions, String token, int tokenLimit);
 

@@ -1,6 +1,7 @@
 package dev.magpie.server.ingest;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
@@ -83,7 +84,8 @@ public final class Ingest {
   }
 
   /** Gives the receipt once every event is durable, or fails with a {@link Refusal}. */
-  public CompletableFuture<Receipt> save(Batch batch) {
+  public CompletableFuture<Receipt> save(Batch sent) {
+    Batch batch = withSecretDigest(sent);
     List<Piece> pieces = Piece.split(batch, layout);
     InFlight.Ticket ticket = inFlight.tryAdd(batch, weightOf(batch, pieces));
     if (ticket == null) {
@@ -107,6 +109,17 @@ public final class Ingest {
           }
         });
     return answer;
+  }
+
+  /**
+   * Where a batch spans groups, one group's digest vouches for the regions that go to the others.
+   * So its sender must not be able to find events in other regions that have the same digest.
+   */
+  private Batch withSecretDigest(Batch batch) {
+    int rowStart = layout.rowStartOf(batch.id().source());
+    boolean spansGroups =
+        layout.groupOf(rowStart) != layout.groupOf(rowStart + layout.columns() - 1);
+    return spansGroups ? batch.digestedWith(regions::secretHashOf) : batch;
   }
 
   private CompletableFuture<Receipt> saveOrWithdraw(Batch batch, List<Piece> pieces) {
@@ -176,7 +189,8 @@ public final class Ingest {
   }
 
   /** Makes sure that no more of the batch is ever saved, and tells what already is. */
-  public CompletableFuture<Withdrawal> withdraw(Batch batch) {
+  public CompletableFuture<Withdrawal> withdraw(Batch sent) {
+    Batch batch = withSecretDigest(sent);
     InFlight.Ticket ticket = inFlight.tryAdd(batch, batch.heapBytes());
     return ticket == null
         ? CompletableFuture.failedFuture(tooMuch())
@@ -244,14 +258,13 @@ public final class Ingest {
                 throw refusal;
               }
               List<Piece> asked = pieces.stream().filter(Piece::hasEvents).toList();
-              return Futures.valuesOf(asked.stream().map(this::askIfSaved).toList())
+              return askIfSaved(asked, batch.label())
                   .thenCompose(
                       answers -> {
                         if (answers.stream().noneMatch(Groups.Saved::saved)) {
                           return refuseRegions(batch, refusal);
                         }
-                        checkRetry(asked, answers, refusal);
-                        return CompletableFuture.completedFuture(null);
+                        return checkRetry(asked, answers, refusal);
                       });
             });
   }
@@ -274,20 +287,49 @@ public final class Ingest {
             });
   }
 
-  /** One group's word proves nothing about the pieces of the others, so those are checked here. */
-  private void checkRetry(List<Piece> pieces, List<Groups.Saved> answers, Refusal refusal) {
-    for (int i = 0; i < pieces.size(); i++) {
-      if (!answers.get(i).saved() && !regions.knewAllLately(pieces.get(i).batch().regions())) {
-        String advice = "; some of the batch is saved, and POST /v1/withdrawals tells which events";
-        throw Refusal.conflict("region " + refusal.detail() + advice).because(refusal.reason());
-      }
+  /**
+   * One group's word proves nothing about the pieces of the others, so those are checked here. A
+   * retired region passes only if these very events were let in before, while it was registered.
+   */
+  private CompletableFuture<Void> checkRetry(
+      List<Piece> pieces, List<Groups.Saved> answers, Refusal refusal) {
+    List<String> unsavedRegions =
+        IntStream.range(0, pieces.size())
+            .filter(i -> !answers.get(i).saved())
+            .mapToObj(i -> pieces.get(i).batch().regions())
+            .flatMap(List::stream)
+            .toList();
+    String advice = "; some of the batch is saved, and POST /v1/withdrawals tells which events";
+    Refusal conflict =
+        Refusal.conflict("region " + refusal.detail() + advice).because(refusal.reason());
+    if (!regions.knewAllLately(unsavedRegions)) {
+      throw conflict;
     }
+    BatchLabel label = pieces.get(0).batch().label();
+    if (!label.mayDiffer() || regions.knowsAll(unsavedRegions)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return askIfSaved(pieces, label.notAllowedToDiffer())
+        .handle(
+            (same, failure) -> {
+              if (failure != null) {
+                Refusal answer = Retry.asRefusal(failure);
+                throw answer.retryable() ? answer : conflict;
+              }
+              if (same.stream().noneMatch(Groups.Saved::saved)) {
+                throw conflict;
+              }
+              return null;
+            });
   }
 
-  private CompletableFuture<Groups.Saved> askIfSaved(Piece piece) {
-    Groups.SavedQuery query =
-        new Groups.SavedQuery(piece.group(), piece.batch().id(), piece.batch().label());
-    return context.askOwner(Context.groupLog(piece.group()), query, ASK_TIMEOUT_MS);
+  private CompletableFuture<List<Groups.Saved>> askIfSaved(List<Piece> pieces, BatchLabel label) {
+    List<CompletableFuture<Groups.Saved>> answers = new ArrayList<>();
+    for (Piece piece : pieces) {
+      Groups.SavedQuery query = new Groups.SavedQuery(piece.group(), piece.batch().id(), label);
+      answers.add(context.askOwner(Context.groupLog(piece.group()), query, ASK_TIMEOUT_MS));
+    }
+    return Futures.valuesOf(answers);
   }
 
   private CompletableFuture<Receipt> savePieces(Batch batch, List<Piece> pieces) {

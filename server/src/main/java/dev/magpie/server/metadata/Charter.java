@@ -6,6 +6,7 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Version;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -19,7 +20,8 @@ record Charter(
     String counterShape,
     String latencyTree,
     boolean histogramOnly,
-    StorageKind storage) {
+    StorageKind storage,
+    long regionHashKey) {
 
   /** All that the charters of every format have in common. Magpie 0.1 wrote none. */
   record Head(int format) {}
@@ -39,7 +41,8 @@ record Charter(
         settings.counterTree(),
         settings.latencyTree(),
         settings.histogramOnly(),
-        storage);
+        storage,
+        new SecureRandom().nextLong());
   }
 
   /** Magpie 0.1 knows no formats, but it refuses to join, and prints this, if its tree differs. */

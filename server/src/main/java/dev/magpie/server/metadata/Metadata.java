@@ -61,11 +61,8 @@ public final class Metadata implements AutoCloseable {
     this.charter = charter;
     presence = new Presence(store, peers, config.self());
     directory = new StoredDirectory(store, config.id(), presence);
-    // A window opens one ahead of its time, and after an outage may wait long past its end.
-    ClusterSettings settings = config.settings();
-    long windowLifeMs =
-        2 * settings.layout().windowMs() + Math.max(settings.graceMs(), settings.maxWaitMs());
-    regions = new StoredRegions(store, this::regionLimit, windowLifeMs);
+    regions =
+        new StoredRegions(store, this::regionLimit, this::windowLifeMs, charter.regionHashKey());
     documents = new StoredDocuments(store);
     watcher =
         new ViewWatcher(
@@ -221,6 +218,17 @@ public final class Metadata implements AutoCloseable {
       watcher.close();
       throw stop;
     }
+  }
+
+  /** A window opens one ahead of its time, and after an outage may wait long past its end. */
+  private long windowLifeMs() {
+    ClusterSettings own = config.settings();
+    long waitMs =
+        SharedSettings.longest(
+            directory.view(),
+            its -> Math.max(its.graceMs(), its.maxWaitMs()),
+            Math.max(own.graceMs(), own.maxWaitMs()));
+    return 2 * own.layout().windowMs() + waitMs;
   }
 
   private int regionLimit() {

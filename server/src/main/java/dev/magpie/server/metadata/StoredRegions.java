@@ -1,5 +1,7 @@
 package dev.magpie.server.metadata;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Names;
@@ -20,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +91,8 @@ final class StoredRegions implements RegionRegistry {
 
   private final Store store;
   private final IntSupplier configuredLimit;
-  private final long windowLifeMs;
+  private final LongSupplier windowLifeMs;
+  private final HashFunction secretHash;
   private volatile Set<String> known = Set.of();
   private volatile Map<String, Long> retiredAtMs = Map.of();
   private int knownVersion = Documents.ABSENT;
@@ -96,7 +100,8 @@ final class StoredRegions implements RegionRegistry {
   private boolean busy;
 
   /** {@code windowLifeMs} is the longest that a window takes events. */
-  StoredRegions(Store store, IntSupplier configuredLimit, long windowLifeMs) {
+  StoredRegions(Store store, IntSupplier configuredLimit, LongSupplier windowLifeMs, long hashKey) {
+    this.secretHash = Hashing.sipHash24(hashKey, 0);
     this.windowLifeMs = windowLifeMs;
     this.store = store;
     this.configuredLimit = configuredLimit;
@@ -111,6 +116,11 @@ final class StoredRegions implements RegionRegistry {
   public boolean knewAllLately(List<String> regions) {
     return regions.stream()
         .allMatch(name -> known.contains(name) || isLately(retiredAtMs.getOrDefault(name, 0L)));
+  }
+
+  @Override
+  public long secretHashOf(String region) {
+    return secretHash.hashUnencodedChars(region).asLong();
   }
 
   private static boolean isLately(long timeMs) {
@@ -223,7 +233,7 @@ final class StoredRegions implements RegionRegistry {
     }
     long nowMs = System.currentTimeMillis();
     Retired before =
-        Math.abs(nowMs - old.retired().sinceMs()) < windowLifeMs
+        Math.abs(nowMs - old.retired().sinceMs()) < windowLifeMs.getAsLong()
             ? old.retired()
             : new Retired(nowMs, 0, Map.of());
     long bytes = before.bytes() + Json.toBytes(gone).length + (long) RESULT_BYTES * gone.size();

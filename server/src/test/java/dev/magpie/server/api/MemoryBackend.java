@@ -224,6 +224,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
+  public long secretHashOf(String region) {
+    return 0;
+  }
+
+  @Override
   public boolean knewAllLately(List<String> regions) {
     return true;
   }

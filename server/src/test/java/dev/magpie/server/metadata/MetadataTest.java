@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.ClusterView;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -179,6 +181,34 @@ class MetadataTest {
     assertRefused(regions.replace(new Listing(List.of("a", "b"), 1, false)), Refusal.INVALID);
     regions.replace(new Listing(List.of("eu"), 5, true)).get();
     assertRefused(elsewhere.register(List.of("eu", "ap"), "", Integer.MAX_VALUE), Refusal.INVALID);
+  }
+
+  @Test
+  void everyNodeOfAClusterHasTheSameSecretHash() throws Exception {
+    RegionRegistry elsewhere = rig.startOther("n").join().regions();
+
+    assertThat(elsewhere.secretHashOf("eu"))
+        .isEqualTo(first.regions().secretHashOf("eu"))
+        .isNotEqualTo(first.regions().secretHashOf("us"));
+  }
+
+  @Test
+  void retiredRegionsCountForAsLongAsAnyMemberMayKeepAWindowOpen() throws Exception {
+    first.regions().register(List.of("eu"), "", Integer.MAX_VALUE).get();
+    String toml = rig.config(Rig.endpoint("n")).toToml();
+    start(toml.replaceFirst("max_wait = .*", "max_wait = \"30m\"")).join();
+    await("it is a member", () -> first.directory().view().members().containsKey("n"));
+    // The whole allowance was used up five minutes ago, which is longer than the first node waits.
+    StoredRegions.Retired retired =
+        new StoredRegions.Retired(System.currentTimeMillis() - 300_000, 6_000_000, Map.of());
+    byte[] list =
+        Json.toBytes(new StoredRegions.Regions(List.of("eu"), null, false, Map.of(), retired));
+    try (ZooKeeper client =
+        new ZooKeeper("127.0.0.1:" + voter.config.ports().metadata(), 10_000, event -> {})) {
+      client.setData("/magpie/" + StoredRegions.PATH, list, -1);
+    }
+
+    assertRefused(first.regions().retire("eu"), Refusal.OVERLOADED);
   }
 
   @Test

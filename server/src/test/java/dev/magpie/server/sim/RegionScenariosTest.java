@@ -18,11 +18,13 @@ import dev.magpie.server.node.Core;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.Groups;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches with regions that the cluster refuses, where a source's shards lie in two groups. */
 class RegionScenariosTest {
@@ -40,6 +42,10 @@ class RegionScenariosTest {
     Batch batch = savedInOneGroup("eu", Regions.NEVER_LISTED);
 
     assertThat(answerTo(batch)).isEqualTo(Refusal.TOO_OLD);
+    assertSecondGroupLacks(batch);
+  }
+
+  private void assertSecondGroupLacks(Batch batch) {
     int second = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE) + 1);
     Groups.SavedQuery query = new Groups.SavedQuery(second, batch.id(), batch.label());
     var answer = core().context().askOwner(Context.groupLog(second), query, FRESH_MS);
@@ -56,14 +62,47 @@ class RegionScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "For an hour, a made-up retry can save events in a retired region",
-      withExceptions = AssertionError.class)
-  void aNumberThatWasTakenAfterARegionWasRetiredLetsNoEventIntoIt() {
+  void soIsOneThatMayDifferAndDoesNot() {
+    Batch batch = savedInOneGroup(Regions.RETIRING, Regions.RETIRING);
     world.regions.retired.lastFor(60_000);
-    Batch batch = savedInOneGroup("eu", Regions.RETIRING);
 
-    assertThat(answerTo(batch)).isNotEqualTo(SAVED);
+    assertThat(answerTo(batch.allowedToDiffer())).isEqualTo(SAVED);
+  }
+
+  @Test
+  void aTryThatDiffersLetsNoEventIntoARetiredRegion() {
+    world.regions.retired.lastFor(60_000);
+    BatchId id = savedInOneGroup("eu", "eu").id();
+    Batch madeUp = Batch.of(id, List.of(eventIn(0, "eu"), eventIn(1, Regions.RETIRING)));
+
+    assertThat(answerTo(madeUp.allowedToDiffer())).isEqualTo(Refusal.TOO_OLD);
+    assertSecondGroupLacks(madeUp);
+  }
+
+  @Test
+  void aBatchThatWasChosenForItsDigestLetsNoEventIntoARetiredRegion() {
+    world.regions.retired.lastFor(60_000);
+    BatchId id = new BatchId(SOURCE, "session", 0);
+    Event first = eventIn(0, "eu");
+    Event second = eventIn(1, "eu");
+    BiFunction<String, Integer, List<Event>> eventsOf =
+        (region, latency) ->
+            List.of(first, new Event(second.timeMs(), second.merchant(), region, latency));
+    Map<Integer, Integer> latencyByDigest = new HashMap<>();
+    for (int latency = 0; latency < 100_000; latency++) {
+      latencyByDigest.put(Batch.of(id, eventsOf.apply("eu", latency)).label().digest(), latency);
+    }
+    Batch madeUp =
+        IntStream.range(0, 10_000_000)
+            .mapToObj(latency -> Batch.of(id, eventsOf.apply(Regions.RETIRING, latency)))
+            .filter(batch -> latencyByDigest.containsKey(batch.label().digest()))
+            .findFirst()
+            .orElseThrow();
+    savedInOneGroup(
+        eventsOf.apply("eu", requireNonNull(latencyByDigest.get(madeUp.label().digest()))));
+
+    assertThat(answerTo(madeUp)).isEqualTo(Refusal.TOO_OLD);
+    assertSecondGroupLacks(madeUp);
   }
 
   @Test
@@ -82,8 +121,7 @@ class RegionScenariosTest {
     // A piece of an earlier try arrives late.
     int group = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE));
     Core owner = requireNonNull(world.ownerOf(Context.groupLog(group)).core());
-    var late =
-        owner.groups().save(group, new BatchSplitter(batch, 2, Batch.Cursor::index).piece(0));
+    var late = owner.groups().save(group, firstPieceOf(batch));
     world.scheduler.runFor(FRESH_MS);
     assertThat(late).isCompletedWithValue(OpenWindows.WITHDRAWN);
   }
@@ -154,16 +192,24 @@ class RegionScenariosTest {
 
   /** A batch with one event for each of the two groups, of which the first has taken its piece. */
   private Batch savedInOneGroup(String firstRegion, String secondRegion) {
+    return savedInOneGroup(List.of(eventIn(0, firstRegion), eventIn(1, secondRegion)));
+  }
+
+  /** As after a try whose node let it in, and failed between its two pieces. */
+  private Batch savedInOneGroup(List<Event> events) {
     BatchId id = new BatchId(SOURCE, "session", 0);
-    List<Event> events = List.of(eventIn(0, firstRegion), eventIn(1, secondRegion));
     Batch batch = Batch.of(id, world.model.send(id, events).events());
     int group = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE));
     Core owner = requireNonNull(world.ownerOf(Context.groupLog(group)).core());
-    var saved =
-        owner.groups().save(group, new BatchSplitter(batch, 2, Batch.Cursor::index).piece(0));
+    var saved = owner.groups().save(group, firstPieceOf(batch));
     world.scheduler.runFor(FRESH_MS);
     assertThat(saved).isCompleted();
     return batch;
+  }
+
+  private Batch firstPieceOf(Batch sent) {
+    Batch batch = sent.digestedWith(world.regions::secretHashOf);
+    return new BatchSplitter(batch, 2, Batch.Cursor::index).piece(0);
   }
 
   private Event eventIn(int column, String region) {

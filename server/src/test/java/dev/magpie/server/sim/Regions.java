@@ -23,6 +23,11 @@ final class Regions implements RegionRegistry {
   }
 
   @Override
+  public long secretHashOf(String region) {
+    return region.hashCode();
+  }
+
+  @Override
   public boolean knewAllLately(List<String> regions) {
     return !regions.contains(NEVER_LISTED);
   }
