@@ -1,6 +1,6 @@
 # A retry could save events in any region
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -15,19 +15,24 @@ A batch with a refused region was let in if any of its groups had saved its numb
 Each piece that its group has not saved is now checked by itself. Its regions must be registered, or have been retired within the last hour, for which the stored list keeps up to 4,096 names.
 Otherwise the answer is 409, since some of the batch is saved. An owner says that a piece is saved only once it is durable, so its successor cannot take that piece as new.
 
-Comparing digests would have needed no new state. But a sender chooses both batches, and so can search for two with one digest.
+That left the hour, in which a made-up retry could use a retired region. A group compares digests, but there were two ways round that: `may_differ`, and a search for two batches with one digest, which takes under a second.
+Now a retired region passes only if a group has saved a piece with this very digest, whatever `may_differ` says. Where a batch spans groups, its digest takes the regions' names through a keyed hash.
+The key is made when the cluster is founded, and no sender sees it. So a matching digest shows that these events were once let in, while their regions were registered. A guess succeeds once in four billion requests.
+
+Comparing the time of the first piece with that of the retirement would not have worked. A try that was let in just before a retirement can be saved just after it, and its retry must be completed (P25).
+And a made-up retry could use a number that was taken long before.
 
 ## Cost
 
-The stored list of regions has a new field. A batch that is saved in part gets 409 if its retry comes over an hour after its region was retired, or if the list had no room for that name.
-During that hour, a sender who makes up such retries can still add events to a retired region.
+The stored list of regions and the cluster's charter each have a new field. Where a source's shards lie in several groups, which is not the default, its node reads each batch's events once more. That was not measured.
+A batch that is saved in part gets 409 if its retry comes over an hour after its region was retired, if the list had no room for that name, or if the retry does differ.
 
 ## Test
 
-`RegionScenariosTest.aNumberThatOneGroupHasSavedLetsNoUnlistedRegionIntoAnother`. The test beside it keeps the honest retry working.
-`aNumberThatWasTakenAfterARegionWasRetiredLetsNoEventIntoIt` shows the hour that remains, and is expected to fail.
+In `RegionScenariosTest`: `aNumberThatOneGroupHasSavedLetsNoUnlistedRegionIntoAnother`, `aTryThatDiffersLetsNoEventIntoARetiredRegion` and `aBatchThatWasChosenForItsDigestLetsNoEventIntoARetiredRegion`. The tests beside them keep the honest retry working.
+The last two replace a test that handed a group one piece of the very batch after the retirement. Only an honest try that was under way can do that.
 
 ## Review
 
-Someone else read the fix, and found no way to save a region that was never registered. The hour in which a retired region can be used remains.
+Someone else read the first part of the fix, and found no way to save a region that was never registered.
 `RegionScenariosTest.anOwnerThatCannotWriteKeepsOnlySoManyQuestionsAndCallsNothingSaved` now covers the wait for durability.

@@ -8,6 +8,5 @@ Those who tried to break [the fixes](bugs.md) noted these by reading. None was r
 - About ten tokens together could fill a group's room for batches that are dated ahead.
 - If two disks of the results log hang for over 4 s and recover, a publisher without groups stops its trial writes. A partial result could then be up to 60 s late.
 - Such a publisher counts a member that is down as having answered its trial write. With another member hung and a `partial_after` under about 4 s, it could still give groups up.
-- The limit on retiring regions takes a window's life from the node's own file, though the longest grace and wait of any member now count.
 
 One more was seen, and not traced. With only the mended judge and the fix for punctuality applied to commit d1b29dd, the simulation's seed 59094576 was still late.
