@@ -28,3 +28,8 @@ One more small file and two syncs, when a voter gets a snapshot or has missed an
 
 `DamagedVoterTest.aVoterThatStopsAsItCatchesUpIsNoSecondBadDisk`, with missed writes and with a snapshot.
 With the fix, 13 more rounds of random kills with three voters and 14 with five set no files aside.
+
+## Review
+
+A second engineer read the fix for a stale `leaders-history`, a catch-up that stops halfway, and a log that is cut back before it, and found no fault.
+Real voters were then killed with a power cut in about 20 rounds around handovers, so that they often had to catch up. None lost a write or set its files aside. The kills were not aimed at the catch-up itself.

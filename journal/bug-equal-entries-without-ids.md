@@ -22,3 +22,7 @@ Such spans are recognised only if all those of their source come again together.
 ## Test
 
 `TracesTest.equalEntriesWithoutIdsAreNotTakenForRetriesOfEachOther`.
+
+## Review
+
+A second engineer only read this fix: for entries that mix spans with and without ids, for a trace's id without a span's, and for the limit on separate batches. Nothing was found beyond the cost above.

@@ -21,3 +21,8 @@ None.
 ## Test
 
 `SeatCountTest.aNewDiskThatListsFiveVotersTakesItsSeatAmongThree`.
+
+## Review
+
+A second engineer tried an empty disk that lists three of five voters, one that lists three in another order, and five listed by all after a crash that emptied one of three disks.
+The first two took their seats. In the last, all waited and named whom they waited for. No voter exited, and none lost a write.

@@ -21,3 +21,7 @@ Such a node needs another name, or its IP address.
 ## Test
 
 `NodeConfigTest.aMistakeIsNamed`.
+
+## Review
+
+A second engineer tried twelve odd hosts. The check skipped every host with a colon, so `1:2:3` and `:::` passed, though no URL can hold them. They are now refused too, and the test has a row for that.

@@ -22,3 +22,8 @@ None.
 ## Test
 
 `TrimTest.thePublisherTrimsByTheLogAndNotByAPeersWord`.
+
+## Review
+
+A second engineer only read this fix, and followed each trim back to its source. The publisher's next expiry starts from the log's last entry, so no peer's word gets into the log either.
+A peer's word can still make a node answer 410, and make the archivist leave a block unstored. That needs a peer with this cluster's id.

@@ -25,3 +25,8 @@ While processors are that busy, a paused leader is noticed up to a second later,
 ## Test
 
 `LeaderFitnessTest.aVoterThatKeepsWaitingForAProcessorNeitherResignsNorLeavesItsLeaderSoSoon`.
+
+## Review
+
+A second engineer read the fix. It only lengthens two waits, and a follower's stays within the 1.5 s that the leader already allowed, so it bears on no promise of safety.
+With seven nodes on three cores for 45 s, the four-node cluster among them kept its leader.

@@ -2,6 +2,7 @@ package dev.magpie.server.config;
 
 import dev.magpie.server.cluster.Seat;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.List;
 
 /** Where a node is reached. */
@@ -16,13 +17,21 @@ public record Endpoint(String id, String host, Ports ports) {
         host.matches("[A-Za-z0-9._-]+|[0-9A-Fa-f.]*(:[0-9A-Fa-f.]*){2,}"),
         "host '" + host + "' must be a host name or an IP address, without a port");
     NodeConfig.require(
-        host.contains(":") || URI.create("http://" + host).getHost() != null,
+        fitsAUrl(host),
         "host '"
             + host
             + "' cannot be part of a URL, so no client could call it; a name may hold only letters, digits, '-' and '.'");
     NodeConfig.require(
         !host.equals("0.0.0.0") && !host.equals("::"),
         "host must be an address that others can reach; " + host + " belongs in listen");
+  }
+
+  private static boolean fitsAUrl(String host) {
+    try {
+      return new URI("http", host, null, null).getHost() != null;
+    } catch (URISyntaxException refused) {
+      return false;
+    }
   }
 
   public static Endpoint of(Seat seat) {

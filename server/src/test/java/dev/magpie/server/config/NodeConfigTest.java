@@ -105,6 +105,7 @@ class NodeConfigTest {
           zookeeper = 'a:1/x'; security = {ca='a', certificate='b', key='c', tokens='d'} | does not cover
           host = 'a:7401'                   | without a port
           host = 'magpie_1'; insecure = true | cannot be part of a URL
+          host = '1:2:3'; insecure = true   | cannot be part of a URL
           zookeeper = 'a:2181'              | a root path
           storage.copies = 2                | storage.copies must be 3
           storage.max_bytes = 'lots'        | storage.max_bytes: 'lots' is not a size
