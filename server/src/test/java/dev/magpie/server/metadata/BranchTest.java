@@ -27,6 +27,7 @@ class BranchTest {
   private static final String CONFLICT = "its history conflicts with that of";
   // A node that has not joined asks all that it lists for their seats once a second.
   private static final long SEARCH_MS = 1500;
+  private static final long CUT_NANOS = 5_500_000_000L;
 
   @TempDir Path dir;
   private VoterCluster cluster;
@@ -133,11 +134,40 @@ class BranchTest {
     cluster.assertNothingLost(ALL);
   }
 
+  /** v0 runs all along. An overrule stands in for the memory of v1, in which it is proven. */
+  @Test
+  void aMachineThatIsResumedFromASnapshotLosesNoWrite() throws Exception {
+    cluster.found().restart(ALL);
+    cluster.node("v1").peers.close();
+    cluster.node("v2").peers.close();
+    cluster.stop("v1", "v2");
+    long cutNanos = System.nanoTime();
+    try (VoterCluster beyondTheCut = new VoterCluster(Files.createDirectory(dir.resolve("beyond")), 3)) {
+      Rig.copy(cluster.dataDir("v1"), beyondTheCut.dataDir("v1"));
+      Rig.copy(cluster.dataDir("v2"), beyondTheCut.dataDir("v2"));
+      beyondTheCut.start("v1", "v2");
+      Voter.overrule(beyondTheCut.rig.voters, beyondTheCut.node("v1").peers).get();
+      beyondTheCut.write("v2", 20);
+      beyondTheCut.stopAll();
+      Rig.copy(beyondTheCut.dataDir("v2"), cluster.dataDir("v2"));
+      cluster.expectWritesOf(beyondTheCut);
+    }
+    await("v0 has been cut off for a while", () -> System.nanoTime() - cutNanos > CUT_NANOS);
+
+    cluster.start("v1");
+    Voter.overrule(List.of(cluster.endpoint("v1")), cluster.node("v1").peers).get();
+    Thread.sleep(SEARCH_MS);
+    cluster.awaitWaiting("v0", "was out of touch");
+
+    cluster.start("v2");
+    cluster.assertNothingLost(ALL);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "A voter that is resumed with its memory cannot know that it has gone back",
+      value = "If the other voter's clock stood still too, neither can know that time has passed",
       withExceptions = AssertionError.class)
-  void aMachineThatIsResumedFromASnapshotLosesNoWrite() throws Exception {
+  void aMachineThatIsResumedBesideOneThatWasFrozenLosesNoWrite() throws Exception {
     resumeV1FromASnapshotBesideTheLaggingV0();
 
     cluster.assertNothingLost("v0", "v1");

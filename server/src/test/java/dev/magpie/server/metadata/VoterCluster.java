@@ -227,6 +227,11 @@ final class VoterCluster implements AutoCloseable {
     }
   }
 
+  /** From now on the writes of that copy of this cluster must not be lost here either. */
+  void expectWritesOf(VoterCluster copy) {
+    committed.addAll(copy.committed);
+  }
+
   Path backUp(String id) throws IOException {
     Path copy = rig.dir.resolve("copy-" + ++copies);
     Rig.copy(Files.createDirectories(dataDir(id)), copy);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a voter whose disk may have gone back in time from tipping any quorum.
@@ -20,8 +21,8 @@ import java.util.function.LongSupplier;
  * latest {@link VoterRun} of a voter is heard, and a run follows only a leader that knows it for
  * the latest.
  *
- * <p>A machine that is resumed from a snapshot goes back together with this flag. The one sign of
- * that is that its clock is then set forward, so such a step ends the proof.
+ * <p>A machine that is resumed from a snapshot goes back together with its proof. So a proof also
+ * ends when the clock is set forward, and at each lapse of the {@link Witness}.
  */
 final class Guard {
   /** How long an opposed leader still hopes for enough backers among the rest. */
@@ -32,8 +33,11 @@ final class Guard {
   private final OtherVoters otherVoters;
   private final LongSupplier clockOffsetMs;
   private final long limitMs;
-  private volatile boolean proven;
-  private volatile long offsetAtProofMs;
+  private volatile @Nullable Moment provenAt;
+  private volatile boolean vouchedFor;
+
+  /** {@code clockOffsetMs}: by how much the time of day was ahead of the elapsed time. */
+  record Moment(long clockOffsetMs, long lapses) {}
 
   /** The term is given up because a voter is ahead of its leader, and should lead instead. */
   static final class Opposed extends IOException {
@@ -54,21 +58,41 @@ final class Guard {
   }
 
   boolean proven() {
-    return otherVoters.none() || (proven && clockOffsetMs() - offsetAtProofMs < STEP_MS);
+    if (otherVoters.none() || vouchedFor) {
+      return true;
+    }
+    Moment then = provenAt;
+    Moment now = now();
+    return then != null
+        && now.lapses() == then.lapses()
+        && now.clockOffsetMs() - then.clockOffsetMs() < STEP_MS;
   }
 
+  /** Whether it was proven once, and is no longer. */
+  boolean hasLapsed() {
+    return provenAt != null && !proven();
+  }
+
+  /** The voter has just caught up. */
   void prove() {
-    proveAsOf(clockOffsetMs());
+    otherVoters.witness().forgetCommitted();
+    proveAsOf(now());
   }
 
-  /** The voter has been up to date at some moment since its clock had this offset. */
-  void proveAsOf(long offsetMs) {
-    offsetAtProofMs = offsetMs;
-    proven = true;
+  /** The voter has been up to date at some time since that moment. */
+  void proveAsOf(Moment moment) {
+    provenAt = moment;
+    vouchedFor = false;
   }
 
-  long clockOffsetMs() {
-    return clockOffsetMs.getAsLong();
+  /** An operator's word counts as a proof until the voter has a real one. */
+  void vouch() {
+    otherVoters.witness().forgetCommitted();
+    vouchedFor = true;
+  }
+
+  Moment now() {
+    return new Moment(clockOffsetMs.getAsLong(), otherVoters.witness().lapses());
   }
 
   /**
@@ -76,19 +100,22 @@ final class Guard {
    * then nobody may record the epoch as current, for that alone would win it the next election.
    */
   void awaitBackers(Term term) throws IOException, InterruptedException {
-    Map<String, Standing> heard = otherVoters.hear(OPPOSED_MS, now -> isSound(backers(now, term)));
-    if (!isSound(backers(heard, term)) && !isOpposed(heard, term)) {
-      heard = otherVoters.hear(limitMs, now -> isSound(backers(now, term)) || isOpposed(now, term));
+    Map<String, Standing> heard =
+        otherVoters.hear(OPPOSED_MS, now -> isSound(backers(now, term), term));
+    if (!isSound(backers(heard, term), term) && !isOpposed(heard, term)) {
+      heard =
+          otherVoters.hear(
+              limitMs, now -> isSound(backers(now, term), term) || isOpposed(now, term));
     }
     Map<String, Standing> backers = backers(heard, term);
-    if (!isSound(backers)) {
+    if (!isSound(backers, term)) {
       throw isOpposed(heard, term) ? new Opposed() : new IOException("too few voters back us");
     }
     // One may have promised and come back with an old disk before the last one promised. It could
     // then have joined another leader, unseen by all. So each must still stand by its word.
     Map<String, Standing> again =
-        otherVoters.hear(limitMs, now -> isSound(stillBacking(now, backers, term)));
-    if (!isSound(stillBacking(again, backers, term))) {
+        otherVoters.hear(limitMs, now -> isSound(stillBacking(now, backers, term), term));
+    if (!isSound(stillBacking(again, backers, term), term)) {
       throw new IOException("a voter has withdrawn");
     }
     requireLatest(term.leader());
@@ -99,28 +126,34 @@ final class Guard {
    * answer on, the leader hangs up on us when it hears of our replacement.
    *
    * <p>An unproven voter may have forgotten helping to depose this very leader, so a quorum of the
-   * others must also say that they have not.
+   * others must also say that they have not. So they must if the leader seems to lack a committed
+   * write.
    */
   Standing awaitCompany(VoterRun own, long leader, long epoch)
       throws IOException, InterruptedException {
+    long committed = otherVoters.witness().committed();
     Map<String, Standing> heard =
         otherVoters.hear(
             limitMs,
-            now -> company(now, leader, epoch).isPresent() || otherVoters.roster().isReplaced(own));
+            now ->
+                company(now, leader, epoch, committed).isPresent()
+                    || otherVoters.roster().isReplaced(own));
     requireLatest(own);
-    return company(heard, leader, epoch)
+    return company(heard, leader, epoch, committed)
         .orElseThrow(() -> new IOException("too few voters follow this leader"));
   }
 
-  private Optional<Standing> company(Map<String, Standing> heard, long leader, long epoch) {
+  private Optional<Standing> company(
+      Map<String, Standing> heard, long leader, long epoch, long committed) {
     VoterRun run = otherVoters.roster().latest(leader);
     List<Standing> bound =
         heard.values().stream()
             .filter(other -> run != null && isLatest(other) && other.isIn(run, epoch))
             .toList();
-    return proven() || bound.size() >= otherVoters.quorum()
-        ? bound.stream().filter(other -> Objects.equals(other.run(), run)).findAny()
-        : Optional.empty();
+    return bound.stream()
+        .filter(other -> Objects.equals(other.run(), run))
+        .filter(its -> bound.size() >= otherVoters.quorum() || (proven() && its.holds(committed)))
+        .findAny();
   }
 
   private void requireLatest(VoterRun own) throws IOException {
@@ -133,10 +166,17 @@ final class Guard {
     return other.run() != null && !otherVoters.roster().isReplaced(other.run());
   }
 
-  /** Whether these and this voter are a quorum even if any unproven one of them is left out. */
-  private boolean isSound(Map<String, Standing> others) {
+  /**
+   * Whether these and this voter are a quorum even if any unproven one of them is left out. A proof
+   * is worth nothing for a leader that lacks what its holder has heard to be committed.
+   */
+  private boolean isSound(Map<String, Standing> others, Term term) {
     long provenOnes =
-        others.values().stream().filter(Standing::proven).count() + (proven() ? 1 : 0);
+        others.values().stream()
+                .filter(
+                    other -> other.proven() && term.from().reaches(other.testimony().committed()))
+                .count()
+            + (proven() && term.from().reaches(otherVoters.witness().committed()) ? 1 : 0);
     return provenOnes >= otherVoters.quorum() || otherVoters.count(others) >= otherVoters.quorum();
   }
 

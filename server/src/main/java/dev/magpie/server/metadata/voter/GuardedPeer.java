@@ -62,7 +62,7 @@ final class GuardedPeer extends QuorumPeer {
   private boolean standAside;
   private @Nullable Term watchedTerm;
   private long watchedSinceNanos;
-  private long watchedOffsetMs;
+  private Guard.Moment watchedMoment;
   private Map<Long, Endpoint> addressed;
 
   GuardedPeer(NodeConfig config, OtherVoters otherVoters, LeaderFitness fitness)
@@ -71,6 +71,7 @@ final class GuardedPeer extends QuorumPeer {
     this.fitness = fitness;
     this.addressed = otherVoters.bySeat();
     this.guard = new Guard(otherVoters, SETTLE_MS);
+    watchedMoment = guard.now();
     boolean everywhere = bound(config, 0).getAddress().isAnyLocalAddress();
     Map<Long, QuorumServer> servers = new HashMap<>();
     otherVoters
@@ -196,19 +197,19 @@ final class GuardedPeer extends QuorumPeer {
 
   /**
    * Call now and then, on one thread. A voter that has gone back in time soon finds its connections
-   * dead. So one that serves on in its term has only had its clock set, and is still proven.
+   * dead. So one that serves on in its term has had a false alarm, and is still proven.
    */
   void renewProof() {
     Term now = serving() ? term : null;
     if (now == null || !now.equals(watchedTerm)) {
       watchedTerm = now;
     } else if (System.nanoTime() - watchedSinceNanos > PROOF_NANOS) {
-      guard.proveAsOf(watchedOffsetMs);
+      guard.proveAsOf(watchedMoment);
     } else {
       return;
     }
     watchedSinceNanos = System.nanoTime();
-    watchedOffsetMs = guard.clockOffsetMs();
+    watchedMoment = guard.now();
   }
 
   /** Call now and then. */
@@ -250,7 +251,8 @@ final class GuardedPeer extends QuorumPeer {
         database().history(),
         guard.proven(),
         promisedEpoch,
-        term);
+        term,
+        otherVoters.witness().testify());
   }
 
   /** ZooKeeper calls this when, and only when, it promises an epoch that it never has before. */

@@ -7,12 +7,12 @@ import dev.magpie.server.runtime.Peers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -30,6 +30,8 @@ final class OtherVoters {
   private final long number;
   private final Supplier<History> history;
   private final Roster roster;
+  private final Witness witness;
+  private final Map<Endpoint, CompletableFuture<Void>> polls = new HashMap<>();
   private final AtomicLong highestEpoch = new AtomicLong();
   // By id: those whose last answer was of another cluster, or of another branch of this one.
   private final Map<String, Standing> conflicting = new ConcurrentHashMap<>();
@@ -41,6 +43,7 @@ final class OtherVoters {
     this.peers = peers;
     this.roster = roster;
     this.history = history;
+    witness = new Witness(number, quorum(), () -> System.nanoTime() / 1_000_000);
   }
 
   @Nullable String clusterId() {
@@ -70,6 +73,10 @@ final class OtherVoters {
 
   Roster roster() {
     return roster;
+  }
+
+  Witness witness() {
+    return witness;
   }
 
   int quorum() {
@@ -131,18 +138,40 @@ final class OtherVoters {
       if (enough.test(answers) || elapsedMs >= limitMs) {
         return answers;
       }
-      others.forEach(
-          (seat, voter) ->
-              asking.compute(
-                  voter,
-                  (key, last) ->
-                      last == null || last.isDone() ? ask(seat, voter, heard, news) : last));
+      askAgain(
+          others,
+          asking,
+          (voter, standing) -> {
+            if (standing.isNewsAfter(heard.put(voter, standing))) {
+              news.release();
+            }
+          });
       news.tryAcquire(Math.min(FIRST_PAUSE_MS + elapsedMs / 8, MAX_PAUSE_MS), MILLISECONDS);
     }
   }
 
+  /** Keeps the {@link Witness} in touch. Call often, on one thread. Never blocks. */
+  void poll() {
+    polls.values().removeIf(CompletableFuture::isDone);
+    askAgain(bySeat(), polls, (voter, standing) -> {});
+  }
+
+  private void askAgain(
+      Map<Long, Endpoint> others,
+      Map<Endpoint, CompletableFuture<Void>> asking,
+      BiConsumer<String, Standing> heard) {
+    others.forEach(
+        (seat, voter) ->
+            asking.compute(
+                voter,
+                (key, last) -> last == null || last.isDone() ? ask(seat, voter, heard) : last));
+  }
+
   /** Takes in what a node that asks us knows, unless it is of another history. */
   CompletableFuture<Boolean> learn(Standing.Ask ask) {
+    if (ask.number() > 0) {
+      witness.askedBy(ask.number());
+    }
     return isOurs(ask.clusterId(), ask.history())
         ? learnRoster(
             seating.learnFrom(ask.history(), !ask.roster().isEmpty(), ask.seats(), false),
@@ -171,20 +200,21 @@ final class OtherVoters {
   }
 
   private CompletableFuture<Void> ask(
-      long seat, Endpoint voter, Map<String, Standing> heard, Semaphore news) {
+      long seat, Endpoint voter, BiConsumer<String, Standing> heard) {
+    Witness.Question question = witness.ask(seat);
     return peers
         .ask(
             voter.peerAddress(),
-            new Standing.Ask(clusterId, seating.seats(), roster.runs(), history.get(), false),
+            new Standing.Ask(
+                clusterId, seating.seats(), roster.runs(), history.get(), number, false),
             ASK_MS)
         .thenCompose(its -> learn(voter.id(), its).thenApply(ours -> ours ? its : null))
         .thenAccept(
             standing -> {
               if (standing != null && standing.loaded() && standing.number() == seat) {
                 highestEpoch(standing.acceptedEpoch());
-                if (!Objects.equals(heard.put(voter.id(), standing), standing)) {
-                  news.release();
-                }
+                witness.heard(question, standing.testimony(), standing.history().committed());
+                heard.accept(voter.id(), standing);
               }
             });
   }

@@ -3,6 +3,8 @@ package dev.magpie.server.metadata.voter;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.runtime.Peers;
 import java.util.List;
+import java.util.Objects;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param proven it has caught up since it opened its database, or an operator vouches for it
  * @param acceptedEpoch it has promised, on disk, to follow no leader of a lower one
  * @param term the last that it entered; kept in memory, so that a restart withdraws it
+ * @param testimony what it has seen of the other voters
  */
 record Standing(
     long number,
@@ -29,12 +32,17 @@ record Standing(
     History history,
     boolean proven,
     long acceptedEpoch,
-    @Nullable Term term) {
+    @Nullable Term term,
+    Witness.Testimony testimony) {
 
   /** How far a voter's history reaches, in the order by which ZooKeeper elects. */
   record Position(long epoch, long zxid) {
     boolean isAfter(Position other) {
       return epoch != other.epoch ? epoch > other.epoch : zxid > other.zxid;
+    }
+
+    boolean reaches(long committed) {
+      return Math.max(zxid, ZxidUtils.makeZxid(epoch, 0)) >= committed;
     }
   }
 
@@ -42,19 +50,37 @@ record Standing(
   record Term(VoterRun leader, long epoch, Position from) {}
 
   /**
-   * Tells a voter what we know and asks for its standing. {@code vouch}: it is to trust its disk.
+   * Tells a voter what we know and asks for its standing.
+   *
+   * @param number that of the asker's seat, or 0 if it does not ask as a voter
+   * @param vouch it is to trust its disk
    */
   record Ask(
       @Nullable String clusterId,
       List<Seat> seats,
       List<VoterRun> roster,
       History history,
+      long number,
       boolean vouch)
       implements Peers.Request<Standing> {
     @Override
     public boolean crossesClusters() {
       return clusterId != null;
     }
+  }
+
+  /** Whether its database is known to hold that position. */
+  boolean holds(long committed) {
+    return history.committed() >= committed || (term != null && term.from().reaches(committed));
+  }
+
+  /** Whether an election may get further by this answer than by the earlier one. */
+  boolean isNewsAfter(@Nullable Standing earlier) {
+    return earlier == null
+        || proven != earlier.proven
+        || acceptedEpoch != earlier.acceptedEpoch
+        || !Objects.equals(run, earlier.run)
+        || !Objects.equals(term, earlier.term);
   }
 
   /** Its database has caught up with a leader at some time, so it is not empty. */

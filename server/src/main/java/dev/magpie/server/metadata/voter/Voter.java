@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.zookeeper.server.ExitCode;
@@ -36,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class Voter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
   private static final long ROUND_MS = 500;
+  private static final long POLL_MS = 250;
   private static final long PURGE_ROUNDS = 120;
   private static final long MAX_BACK_OFF_MS = 4000;
   private static final long STOP_MS = 5000;
@@ -88,6 +90,8 @@ public final class Voter implements AutoCloseable {
   private final OtherVoters otherVoters;
   private final LeaderFitness fitness;
   private final Thread thread = Threads.daemon("voter", this::keep);
+  // Apart from that thread, which may wait for the disk.
+  private final ScheduledExecutorService poller = Threads.scheduler("voter-witness");
   private volatile @Nullable GuardedPeer peer;
   private volatile Supplier<History> history;
   private volatile boolean vouchedFor;
@@ -126,6 +130,7 @@ public final class Voter implements AutoCloseable {
         ask -> voter.otherVoters.learn(ask).thenApply(done -> voter.answer(ask)));
     voter.thread.start();
     voter.fitness.start();
+    voter.poller.scheduleWithFixedDelay(voter::poll, POLL_MS, POLL_MS, MILLISECONDS);
     return voter;
   }
 
@@ -154,7 +159,7 @@ public final class Voter implements AutoCloseable {
                     peers
                         .ask(
                             voter.peerAddress(),
-                            new Standing.Ask(null, List.of(), List.of(), History.EMPTY, true),
+                            new Standing.Ask(null, List.of(), List.of(), History.EMPTY, 0, true),
                             OtherVoters.ASK_MS)
                         .<@Nullable String>handle((its, silent) -> its == null ? null : voter.id()))
             .toList();
@@ -168,7 +173,7 @@ public final class Voter implements AutoCloseable {
     return peers
         .ask(
             voter.peerAddress(),
-            new Standing.Ask(null, List.of(), List.of(), History.EMPTY, false),
+            new Standing.Ask(null, List.of(), List.of(), History.EMPTY, 0, false),
             OtherVoters.ASK_MS)
         .handle((its, silent) -> its != null && its.loaded());
   }
@@ -190,6 +195,7 @@ public final class Voter implements AutoCloseable {
   public void close() {
     closed = true;
     fitness.close();
+    poller.shutdownNow();
     thread.interrupt();
     try {
       thread.join(2 * STOP_MS);
@@ -242,6 +248,12 @@ public final class Voter implements AutoCloseable {
     return now != null && now.guard().proven();
   }
 
+  private void poll() {
+    if (peer != null) {
+      otherVoters.poll();
+    }
+  }
+
   private void hangUpOn(long voter) {
     GuardedPeer now = peer;
     if (now != null) {
@@ -268,7 +280,7 @@ public final class Voter implements AutoCloseable {
     // Only now, or a server that starts at this moment could miss the vouch.
     GuardedPeer now = peer;
     if (ask.vouch() && now != null) {
-      now.guard().prove();
+      now.guard().vouch();
     }
     return now == null
         ? new Standing(
@@ -281,7 +293,8 @@ public final class Voter implements AutoCloseable {
             history(),
             false,
             0,
-            null)
+            null,
+            otherVoters.witness().testify())
         : now.standing();
   }
 
@@ -325,7 +338,7 @@ public final class Voter implements AutoCloseable {
       database.syncFolders();
       peer = fresh;
       if (vouchedFor) {
-        fresh.guard().prove();
+        fresh.guard().vouch();
       }
       // An election before then could not be accepted, and would only use up epochs.
       awaitEnough(fresh);
@@ -432,7 +445,11 @@ public final class Voter implements AutoCloseable {
     waitBecause(
         proven
             ? "has no quorum, and waits for " + others
-            : "has just started and cannot know that its disk is current; it waits for "
+            : (running.guard().hasLapsed()
+                    ? "was out of touch, or has seen a machine go back in time, and cannot know"
+                        + " what it has missed"
+                    : "has just started and cannot know that its disk is current")
+                + "; it waits for "
                 + others
                 + ", or for an operator to overrule it");
     return false;

@@ -8,6 +8,8 @@ import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.voter.Standing.Position;
 import dev.magpie.server.metadata.voter.Standing.Term;
+import dev.magpie.server.metadata.voter.Witness.Sighting;
+import dev.magpie.server.metadata.voter.Witness.Testimony;
 import dev.magpie.server.runtime.Peers;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,6 +32,7 @@ class GuardTest {
   private static final History SERVED =
       new History(3, List.of(new History.Epoch(6, 0, 0)), 6L << 32);
   private static final Term OURS = new Term(run(1), 7, HERE);
+  private static final Testimony NOTHING = new Testimony(new Sighting(0, 0, 0), List.of(), 0);
 
   @TempDir Path dir;
   private final Map<Integer, Supplier<Standing>> answers = new HashMap<>();
@@ -58,8 +61,35 @@ class GuardTest {
     clockOffsetMs.set(60_000);
     assertThatIOException().isThrownBy(() -> guard.awaitBackers(OURS));
 
-    guard.proveAsOf(60_000);
+    guard.proveAsOf(guard.now());
     guard.awaitBackers(OURS);
+  }
+
+  /** Voter 3 has told us of a write, and is gone. Voter 2 must have had it, and has gone back. */
+  @Test
+  void aBareQuorumDoesNotGoOnWithoutAWriteThatOneOfItHasHeardOf() throws Exception {
+    OtherVoters voters = otherVoters(3);
+    Guard guard = new Guard(voters, 500);
+    guard.prove();
+    voters.witness().heard(voters.witness().ask(3), NOTHING, SERVED.committed() + 1);
+
+    answers.put(2, () -> in(run(2), OURS, true));
+    assertThatIOException().isThrownBy(() -> guard.awaitBackers(OURS));
+
+    answers.put(2, () -> in(run(2), new Term(run(2), 7, HERE), true));
+    assertThatIOException().isThrownBy(() -> guard.awaitCompany(run(1), 2, 7));
+  }
+
+  @Test
+  void aVoterThatHasGoneBackSinceItsLastAnswerMakesNoBareQuorum() throws Exception {
+    OtherVoters voters = otherVoters(3);
+    Guard guard = new Guard(voters, 500);
+    guard.prove();
+    Testimony later = new Testimony(new Sighting(0, 0, 1), List.of(), 0);
+    voters.witness().heard(voters.witness().ask(2), later, 0);
+
+    answers.put(2, () -> in(run(2), OURS, true));
+    assertThatIOException().isThrownBy(() -> guard.awaitBackers(OURS));
   }
 
   @Test
@@ -69,10 +99,10 @@ class GuardTest {
     List<Seat> real = voters.seating().seats();
     List<Seat> moved = Seating.with(real, 1, new Seat("v2", "drill", real.get(1).ports(), 0, 1));
 
-    voters.learn(new Standing.Ask(null, moved, List.of(), History.EMPTY, false)).get();
+    voters.learn(new Standing.Ask(null, moved, List.of(), History.EMPTY, 0, false)).get();
     assertThat(voters.seating().seats()).isEqualTo(real);
 
-    voters.learn(new Standing.Ask(null, moved, List.of(run(2)), History.EMPTY, false)).get();
+    voters.learn(new Standing.Ask(null, moved, List.of(run(2)), History.EMPTY, 0, false)).get();
     assertThat(voters.seating().seats()).isEqualTo(moved);
   }
 
@@ -104,7 +134,17 @@ class GuardTest {
         () ->
             restarted.getAndSet(true)
                 ? new Standing(
-                    2, List.of(), null, run(2), List.of(run(2)), true, SERVED, false, 6, null)
+                    2,
+                    List.of(),
+                    null,
+                    run(2),
+                    List.of(run(2)),
+                    true,
+                    SERVED,
+                    false,
+                    6,
+                    null,
+                    NOTHING)
                 : in(run(2), OURS, true));
     answers.put(3, () -> in(run(3), OURS, true));
 
@@ -124,7 +164,17 @@ class GuardTest {
         3,
         () ->
             new Standing(
-                3, List.of(), null, run(3), List.of(run(3)), true, SERVED, true, 8, theirs));
+                3,
+                List.of(),
+                null,
+                run(3),
+                List.of(run(3)),
+                true,
+                SERVED,
+                true,
+                8,
+                theirs,
+                NOTHING));
     assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
 
     answers.put(3, () -> in(run(3), theirs, true));
@@ -150,7 +200,9 @@ class GuardTest {
     guard.prove();
     List<VoterRun> roster = List.of(new VoterRun(1, 2, 0), run(2));
     answers.put(
-        2, () -> new Standing(2, List.of(), null, run(2), roster, true, SERVED, true, 7, OURS));
+        2,
+        () ->
+            new Standing(2, List.of(), null, run(2), roster, true, SERVED, true, 7, OURS, NOTHING));
     assertThatIOException()
         .isThrownBy(() -> guard.awaitBackers(OURS))
         .withMessageContaining("another process");
@@ -201,7 +253,17 @@ class GuardTest {
 
   private static Standing in(VoterRun run, Term term, boolean proven) {
     return new Standing(
-        run.voter(), List.of(), null, run, List.of(run), true, SERVED, proven, term.epoch(), term);
+        run.voter(),
+        List.of(),
+        null,
+        run,
+        List.of(run),
+        true,
+        SERVED,
+        proven,
+        term.epoch(),
+        term,
+        NOTHING);
   }
 
   private Guard guard(int voters) throws IOException {
