@@ -37,6 +37,7 @@ class FormatShapesTest {
           "Member",
           "Pages$Content",
           "Presence$Run",
+          "Retirement",
           "Seat",
           "StoredRegions$Regions",
           "VoterRun",

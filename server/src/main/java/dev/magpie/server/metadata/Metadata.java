@@ -31,6 +31,9 @@ public final class Metadata implements AutoCloseable {
   /** Where a voter's database holds the guidance. */
   public static final String GUIDANCE_PATH = StoreSession.OWN_ROOT + "/" + StoredDirectory.GUIDANCE;
 
+  /** Where it holds the members. */
+  public static final String MEMBERS_PATH = StoreSession.OWN_ROOT + "/" + StoredDirectory.MEMBERS;
+
   private static final Logger LOG = LoggerFactory.getLogger(Metadata.class);
   private static final String CHARTER = "charter";
   private static final long RETRY_MS = 100;

@@ -188,6 +188,8 @@ class BranchTest {
       cluster.awaitNoted("v2", "x");
     }
     cluster.stopAll();
+    // A real drill has machines of its own.
+    Rig.delete(cluster.retirement("v0"));
     Path drill = cluster.backUp("v2");
     for (int voter = 0; voter < ALL.length; voter++) {
       Rig.copy(backups.get(voter), cluster.dataDir(ALL[voter]));

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.metadata.voter.Voter;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -88,6 +90,7 @@ class FormerVotersTest {
       try (Metadata lingering = cluster.crash("v0")) {
         clusterId = lingering.clusterId();
         Rig.delete(cluster.dataDir("v0"));
+        Rig.delete(cluster.retirement("v0"));
         cluster.start("v0");
 
         await("it knows", () -> !cluster.node("v0").hasSeat());
@@ -97,10 +100,45 @@ class FormerVotersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Erased founders that hear from nobody cannot tell their return from a first start",
-      withExceptions = AssertionError.class)
   void erasedFoundersThatTheClusterDoesNotReachFoundNoOther() throws Exception {
+    assertRetiredFoundersWaitForTheCluster(false);
+  }
+
+  @Test
+  void restoredFoundersThatTheClusterDoesNotReachDoNotReviveThePast() throws Exception {
+    assertRetiredFoundersWaitForTheCluster(true);
+  }
+
+  /** They were removed, so nobody reminds them, and their notes have gone back with their disks. */
+  @Test
+  void restoredMachinesAskTheMembersThatTheyKnowBeforeTheyServe() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.start(HEIRS);
+      for (String heir : HEIRS) {
+        cluster.node(heir).join();
+      }
+      putBackRetiredFounders(cluster, true);
+      loseTheNotes(cluster);
+      // Heirs that have not joined, and do not list the founders, say nothing to them.
+      for (String heir : HEIRS) {
+        cluster.startListing(heir, HEIRS);
+      }
+      cluster.awaitServing(HEIRS);
+      cluster.start(FOUNDERS);
+
+      List<VoterCluster.Node> founders = Stream.of(FOUNDERS).map(cluster::node).toList();
+      await(
+          "they have decided",
+          () -> founders.stream().allMatch(founder -> !founder.hasSeat() || founder.serves()));
+      assertThat(founders).noneMatch(VoterCluster.Node::hasSeat);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "New machines that hear from nobody cannot tell their start from the first one",
+      withExceptions = AssertionError.class)
+  void foundersOnNewMachinesThatTheClusterDoesNotReachFoundNoOther() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       startRetiredFoundersAlone(cluster, false);
 
@@ -110,9 +148,9 @@ class FormerVotersTest {
 
   @Test
   @ExpectedToFail(
-      value = "Founders that all return from backups cannot know that their seats have passed on",
+      value = "Machines that all go back whole, and hear from nobody, look like a restart",
       withExceptions = AssertionError.class)
-  void restoredFoundersThatTheClusterDoesNotReachDoNotReviveThePast() throws Exception {
+  void restoredMachinesThatTheClusterDoesNotReachDoNotReviveThePast() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       startRetiredFoundersAlone(cluster, true);
 
@@ -158,8 +196,37 @@ class FormerVotersTest {
     }
   }
 
-  /** Their disks are empty, or from before the handovers. The real voters are down. */
+  private void assertRetiredFoundersWaitForTheCluster(boolean fromBackups) throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      String clusterId = cluster.node("v0").join().clusterId();
+      putBackRetiredFounders(cluster, fromBackups);
+      cluster.start(FOUNDERS);
+      for (String founder : FOUNDERS) {
+        cluster.awaitWaiting(founder, "waits for an operator");
+      }
+
+      cluster.start(HEIRS);
+      assertThat(cluster.node("v0").join().clusterId()).isEqualTo(clusterId);
+      cluster.assertNothingLost(HEIRS);
+    }
+  }
+
+  /** Their whole machines are new, or from before the handovers. The real voters are down. */
   private static void startRetiredFoundersAlone(VoterCluster cluster, boolean fromBackups)
+      throws Exception {
+    putBackRetiredFounders(cluster, fromBackups);
+    loseTheNotes(cluster);
+    cluster.start(FOUNDERS);
+  }
+
+  private static void loseTheNotes(VoterCluster cluster) throws IOException {
+    for (String founder : FOUNDERS) {
+      Rig.delete(cluster.retirement(founder));
+    }
+  }
+
+  /** Leaves all stopped, and the founders' data folders empty or from before the handovers. */
+  private static void putBackRetiredFounders(VoterCluster cluster, boolean fromBackups)
       throws Exception {
     Map<String, Path> backups = new HashMap<>();
     cluster.stopAll();
@@ -172,6 +239,9 @@ class FormerVotersTest {
     for (String heir : HEIRS) {
       cluster.awaitNoted(heir, HEIRS[2]);
     }
+    for (int seat = 0; seat < FOUNDERS.length; seat++) {
+      cluster.awaitNoted(FOUNDERS[seat], HEIRS[seat]);
+    }
     cluster.stopAll();
     for (Map.Entry<String, Path> backup : backups.entrySet()) {
       Rig.delete(cluster.dataDir(backup.getKey()));
@@ -179,6 +249,5 @@ class FormerVotersTest {
         Rig.copy(backup.getValue(), cluster.dataDir(backup.getKey()));
       }
     }
-    cluster.start(FOUNDERS);
   }
 }

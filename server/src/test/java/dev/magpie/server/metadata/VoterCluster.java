@@ -126,6 +126,11 @@ final class VoterCluster implements AutoCloseable {
     return rig.config(endpoint(id)).dataDir();
   }
 
+  /** The note that a node makes beside its data folder when its seat passes on. */
+  Path retirement(String id) {
+    return Path.of(dataDir(id) + ".retired");
+  }
+
   void start(String... ids) throws IOException {
     for (String id : ids) {
       if (!running.containsKey(id)) {

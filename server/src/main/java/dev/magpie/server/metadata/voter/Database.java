@@ -2,6 +2,7 @@ package dev.magpie.server.metadata.voter;
 
 import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.metadata.DurableFiles;
 import dev.magpie.server.metadata.Metadata;
@@ -96,6 +97,17 @@ final class Database extends ZKDatabase {
   List<Seat> recordedSeats() {
     DataNode guidance = getNode(Metadata.GUIDANCE_PATH);
     return guidance == null ? List.of() : Json.read(guidance.getData(), Guidance.class).seats();
+  }
+
+  /** Where the cluster's members listen for peers, as far as this database has come. */
+  List<String> memberAddresses() {
+    DataNode members = getNode(Metadata.MEMBERS_PATH);
+    return members == null
+        ? List.of()
+        : members.getChildren().stream()
+            .map(id -> getNode(Metadata.MEMBERS_PATH + "/" + id).getData())
+            .map(entry -> Json.read(entry, Member.class).peerAddress())
+            .toList();
   }
 
   /** Call once the files hold all that the last of these epochs began with. */

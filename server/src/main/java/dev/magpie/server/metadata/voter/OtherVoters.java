@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The other voters, as one voter hears them. */
 final class OtherVoters {
   static final long ASK_MS = 2000;
+  private static final long HEIRS_MS = 1000;
   private static final long FIRST_PAUSE_MS = 5;
   private static final long MAX_PAUSE_MS = 100;
 
@@ -148,6 +149,29 @@ final class OtherVoters {
           });
       news.tryAcquire(Math.min(FIRST_PAUSE_MS + elapsedMs / 8, MAX_PAUSE_MS), MILLISECONDS);
     }
+  }
+
+  /**
+   * Voters that all start may all be from before their seats passed on. So they first ask the other
+   * members, and those that vote now answer. One that is silent delays them for a moment only.
+   */
+  void askForHeirs(List<String> members) throws InterruptedException {
+    List<String> seated = seating.holders().stream().map(Endpoint::peerAddress).toList();
+    Standing.Ask ask = new Standing.Ask(clusterId, List.of(), List.of(), history.get(), 0, false);
+    Semaphore done = new Semaphore(0);
+    List<String> others = members.stream().filter(member -> !seated.contains(member)).toList();
+    for (String member : others) {
+      peers
+          .ask(member, ask, HEIRS_MS)
+          .thenAccept(
+              its -> {
+                if (its.history().hasServed() && isOurs(its.clusterId(), its.history())) {
+                  seating.learnFrom(its);
+                }
+              })
+          .whenComplete((answered, silent) -> done.release());
+    }
+    done.acquire(others.size());
   }
 
   /** Keeps the {@link Witness} in touch. Call often, on one thread. Never blocks. */

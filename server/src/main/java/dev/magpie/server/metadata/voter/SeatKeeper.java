@@ -100,9 +100,14 @@ public final class SeatKeeper implements AutoCloseable {
     return now != null && now.leads();
   }
 
-  /** Why this node's voter does not serve. Empty when it does, or there is none. */
+  /** Why this node's voter does not serve. Empty when it does, or none is expected. */
   public List<String> waitingFor() {
     Voter now = voter;
+    if (now == null && metadata == null && seating.wasUnseatedByNote()) {
+      return List.of(
+          "%s has passed its seat on, as %s says, so it looks for today's voters, or waits for an operator; see \"Former voters\" in docs/metadata.md"
+              .formatted(config.id(), Retirement.fileOf(config)));
+    }
     return now == null ? List.of() : now.waitingFor();
   }
 
@@ -173,10 +178,25 @@ public final class SeatKeeper implements AutoCloseable {
       LOG.info("This node gives up its vote");
       now.close();
       voter = null;
+      noteRetirement();
     }
     Seating.Place place = seating.place();
     if (voter == null && place != null) {
       voter = Voter.start(config, peers, seating, place);
+    }
+  }
+
+  private void noteRetirement() {
+    List<Seat> seats = seating.seats();
+    try {
+      if (Seating.lastHandover(seats) > 0 && Seating.indexOf(config.id(), seats) < 0) {
+        Retirement.write(config, seats);
+      }
+    } catch (IOException e) {
+      LOG.warn(
+          "Cannot note that this node's seat has passed on ({}). List today's voters in its"
+              + " configuration before you erase or restore it",
+          e.toString());
     }
   }
 

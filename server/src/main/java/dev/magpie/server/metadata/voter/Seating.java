@@ -39,6 +39,7 @@ public final class Seating {
   private final Path file;
   // Empty if the disk knew the seats.
   private final List<Seat> configured;
+  private final boolean unseatedByNote;
   private volatile List<Seat> seats;
   private List<Seat> saved;
   // How many seats this node's voter has served among; 0 if it never has. That never changes.
@@ -61,6 +62,9 @@ public final class Seating {
     }
     saved = kept;
     configured = kept.isEmpty() ? seats : List.of();
+    boolean seated = isVoter(self.id());
+    learn(Retirement.read(config), true);
+    unseatedByNote = seated && !isVoter(self.id());
     claimAddress(seats);
   }
 
@@ -75,6 +79,11 @@ public final class Seating {
 
   List<Seat> seats() {
     return seats;
+  }
+
+  /** Whether only the {@link Retirement} kept this node from taking a seat as it started. */
+  boolean wasUnseatedByNote() {
+    return unseatedByNote;
   }
 
   @Nullable Place place() {

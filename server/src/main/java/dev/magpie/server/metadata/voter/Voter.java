@@ -342,6 +342,9 @@ public final class Voter implements AutoCloseable {
       }
       // An election before then could not be accepted, and would only use up epochs.
       awaitEnough(fresh);
+      if (!otherVoters.none() && lastHeard.values().stream().noneMatch(Standing::proven)) {
+        otherVoters.askForHeirs(database.memberAddresses());
+      }
       if (!isSeated()) {
         throw new IOException("its seat has passed to another node");
       }
