@@ -3,6 +3,7 @@ package dev.magpie.server.metadata;
 import static dev.magpie.server.metadata.Rig.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.metadata.voter.Voter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +55,19 @@ class BranchTest {
     cluster.found().write("v0", 20);
 
     assertKeptOut(foreign);
+  }
+
+  /** A node with an empty data folder lists an address that is now a voter's of this cluster. */
+  @Test
+  void theGiveUpOfAnotherClusterVouchesForNoVoterOfThisOne() throws Exception {
+    cluster.found().stopAll();
+    cluster.start("v0", "stranger");
+    List<Endpoint> theirs = List.of(cluster.endpoint("v0"), Rig.endpoint("v1"), Rig.endpoint("v2"));
+    cluster.awaitWaiting("v0", "cannot know that its disk is current");
+
+    assertThat(Voter.goOnWithout("v2", theirs, cluster.node("stranger").peers).get()).isEmpty();
+    assertThat(Voter.goOnWithout("v2", cluster.rig.voters, cluster.node("stranger").peers).get())
+        .containsExactly("v0");
   }
 
   @ParameterizedTest
@@ -142,7 +156,8 @@ class BranchTest {
     cluster.node("v2").peers.close();
     cluster.stop("v1", "v2");
     long cutNanos = System.nanoTime();
-    try (VoterCluster beyondTheCut = new VoterCluster(Files.createDirectory(dir.resolve("beyond")), 3)) {
+    try (VoterCluster beyondTheCut =
+        new VoterCluster(Files.createDirectory(dir.resolve("beyond")), 3)) {
       Rig.copy(cluster.dataDir("v1"), beyondTheCut.dataDir("v1"));
       Rig.copy(cluster.dataDir("v2"), beyondTheCut.dataDir("v2"));
       beyondTheCut.start("v1", "v2");

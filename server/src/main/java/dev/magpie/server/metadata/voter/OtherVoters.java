@@ -157,7 +157,7 @@ final class OtherVoters {
    */
   void askForHeirs(List<String> members) throws InterruptedException {
     List<String> seated = seating.holders().stream().map(Endpoint::peerAddress).toList();
-    Standing.Ask ask = new Standing.Ask(clusterId, List.of(), List.of(), history.get(), 0, false);
+    Standing.Ask ask = new Standing.Ask(clusterId, List.of(), List.of(), history.get(), 0);
     Semaphore done = new Semaphore(0);
     List<String> others = members.stream().filter(member -> !seated.contains(member)).toList();
     for (String member : others) {
@@ -229,8 +229,7 @@ final class OtherVoters {
     return peers
         .ask(
             voter.peerAddress(),
-            new Standing.Ask(
-                clusterId, seating.seats(), roster.runs(), history.get(), number, false),
+            new Standing.Ask(clusterId, seating.seats(), roster.runs(), history.get(), number),
             ASK_MS)
         .thenCompose(its -> learn(voter.id(), its).thenApply(ours -> ours ? its : null))
         .thenAccept(

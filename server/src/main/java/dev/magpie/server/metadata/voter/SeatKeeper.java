@@ -245,10 +245,7 @@ public final class SeatKeeper implements AutoCloseable {
     Voter now = voter;
     History ours = now == null ? History.EMPTY : now.history();
     return peers
-        .ask(
-            address,
-            new Standing.Ask(clusterId, seating.seats(), List.of(), ours, 0, false),
-            ASK_MS)
+        .ask(address, new Standing.Ask(clusterId, seating.seats(), List.of(), ours, 0), ASK_MS)
         .thenApply(Optional::of)
         .exceptionally(silence -> Optional.empty())
         .thenApply(

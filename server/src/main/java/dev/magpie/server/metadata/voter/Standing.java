@@ -1,6 +1,7 @@
 package dev.magpie.server.metadata.voter;
 
 import dev.magpie.server.cluster.Seat;
+import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.runtime.Peers;
 import java.util.List;
 import java.util.Objects;
@@ -53,21 +54,40 @@ record Standing(
    * Tells a voter what we know and asks for its standing.
    *
    * @param number that of the asker's seat, or 0 if it does not ask as a voter
-   * @param vouch it is to trust its disk
    */
   record Ask(
       @Nullable String clusterId,
       List<Seat> seats,
       List<VoterRun> roster,
       History history,
-      long number,
-      boolean vouch)
+      long number)
       implements Peers.Request<Standing> {
     @Override
     public boolean crossesClusters() {
       return clusterId != null;
     }
   }
+
+  /**
+   * An operator tells a voter to trust its disk. The address may by now be another cluster's, and a
+   * node with an empty data folder has no cluster's id to compare, so this says whom it means.
+   *
+   * @param voters as the operator's node knows them
+   */
+  record Vouch(String voter, List<Endpoint> voters) implements Peers.Request<Vouched> {
+    /** Most voters must be the same, and at the same addresses. The rest may have moved. */
+    boolean isFor(String id, List<Endpoint> known) {
+      long same =
+          voters.stream().filter(one -> known.stream().anyMatch(its -> isSame(one, its))).count();
+      return voter.equals(id) && 2 * same > voters.size();
+    }
+
+    private static boolean isSame(Endpoint one, Endpoint other) {
+      return one.id().equals(other.id()) && one.peerAddress().equals(other.peerAddress());
+    }
+  }
+
+  record Vouched(boolean accepted) {}
 
   /** Whether its database is known to hold that position. */
   boolean holds(long committed) {

@@ -127,7 +127,9 @@ public final class Voter implements AutoCloseable {
     Voter voter = new Voter(config, peers, seating, place);
     peers.serve(
         Standing.Ask.class,
-        ask -> voter.otherVoters.learn(ask).thenApply(done -> voter.answer(ask)));
+        ask -> voter.otherVoters.learn(ask).thenApply(done -> voter.standing()));
+    peers.serve(
+        Standing.Vouch.class, vouch -> CompletableFuture.completedFuture(voter.accept(vouch)));
     voter.thread.start();
     voter.fitness.start();
     voter.poller.scheduleWithFixedDelay(voter::poll, POLL_MS, POLL_MS, MILLISECONDS);
@@ -140,9 +142,7 @@ public final class Voter implements AutoCloseable {
    */
   public static CompletableFuture<List<String>> goOnWithout(
       String missing, List<Endpoint> voters, Peers peers) {
-    return overrule(
-        voters.stream().filter(voter -> voters.size() == 1 || !voter.id().equals(missing)).toList(),
-        peers);
+    return vouchFor(voter -> voters.size() == 1 || !voter.id().equals(missing), voters, peers);
   }
 
   /**
@@ -152,16 +152,23 @@ public final class Voter implements AutoCloseable {
    * @return the ids of the voters that were reached
    */
   public static CompletableFuture<List<String>> overrule(List<Endpoint> voters, Peers peers) {
+    return vouchFor(voter -> true, voters, peers);
+  }
+
+  private static CompletableFuture<List<String>> vouchFor(
+      Predicate<Endpoint> trusted, List<Endpoint> voters, Peers peers) {
     List<CompletableFuture<@Nullable String>> asked =
         voters.stream()
+            .filter(trusted)
             .map(
                 voter ->
                     peers
                         .ask(
                             voter.peerAddress(),
-                            new Standing.Ask(null, List.of(), List.of(), History.EMPTY, 0, true),
+                            new Standing.Vouch(voter.id(), voters),
                             OtherVoters.ASK_MS)
-                        .<@Nullable String>handle((its, silent) -> its == null ? null : voter.id()))
+                        .<@Nullable String>handle(
+                            (its, silent) -> its != null && its.accepted() ? voter.id() : null))
             .toList();
     return Futures.all(asked)
         .thenApply(
@@ -173,7 +180,7 @@ public final class Voter implements AutoCloseable {
     return peers
         .ask(
             voter.peerAddress(),
-            new Standing.Ask(null, List.of(), List.of(), History.EMPTY, 0, false),
+            new Standing.Ask(null, List.of(), List.of(), History.EMPTY, 0),
             OtherVoters.ASK_MS)
         .handle((its, silent) -> its != null && its.loaded());
   }
@@ -272,16 +279,25 @@ public final class Voter implements AutoCloseable {
     }
   }
 
-  private Standing answer(Standing.Ask ask) {
-    if (ask.vouch() && !isProven()) {
+  private Standing.Vouched accept(Standing.Vouch vouch) {
+    if (!vouch.isFor(config.id(), otherVoters.seating().holders())) {
+      LOG.warn("Ignored an operator who vouches for {} of {}", vouch.voter(), vouch.voters());
+      return new Standing.Vouched(false);
+    }
+    if (!isProven()) {
       LOG.warn("An operator vouches for this voter's disk");
       vouchedFor = true;
     }
     // Only now, or a server that starts at this moment could miss the vouch.
     GuardedPeer now = peer;
-    if (ask.vouch() && now != null) {
+    if (now != null) {
       now.guard().vouch();
     }
+    return new Standing.Vouched(true);
+  }
+
+  private Standing standing() {
+    GuardedPeer now = peer;
     return now == null
         ? new Standing(
             place.number(),
