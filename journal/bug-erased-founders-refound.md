@@ -1,6 +1,6 @@
 # Erased founders founded a second cluster, whose nodes then entered the first
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Empty founders asked only each other. Their voters had no cluster id, so they be
 - A voter [knows its cluster](bug-foreign-disk-replaces-metadata.md) from its first election on.
 - `SessionGate` holds back every request of a new session until that session has read the node's own charter. A node that finds another stops.
 
-Founders that were removed, or that the leader cannot reach, still found a cluster. It has another id, and the two refuse each other's requests.
+The reminder alone was a race. Now [a note beside the data folder](bug-unreached-founders-refound.md) keeps an erased founder from its seat from the first moment.
 
 ## Cost
 
@@ -31,4 +31,4 @@ A new session begins with one more read. The leader sends each former voter ten 
 In a rerun of the case, the erased founders joined the real cluster and were given copies like any node. So when all three were then switched off, two copies of a log were away, and replays got 503 while its group waited for them. Once they were back, all 7,348 receipts were right.
 
 Someone else noted that the first test restarts one founder, so it shows the reminder, but not that the reminder wins the race against three.
-Founders that are not reached [still found a cluster](bug-unreached-founders-refound.md); a new test shows that the real voters then keep their id and their writes.
+Founders that are not reached are [another bug](bug-unreached-founders-refound.md); a new test shows that the real voters then keep their id and their writes.

@@ -1,6 +1,6 @@
 # A retired founder's old disk revived the past under the cluster's id
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -13,11 +13,11 @@ They asked only each other, and two empty voters were enough to back the third.
 ## Fix
 
 A quorum plus one allows for one bad disk, so once any of them has served, only one empty voter counts. All three wait, and say why.
+The erased founders now also keep [a note of their retirement](bug-restored-founders-revive-past.md), and take no seat at all.
 
 ## Cost
 
 A cluster that really loses two voters' disks at once now waits for `give-up`. Before, it went on with whatever the third had.
-Three founders whose disks all predate their retirement, such as three backups, still form a cluster if the real leader cannot tell them otherwise.
 
 ## Test
 
@@ -26,4 +26,4 @@ Three founders whose disks all predate their retirement, such as three backups, 
 ## Review
 
 Someone else read the count of empty voters for first starts and for five voters, and found no case in which it stops a cluster with good disks.
-Three old backups [still revive the past](bug-restored-founders-revive-past.md), which now has its own test.
+Three old backups are [another bug](bug-restored-founders-revive-past.md), with its own tests.

@@ -1,6 +1,6 @@
 # Retired founders that all return from backups revive the past
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
@@ -9,17 +9,29 @@ They serve the old metadata under the cluster's id, so a reader at their address
 
 ## Cause
 
-Three whole disks that agree are exactly what the restore of a whole cluster looks like, and that must work. Only a message from a real voter tells them otherwise, and only until they have served.
+All that a founder knew of its retirement lay in its data folder, and went back with it. And three whole disks that agreed asked nobody else.
 
 ## Fix
 
-None yet. No file on those machines can tell the two cases apart, since all of them go back together. It would take a witness outside the backups, or an operator's word for every start of all voters. Neither was tried.
-Until then, do not start the backups of retired founders where senders or readers reach them.
+There are now [two witnesses outside the backups](../docs/metadata.md#former-voters):
+
+- A node whose seat passes on writes a note beside its data folder. With that note it does not take the seat again, and one of three founders is enough to stop the others.
+- Voters that all start ask the other members in their databases before they elect. An heir answers with the seats, even if the founders were removed.
+
+We decided against reminding removed founders for ever. Their addresses may go to a new cluster, whose empty voters would believe the reminder.
+
+## Why no fix is possible
+
+What is left is that all three machines go back whole, notes included, and that no member that they know of both has a seat and answers. Compare a run in which the cluster lost power at the moment of the backups, and the three start again while any other members stay down.
+They have the same files in both runs, and hear the same. A clock cannot help, since an outage may last any time. In the second run they must resume by themselves, so they do in the first.
+Only an operator's word for every start of all voters would stop them, and that breaks the promise that Magpie resumes by itself.
 
 ## Cost
 
-None.
+One small file outside the data folder, which the systemd unit must be allowed to write. Restoring a whole cluster from before a handover now includes deleting those notes.
+A start of all voters takes up to a second longer if another member is silent.
 
 ## Test
 
-`FormerVotersTest.restoredFoundersThatTheClusterDoesNotReachDoNotReviveThePast` is expected to fail. `foundersThatHaveGoneTheirOwnWayDoTheRealVotersNoHarm` shows that the real voters keep their writes.
+In `FormerVotersTest`, `restoredFoundersThatTheClusterDoesNotReachDoNotReviveThePast` and `restoredMachinesAskTheMembersThatTheyKnowBeforeTheyServe`.
+`restoredMachinesThatTheClusterDoesNotReachDoNotReviveThePast` shows what is left, and is expected to fail. `foundersThatHaveGoneTheirOwnWayDoTheRealVotersNoHarm` shows that the real voters then keep their writes.

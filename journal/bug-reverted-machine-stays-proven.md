@@ -9,22 +9,35 @@ A and B went on from the old state, and C took their history when it returned.
 
 ## Cause
 
-A voter is unproven from its start, on the assumption that a disk goes back only while its process is down. B woke with its proof.
+A voter was proven for good once it had caught up, on the assumption that a disk goes back only while its process is down. B woke with its proof, and A kept its own however long it had been away.
 
 ## Fix
 
-No full fix is possible without giving up the quorum of two. Take a second run, in which A and B are merely paused at the same two moments, and C crashes
-without having committed anything. A and B have the same memory and the same disks in both runs, and they must go on in the second. Two things are caught:
+The first attempt looked only at B. It ended a proof when the clock stepped forward, and made C keep its writes and [report the conflict](../docs/metadata.md#histories-that-conflict). Both are still in place, but
+they were not enough: with real nodes and CRIU, which moves both clocks, 784 of 2,184 events with a receipt were still lost.
 
-- A hypervisor or a time service sets a resumed machine's clock forward, while its elapsed time goes on from the snapshot. A voter that sees such a step of a second
-  is unproven again, until it has caught up or has served on in its term for two seconds. That does not help if the clock is set only after the election, or if both clocks move, as with a restored process.
-- C no longer takes the other history. It knows that its writes were committed, so it keeps them, [reports the conflict](../docs/metadata.md#histories-that-conflict), and does not open its storage when it starts.
+B cannot know that it has gone back, but A can know that B may have. So voters now [witness each other](../docs/metadata.md#a-machine-may-be-resumed-from-a-snapshot), and a proof lasts only while its holder keeps watch:
+
+- If the snapshot is older than A's last contact with B, then B repeats a serial number, and A's proof ends.
+- If it is younger, then A has been out of touch from the snapshot until B was resumed. After five seconds of that, A's proof ends.
+- If A was in touch with C but could not follow, it has heard what was committed, and its proof does not count for a leader that lacks that.
+
+A and B then wait for C. In the same case with CRIU they did, and all 2,176 receipts held.
+
+## Why no fix is possible
+
+Two cases are left. In the first, A is frozen together with its clocks, and B is resumed with the clocks of its snapshot, which was taken as A froze. Compare a run in which nobody is frozen or resumed, and C just crashes at that moment.
+A and B have the same memory, disks and clocks in both runs, and get the same messages. In the second run they must go on, since one node's crash may not stop receipts or results. So they go on in the first, and lack what B and C had committed.
+
+In the second case, A is cut off, and B's snapshot is taken and resumed, all within five seconds. A and B see just what they would if C had crashed and their link had been silent for that time. The limit could be shorter, but never zero, and
+each second less makes it likelier that one crash on busy machines stops the metadata. A write that waited for all three voters would close both cases, and would stop at every single fault.
 
 ## Cost
 
-If one of three voters is down, and an election falls within about four seconds of a step of another's clock, they wait for the third or for `give-up`.
+Each voter asks each other one four times a second. If one of three is down, and another was out of touch for five seconds around that time, they wait for the first or for `give-up`. Before, they went on.
+The same holds if an election falls within about four seconds of a step of a clock.
 
 ## Test
 
-`GuardTest.aClockThatStepsForwardEndsTheProof`, and `BranchTest.aVoterKeepsCommittedWritesThatTheOthersHaveGoneOnWithout`.
-`BranchTest.aMachineThatIsResumedFromASnapshotLosesNoWrite` shows what is left, and is expected to fail. No real virtual machine was tried.
+`BranchTest.aMachineThatIsResumedFromASnapshotLosesNoWrite`, `WitnessTest`, and in `GuardTest` `aBareQuorumDoesNotGoOnWithoutAWriteThatOneOfItHasHeardOf`, `aVoterThatHasGoneBackSinceItsLastAnswerMakesNoBareQuorum` and `aClockThatStepsForwardEndsTheProof`.
+`BranchTest.aMachineThatIsResumedBesideOneThatWasFrozenLosesNoWrite` shows what is left, and is expected to fail. `aVoterKeepsCommittedWritesThatTheOthersHaveGoneOnWithout` shows that C then keeps the writes. No real virtual machine was tried.

@@ -1,6 +1,6 @@
 # Erased founders that the cluster does not reach found another
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
@@ -9,18 +9,22 @@ They found a new cluster without a word. A sender that knows only their addresse
 
 ## Cause
 
-Three empty disks and a list of three voters are exactly what a first start looks like. Only [a message from the real leader](bug-erased-founders-refound.md) tells them otherwise.
+Three empty data folders and a list of three voters are exactly what a first start looks like. Only [a message from the real leader](bug-erased-founders-refound.md) told them otherwise.
 
 ## Fix
 
-None yet. Nothing on those machines tells the two cases apart, so founding would have to need a deliberate step, such as a mark that `magpie setup` leaves in the data folder and
-that the first start uses up. That changes every way of deploying Magpie, and was not tried.
-Until then, list today's voters in a retired founder's configuration before you start it again.
+A node whose seat passes on writes [a note beside its data folder](../docs/metadata.md#former-voters), which erasing that folder leaves alone. It then takes no seat, says why in `magpie status`, and joins the real cluster as soon as it reaches it.
+
+## Why no fix is possible
+
+What is left is that all three machines are installed anew with the first configurations, and hear from no real voter. They then have the same files, byte for byte, as at the cluster's first start, and hear the same, so they do the same.
+A deliberate step for founding would not tell the runs apart either, since whoever repeats the first installation repeats that step. The new cluster has another id, so the real one, and every client that has met the real one, refuses it.
 
 ## Cost
 
-None.
+One small file outside the data folder. To found a new cluster with the same configuration on those machines, an operator must delete it too.
 
 ## Test
 
-`FormerVotersTest.erasedFoundersThatTheClusterDoesNotReachFoundNoOther` is expected to fail. `foundersThatHaveGoneTheirOwnWayDoTheRealVotersNoHarm` shows that the real voters keep their id and their writes.
+`FormerVotersTest.erasedFoundersThatTheClusterDoesNotReachFoundNoOther`. `foundersOnNewMachinesThatTheClusterDoesNotReachFoundNoOther` shows what is left, and is expected to fail.
+`foundersThatHaveGoneTheirOwnWayDoTheRealVotersNoHarm` shows that the real voters then keep their id and their writes.

@@ -3,7 +3,6 @@
 Those who tried to break [the fixes](bugs.md) noted these by reading. None was reproduced, so none has a test. Each needs to be shown and fixed, or refuted.
 
 - A storage node that stops copies the manifests without checking the metadata first. If another branch's metadata appears in its last second, that could overwrite its good copy.
-- The vouch of `give-up` names no cluster. It could reach another cluster's voter at one of our voters' addresses, if either node has an empty data folder.
 - A store that has run out of inodes deletes no garbage while it is stopped.
 - About ten tokens together could fill a group's room for batches that are dated ahead.
 - If two disks of the results log hang for over 4 s and recover, a publisher without groups stops its trial writes. A partial result could then be up to 60 s late.
