@@ -76,6 +76,30 @@ class BranchTest {
     assertKeptOut(diskFromADrill(withAHandover));
   }
 
+  /** The drill's history continues the cluster's, so the two do not conflict. */
+  @Test
+  void theDiskOfADrillBesideAStoppedClusterIsNotFollowed() throws Exception {
+    cluster.found().write("v0", 5);
+    cluster.stopAll();
+    Path first = cluster.backUp("v0");
+    Path second = cluster.backUp("v1");
+    cluster.restart(ALL);
+    cluster.awaitAttendance("v2");
+    cluster.stopAll();
+    Rig.copy(first, cluster.dataDir("v0"));
+    Rig.copy(second, cluster.dataDir("v1"));
+
+    cluster.start(ALL);
+    for (String voter : ALL) {
+      cluster.awaitWaiting(voter, "v0, v1 went back in time");
+    }
+
+    cluster.stop("v2");
+    Rig.delete(cluster.dataDir("v2"));
+    cluster.start("v2");
+    cluster.assertNothingLost(ALL);
+  }
+
   @Test
   void aNodeWithoutAVoteDoesNotPassOnTheSeatsOfADrill() throws Exception {
     Path seats = diskFromADrill(true).resolve("voters");
@@ -161,7 +185,7 @@ class BranchTest {
       Rig.copy(cluster.dataDir("v1"), beyondTheCut.dataDir("v1"));
       Rig.copy(cluster.dataDir("v2"), beyondTheCut.dataDir("v2"));
       beyondTheCut.start("v1", "v2");
-      Voter.overrule(beyondTheCut.rig.voters, beyondTheCut.node("v1").peers).get();
+      beyondTheCut.overrule("v1", "v2");
       beyondTheCut.write("v2", 20);
       beyondTheCut.stopAll();
       Rig.copy(beyondTheCut.dataDir("v2"), cluster.dataDir("v2"));
@@ -170,7 +194,7 @@ class BranchTest {
     await("v0 has been cut off for a while", () -> System.nanoTime() - cutNanos > CUT_NANOS);
 
     cluster.start("v1");
-    Voter.overrule(List.of(cluster.endpoint("v1")), cluster.node("v1").peers).get();
+    cluster.overrule("v1");
     Thread.sleep(SEARCH_MS);
     cluster.awaitWaiting("v0", "was out of touch");
 

@@ -67,6 +67,7 @@ class DamagedVoterTest {
     cluster.stopAll();
     Rig.copy(followers.get(0), cluster.dataDir("v0"));
     Rig.copy(followers.get(1), cluster.dataDir("v1"));
+    cluster.forgetAttendance("v2");
     for (Path file : cluster.files("v2", "")) {
       String name = file.getFileName().toString();
       boolean data = name.startsWith("log.") || name.startsWith("snapshot.");

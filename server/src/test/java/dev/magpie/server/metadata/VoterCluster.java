@@ -10,6 +10,7 @@ import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metadata.voter.Seating;
+import dev.magpie.server.metadata.voter.Voter;
 import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.net.NettyPeers;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -182,6 +184,21 @@ final class VoterCluster implements AutoCloseable {
     assertThat(node(id).serves()).as(id + " serves").isFalse();
   }
 
+  /** Returns once these running voters trust their disks. */
+  void overrule(String... ids) throws Exception {
+    List<Endpoint> voters = Stream.of(ids).map(this::endpoint).toList();
+    await(
+        "they trust their disks",
+        () -> Voter.overrule(voters, node(ids[0]).peers).get().size() == ids.length);
+  }
+
+  /** For a test that takes the others back to before an epoch in which that voter has seen them. */
+  void forgetAttendance(String id) throws IOException {
+    for (Path file : files(id, "attendance")) {
+      Files.delete(file);
+    }
+  }
+
   void handOver(String leaver, String heir) throws Exception {
     start(heir);
     node(heir).join();
@@ -201,6 +218,20 @@ final class VoterCluster implements AutoCloseable {
         id + " has noted the seat of " + heir,
         () ->
             Files.exists(seats) && Files.readString(seats, ISO_8859_1).contains('"' + heir + '"'));
+  }
+
+  /** Returns once that founder's disk says that both others have been in its present epoch. */
+  void awaitAttendance(String id) throws Exception {
+    Path database = dataDir(id).resolve("voter");
+    String epoch =
+        "\"epoch\":" + Files.readString(database.resolve("version-2/currentEpoch")).strip() + "}";
+    Path attendance = database.resolve("attendance");
+    await(
+        id + " has noted the others",
+        () ->
+            Files.exists(attendance)
+                && Files.readString(attendance, ISO_8859_1).split(Pattern.quote(epoch)).length
+                    == 3);
   }
 
   /** Makes some writes through that voter, and notes them as committed. */

@@ -169,6 +169,7 @@ class VoterSearchTest {
       for (Map.Entry<String, Path> other : before.entrySet()) {
         Rig.copy(other.getValue(), cluster.dataDir(other.getKey()));
       }
+      cluster.forgetAttendance(voter);
     }
 
     private void harm(String voter) throws IOException {

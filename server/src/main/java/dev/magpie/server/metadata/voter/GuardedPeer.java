@@ -252,7 +252,8 @@ final class GuardedPeer extends QuorumPeer {
         guard.proven(),
         promisedEpoch,
         term,
-        otherVoters.witness().testify());
+        otherVoters.witness().testify(),
+        otherVoters.attendance().entries());
   }
 
   /** ZooKeeper calls this when, and only when, it promises an epoch that it never has before. */

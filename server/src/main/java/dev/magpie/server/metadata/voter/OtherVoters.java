@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.runtime.Peers;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class OtherVoters {
   private final long number;
   private final Supplier<History> history;
   private final Roster roster;
+  private final Attendance attendance;
   private final Witness witness;
   private final Map<Endpoint, CompletableFuture<Void>> polls = new HashMap<>();
   private final AtomicLong highestEpoch = new AtomicLong();
@@ -38,11 +40,18 @@ final class OtherVoters {
   private final Map<String, Standing> conflicting = new ConcurrentHashMap<>();
   private volatile @Nullable String clusterId;
 
-  OtherVoters(Seating seating, long number, Peers peers, Supplier<History> history, Roster roster) {
+  OtherVoters(
+      Seating seating,
+      long number,
+      Peers peers,
+      Supplier<History> history,
+      Roster roster,
+      Attendance attendance) {
     this.seating = seating;
     this.number = number;
     this.peers = peers;
     this.roster = roster;
+    this.attendance = attendance;
     this.history = history;
     witness = new Witness(number, quorum(), () -> System.nanoTime() / 1_000_000);
   }
@@ -76,6 +85,10 @@ final class OtherVoters {
     return roster;
   }
 
+  Attendance attendance() {
+    return attendance;
+  }
+
   Witness witness() {
     return witness;
   }
@@ -95,14 +108,37 @@ final class OtherVoters {
 
   /**
    * How many of these count towards a quorum plus one. That allows for one bad disk, so once the
-   * cluster has served, only one empty database counts, ours included.
+   * cluster has served, only one counts that is empty or has gone back, ours included.
    */
   int count(Map<String, Standing> heard) {
-    List<History> all =
-        Stream.concat(Stream.of(history.get()), heard.values().stream().map(Standing::history))
-            .toList();
-    int empty = (int) all.stream().filter(its -> its.lastEpoch() == 0).count();
-    return heard.size() - (all.stream().anyMatch(History::hasServed) ? Math.max(0, empty - 1) : 0);
+    Collection<History> all = historiesBySeat(heard).values();
+    long bad = all.stream().filter(its -> its.lastEpoch() == 0).count() + goneBack(heard).size();
+    return heard.size()
+        - (all.stream().anyMatch(History::hasServed) ? (int) Math.max(0, bad - 1) : 0);
+  }
+
+  /** Those of these and us that have data, but lack an epoch in which another has seen them. */
+  List<String> goneBack(Map<String, Standing> heard) {
+    Map<Long, History> histories = historiesBySeat(heard);
+    List<Endpoint> holders = seating.holders();
+    return Stream.concat(
+            attendance.entries().stream(),
+            heard.values().stream().flatMap(its -> its.attendance().stream()))
+        .filter(
+            seen -> {
+              long epoch = histories.getOrDefault(seen.seat(), History.EMPTY).lastEpoch();
+              return epoch > 0 && epoch < seen.epoch() && seen.seat() <= holders.size();
+            })
+        .map(seen -> holders.get((int) seen.seat() - 1).id())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private Map<Long, History> historiesBySeat(Map<String, Standing> heard) {
+    Map<Long, History> histories = new HashMap<>(Map.of(number, history.get()));
+    heard.values().forEach(its -> histories.put(its.number(), its.history()));
+    return histories;
   }
 
   /** By id, the last answers that were ignored because their history is not ours. */
@@ -237,6 +273,9 @@ final class OtherVoters {
               if (standing != null && standing.loaded() && standing.number() == seat) {
                 highestEpoch(standing.acceptedEpoch());
                 witness.heard(question, standing.testimony(), standing.history().committed());
+                if (standing.history().lastEpoch() == history.get().lastEpoch()) {
+                  attendance.note(seat, standing.history().lastEpoch());
+                }
                 heard.accept(voter.id(), standing);
               }
             });

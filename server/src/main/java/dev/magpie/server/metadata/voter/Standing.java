@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param proven it has caught up since it opened its database, or an operator vouches for it
  * @param acceptedEpoch it has promised, on disk, to follow no leader of a lower one
  * @param term the last that it entered; kept in memory, so that a restart withdraws it
- * @param testimony what it has seen of the other voters
+ * @param testimony what it has lately seen of the other voters
+ * @param attendance the epochs in which it has seen them
  */
 record Standing(
     long number,
@@ -34,7 +35,8 @@ record Standing(
     boolean proven,
     long acceptedEpoch,
     @Nullable Term term,
-    Witness.Testimony testimony) {
+    Witness.Testimony testimony,
+    List<Attendance.Entry> attendance) {
 
   /** How far a voter's history reaches, in the order by which ZooKeeper elects. */
   record Position(long epoch, long zxid) {

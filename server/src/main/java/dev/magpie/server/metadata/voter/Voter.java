@@ -110,7 +110,8 @@ public final class Voter implements AutoCloseable {
     History stored = History.read(Database.historyFileIn(dir));
     history = () -> stored;
     Roster roster = new Roster(config.dataDir(), disk, this::hangUpOn);
-    otherVoters = new OtherVoters(seating, place.number(), peers, this::history, roster);
+    otherVoters =
+        new OtherVoters(seating, place.number(), peers, this::history, roster, new Attendance(dir));
     fitness = new LeaderFitness(otherVoters, peers, this::isProven, this::resign);
     seating.checkAgainst(this::recordedSeats);
     noteMembership();
@@ -310,7 +311,8 @@ public final class Voter implements AutoCloseable {
             false,
             0,
             null,
-            otherVoters.witness().testify())
+            otherVoters.witness().testify(),
+            otherVoters.attendance().entries())
         : now.standing();
   }
 
@@ -409,6 +411,7 @@ public final class Voter implements AutoCloseable {
       running.renewProof();
       running.adjustPatience();
       database.saveCommitted();
+      otherVoters.attendance().save();
       noteMembership();
       if (running.serving()) {
         obstacle = "is electing a leader";
@@ -454,8 +457,13 @@ public final class Voter implements AutoCloseable {
       return false;
     }
     if (heard.size() >= needed) {
+      List<String> behind = otherVoters.goneBack(heard);
       waitBecause(
-          "waits because more than one voter has an empty database, so the rest may be out of date;"
+          (behind.isEmpty()
+                  ? "waits because more than one voter has an empty database, so the rest may be out of date;"
+                  : "waits because more than one voter has a bad disk ("
+                      + String.join(", ", behind)
+                      + " went back in time), or else another has a disk from a copy of the cluster;")
               + " see \"Histories that conflict\" in docs/metadata.md");
       return false;
     }

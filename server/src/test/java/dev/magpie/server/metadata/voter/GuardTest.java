@@ -144,7 +144,8 @@ class GuardTest {
                     false,
                     6,
                     null,
-                    NOTHING)
+                    NOTHING,
+                    List.of())
                 : in(run(2), OURS, true));
     answers.put(3, () -> in(run(3), OURS, true));
 
@@ -174,7 +175,8 @@ class GuardTest {
                 true,
                 8,
                 theirs,
-                NOTHING));
+                NOTHING,
+                List.of()));
     assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
 
     answers.put(3, () -> in(run(3), theirs, true));
@@ -202,7 +204,9 @@ class GuardTest {
     answers.put(
         2,
         () ->
-            new Standing(2, List.of(), null, run(2), roster, true, SERVED, true, 7, OURS, NOTHING));
+            new Standing(
+                2, List.of(), null, run(2), roster, true, SERVED, true, 7, OURS, NOTHING,
+                List.of()));
     assertThatIOException()
         .isThrownBy(() -> guard.awaitBackers(OURS))
         .withMessageContaining("another process");
@@ -263,7 +267,8 @@ class GuardTest {
         proven,
         term.epoch(),
         term,
-        NOTHING);
+        NOTHING,
+        List.of());
   }
 
   private Guard guard(int voters) throws IOException {
@@ -276,7 +281,8 @@ class GuardTest {
       toml.append("[[voters]]\nid = 'v%d'\nhost = '127.0.0.%d'\n".formatted(voter, voter));
     }
     NodeConfig config = NodeConfig.parse(toml.toString(), Path.of("."));
-    return new OtherVoters(new Seating(config), 1, new Script(), () -> SERVED, roster());
+    return new OtherVoters(
+        new Seating(config), 1, new Script(), () -> SERVED, roster(), new Attendance(dir));
   }
 
   private final class Script implements Peers {

@@ -53,7 +53,8 @@ class LeaderFitnessTest {
             1,
             peers,
             () -> History.EMPTY,
-            new Roster(dir, Runnable::run, voter -> {}));
+            new Roster(dir, Runnable::run, voter -> {}),
+            new Attendance(dir));
     try (LeaderFitness fitness =
         new LeaderFitness(others, peers, () -> true, () -> resigned = true)) {
       for (tick = 0; tick < 60; tick++) {
