@@ -17,6 +17,7 @@ For a window that gets 410 although it has not expired, the stream sends an even
 To skip such windows in silence would have been simpler, but a reader could not have told that from a fault.
 
 The Java feed accepts a gap between two results only if the stream has called each window in it lost. `top` names those windows, `verify --follow` reports them as not checked, and the dashboard shows an alert.
+The dashboard also narrows a range that fails until it has found the lost windows, so that its charts show the others.
 
 ## Cost
 
@@ -26,4 +27,5 @@ A long run of lost windows is read one by one. A range of results that includes 
 ## Test
 
 `ResultsTest.aStreamThatIsResumedAtALostResultGoesOnAfterIt`, `aStreamNamesEachLostResultInItsPlace` and `aResultThatIsOutOfReachIsNotCalledLost`;
-`ClusterApiTest.aFeedGoesOnAfterResultsThatAreCalledLostAndAfterNoOtherGap`; and on real nodes `DamagedJournalIT.noWindowIsPublishedAgainAfterEveryCopyOfTheResultsIsGivenUp`.
+`ClusterApiTest.aFeedGoesOnAfterResultsThatAreCalledLostAndAfterNoOtherGap`; and on real nodes `DamagedJournalIT.noWindowIsPublishedAgainAfterEveryCopyOfTheResultsIsGivenUp`
+and `DashboardIT.lostResultsAreNamedAndTheOthersAreShown`.

@@ -87,25 +87,7 @@ class DamagedJournalIT {
   @Test
   void noWindowIsPublishedAgainAfterEveryCopyOfTheResultsIsGivenUp() throws Exception {
     try (Rig rig = new Rig(3, 16)) {
-      WaitingIT.allowPartialResults(rig);
-      rig.cluster.start();
-      rig.awaitWhole();
-      long last = rig.now() + 3;
-      rig.awaitPublished(last);
-      rig.cluster.kill();
-      for (LocalNode node : rig.cluster.nodes()) {
-        Disk.delete(node.dataDir().resolve("storage"));
-        node.start();
-      }
-      eventually(
-          () ->
-              assertThat(rig.status().waitingFor())
-                  .anyMatch(reason -> reason.contains("every copy of the entries")));
-      for (LocalNode node : rig.cluster.nodes()) {
-        Cli.ok("give-up", node.id(), "--yes", "--url", rig.node(1).url());
-      }
-
-      rig.awaitWhole();
+      long last = giveUpEveryCopy(rig);
       eventually(
           () ->
               assertThat(rig.readers().readOnce(NodeApi::latest))
@@ -120,6 +102,30 @@ class DamagedJournalIT {
             .hasValueSatisfying(window -> assertThat(window).isGreaterThan(last));
       }
     }
+  }
+
+  /** Starts the cluster, loses all that it stores, and returns a window whose result is lost. */
+  static long giveUpEveryCopy(Rig rig) throws Exception {
+    WaitingIT.allowPartialResults(rig);
+    rig.cluster.start();
+    rig.awaitWhole();
+    long last = rig.now() + 3;
+    rig.awaitPublished(last);
+    rig.cluster.kill();
+    for (LocalNode node : rig.cluster.nodes()) {
+      Disk.delete(node.dataDir().resolve("storage"));
+      node.start();
+    }
+    eventually(
+        () ->
+            assertThat(rig.status().waitingFor())
+                .anyMatch(reason -> reason.contains("every copy of the entries")));
+    for (LocalNode node : rig.cluster.nodes()) {
+      Cli.ok("give-up", node.id(), "--yes", "--url", rig.node(1).url());
+    }
+
+    rig.awaitWhole();
+    return last;
   }
 
   /** Then nothing says which entry the journal's last record held. */

@@ -159,6 +159,20 @@ class DashboardIT {
   }
 
   @Test
+  void lostResultsAreNamedAndTheOthersAreShown() throws Exception {
+    try (Rig rig = new Rig(3, 16);
+        Browser page = new Browser(rig.node(1).url())) {
+      long lost = DamagedJournalIT.giveUpEveryCopy(rig);
+      rig.awaitPublished(rig.now());
+      page.open("");
+      page.await("#alerts", "Lost: ", "given up");
+      page.awaitWindowAfter(rig.now());
+      page.follow("at=" + lost);
+      page.await("#alerts", "is lost");
+    }
+  }
+
+  @Test
   void aSecuredClusterGetsItsTokenFromAFormAndNeverFromALink() throws Exception {
     try (Rig rig = new Rig(1, 16)) {
       rig.cluster.secure();

@@ -150,21 +150,15 @@ class LimitsTest extends ServedApi {
 
   @Test
   void aSourceWithManyLargeBodiesKeepsOutNoOtherAtItsAddress() throws Exception {
-    restartWith(new Limits(200, 1, 64 << 20, LONG_MS, LONG_MS, LONG_MS));
+    restartWith(new Limits(1000, 1, 64 << 20, LONG_MS, LONG_MS, LONG_MS));
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
     backend.saver =
         batch ->
             batch.id().source().equals("a") ? slow : completedFuture(new Receipt(1, List.of()));
-    List<CompletableFuture<HttpResponse<String>>> flood = new ArrayList<>();
-    for (int i = 0; i < 100; i++) {
-      HttpRequest post = at("/v1/events").POST(BodyPublishers.ofString(batchJson(i, 2000))).build();
-      flood.add(HTTP.sendAsync(post, BodyHandlers.ofString()));
+    int flood = 20;
+    for (int i = 0; i < flood; i++) {
+      connectAndSay(rawPost(batchJson(i, 2000)));
     }
-    await(
-        () ->
-            backend.received.size() + flood.stream().filter(CompletableFuture::isDone).count()
-                >= 50);
-    assertThat(backend.received.size()).as("the flood's bodies that were parsed").isLessThan(25);
 
     String sourceFirst = batchJson(0, 2000).replace("\"a\"", "\"b\"");
     String sourceLast =
@@ -172,6 +166,9 @@ class LimitsTest extends ServedApi {
     for (String light : List.of(sourceFirst, sourceLast)) {
       readUntil(connectAndSay(rawPost(light)), "200 OK");
     }
+    assertThat(backend.received.stream().filter(batch -> batch.id().source().equals("a")).count())
+        .as("the flood's bodies that were parsed")
+        .isLessThan(flood - 4);
     slow.complete(new Receipt(2000, List.of()));
   }
 

@@ -2,6 +2,7 @@
 
 import { byId, h, show, svg } from "./dom.js";
 import { clock, counted, duration, percent, period, runs } from "./format.js";
+import { lost } from "./history.js";
 import { LIVE, linkTo } from "./link.js";
 import { live, nowMs, overdueMs } from "./live.js";
 import { marksOf } from "./scene.js";
@@ -123,10 +124,11 @@ const wrongTime = (disagreement) =>
   ]);
 
 /** It stays for as long as the page does, since the loss is final. */
-function lostResults({ from, to }, { window_ms }) {
-  const span = period({ start_ms: from * window_ms, end_ms: (to + 1) * window_ms });
-  return alert("partial", `Lost: ${counted(to - from + 1, "result")}`, [
-    `The results for ${span} were on disks that an operator has given up.`,
+function lostResults({ window_ms }) {
+  const windows = [...lost].sort((a, b) => a - b);
+  const span = period({ start_ms: windows[0] * window_ms, end_ms: (windows.at(-1) + 1) * window_ms });
+  return alert("partial", `Lost: ${counted(lost.size, "result")}`, [
+    `They lie within ${span}, and were on disks that an operator has given up.`,
   ]);
 }
 
@@ -183,7 +185,7 @@ export function drawAlerts(scene) {
   show(
     byId("alerts"),
     live.timeDisagreement && scene.view !== "nodes" && wrongTime(live.timeDisagreement),
-    live.lostResults && scene.view !== "nodes" && lostResults(live.lostResults, live.settings.layout),
+    lost.size > 0 && scene.view !== "nodes" && lostResults(live.settings.layout),
     overdueMs() > 0 && scene.view !== "nodes" && overdue(scene),
     marks.map((mark) => ({ partial, delayed, redated })[mark](scene)),
     scene.error &&

@@ -56,6 +56,7 @@ export const hasResult = (url, window, timeoutMs) =>
 class Refusal extends Error {
   constructor(status, detail = `the answer had status ${status}`) {
     super(detail);
+    this.status = status;
     this.final = status < 500 && status !== 429;
   }
 }
@@ -79,13 +80,15 @@ export const reasonOf = (error) =>
 /** Holds the answer to one question at a time, and has at most one request under way. */
 export class Remote {
   #read;
+  #failed;
   #path = null;
   #busy = false;
   #staleAt = 0;
   #held = {};
 
-  constructor(read = (response) => response.json()) {
+  constructor(read = (response) => response.json(), failed = () => {}) {
     this.#read = read;
+    this.#failed = failed;
   }
 
   /** Gives {value} or {error} if it has them, and otherwise {}. Asks the node if need be. */
@@ -107,6 +110,7 @@ export class Remote {
       this.#held = { value: await this.#read(await request(path)) };
       this.#staleAt = Date.now() + jittered(freshForMs);
     } catch (error) {
+      this.#failed(path, error);
       this.#held = { error: reasonOf(error) };
       this.#staleAt = Date.now() + (error.final ? Infinity : jittered(RETRY_MS));
     }

@@ -21,20 +21,42 @@ export function remember(result) {
   hold(result.window, { ...result, from: result.window, to: result.window });
 }
 
-/** The window's result is lost, so it is no use asking for it. */
-export const forget = (window) => hold(window, null);
+/** The windows whose results the cluster has called lost. */
+export const lost = new Set();
 
-/** Fetches the results that are wanted and not held, a run at a time. */
+export function noteLost(window) {
+  lost.add(window);
+  hold(window, null);
+}
+
+function rangeOf(url) {
+  const asked = new URL(url, location.href).searchParams;
+  return [Number(asked.get("from")), Number(asked.get("to"))];
+}
+
+/**
+ * Fetches the results that are wanted and not held, a run at a time. One lost result fails its
+ * whole run, so after a failure it asks for half as many, until that one is found.
+ */
 class Backfill extends Remote {
+  #most = MOST_HELD;
+
   constructor() {
-    super(async (response) => {
-      const asked = new URL(response.url).searchParams;
-      const lines = (await response.text()).split("\n").filter(Boolean);
-      for (const window of between(Number(asked.get("from")), Number(asked.get("to")))) {
-        if (!results.has(window)) hold(window, null);
-      }
-      lines.forEach((line) => remember(JSON.parse(line)));
-    });
+    super(
+      async (response) => {
+        const lines = (await response.text()).split("\n").filter(Boolean);
+        for (const window of between(...rangeOf(response.url))) {
+          if (!results.has(window)) hold(window, null);
+        }
+        lines.forEach((line) => remember(JSON.parse(line)));
+        this.#most = Math.min(2 * this.#most, MOST_HELD);
+      },
+      (path, error) => {
+        const [from, to] = rangeOf(path);
+        if (from === to && error.status === 410) noteLost(from);
+        this.#most = Math.ceil((to - from + 1) / 2);
+      },
+    );
   }
 
   /** All must be published. In the value, those that are still on their way are undefined. */
@@ -43,10 +65,11 @@ class Backfill extends Remote {
     const value = windows.map((window) => results.get(window));
     windows.forEach((window, i) => value[i] !== undefined && hold(window, value[i]));
     const run = runsOf(windows.filter((window) => !results.has(window))).at(-1);
+    const first = run && Math.max(run[0], run[1] - this.#most + 1);
     return {
       value,
       loading: !!run,
-      error: run && this.get(`v1/windows?from=${run[0]}&to=${run[1]}`, 0).error,
+      error: run && this.get(`v1/windows?from=${first}&to=${run[1]}`, 0).error,
     };
   }
 }

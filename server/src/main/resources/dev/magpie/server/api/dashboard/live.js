@@ -1,7 +1,7 @@
 // The event stream, read with fetch because an EventSource can carry no token.
 
 import { announce, hasResult, jittered, readFrom, reasonOf, request } from "./api.js";
-import { forget, remember } from "./history.js";
+import { noteLost, remember } from "./history.js";
 
 /** A node says something every five seconds. A paused or cut-off one closes no connection. */
 const SILENCE_MS = 12_000;
@@ -33,8 +33,6 @@ export const live = {
   timeDisagreement: null,
   /** Results do not say when they were published, so this holds only delays that the page saw. */
   delaysMs: new Map(),
-  /** The last run of windows whose results the stream called lost, as {from, to}, or null. */
-  lostResults: null,
 };
 
 /** Where the page can read, beginning with its own address. */
@@ -74,12 +72,6 @@ function accept(result) {
   }
   remember(result);
   live.latest = result.window;
-}
-
-function noteLost(window) {
-  const { from = window, to = window } = live.lostResults ?? {};
-  live.lostResults = { from: from <= window && window <= to + 1 ? from : window, to: window };
-  forget(window);
 }
 
 async function streamPath(newSignal) {
