@@ -173,6 +173,20 @@ class LimitsTest extends ServedApi {
   }
 
   @Test
+  void bodiesWhoseSourcesCannotBeToldApartDoNotWaitForEachOther() throws Exception {
+    restartWith(new Limits(1000, 1, 64 << 20, LONG_MS, LONG_MS, LONG_MS));
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver = batch -> slow;
+    int bodies = 100;
+    for (int i = 0; i < bodies; i++) {
+      connectAndSay(rawPost(" ".repeat(70_000) + batchJson(i, 1) + " ".repeat(2000)));
+    }
+
+    await(() -> backend.received.size() == bodies);
+    slow.complete(new Receipt(1, List.of()));
+  }
+
+  @Test
   void callersThatHoldMuchAreClosedBeforeOneThatHasWaitedLonger() throws Exception {
     restartWith(new Limits(1000, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
     CompletableFuture<Receipt> slow = new CompletableFuture<>();

@@ -89,8 +89,13 @@ final class Parsers {
     if (!request.gzipped() && request.body().length <= INLINE_BYTES) {
       return completedFuture(BatchJson.parse(request.body())).thenCompose(action);
     }
+    String source = sourceOf(request);
+    if (source == null) {
+      // Behind a proxy these are many senders, and one whose group is down must not hold up all.
+      return run(request, () -> BatchJson.parse(request.content())).thenCompose(action);
+    }
     Caller caller = Caller.of(request.grant().token(), request.caller());
-    String sender = String.join("\n", caller.token(), caller.host(), sourceOf(request));
+    String sender = String.join("\n", caller.token(), caller.host(), source);
     return pacer
         .await(sender)
         .thenCompose(
@@ -111,12 +116,12 @@ final class Parsers {
   }
 
   /**
-   * A guess from the two ends of the body, where JSON has the source unless it is padded, or "". It
-   * only tells apart senders that share a token and an address, so a wrong one does no harm.
+   * A guess from the two ends of the body, where JSON has the source unless it is padded. It only
+   * tells apart senders that share a token and an address, so a wrong one does no harm.
    */
-  private static String sourceOf(Request request) {
+  private static @Nullable String sourceOf(Request request) {
     Matcher source = SOURCE.matcher(request.ends(PREVIEW_BYTES));
-    return source.find() ? source.group(1) : "";
+    return source.find() ? source.group(1) : null;
   }
 
   private static boolean isBackpressure(@Nullable Throwable failure) {
