@@ -30,6 +30,10 @@ public record ClusterView(
     return !node.leaving() && !guidance.isDraining(node.id());
   }
 
+  public boolean hasMemberAt(String peerAddress) {
+    return members.values().stream().anyMatch(member -> member.peerAddress().equals(peerAddress));
+  }
+
   public @Nullable Member ownerOf(String log) {
     Ownership ownership = owners.get(log);
     return ownership == null ? null : members.get(ownership.owner());

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +45,9 @@ public final class NettyPeers implements Peers, AutoCloseable {
   /** Longer than an asker keeps an idle link, so that it closes only those of vanished nodes. */
   private static final int INCOMING_IDLE_SECONDS = 120;
 
-  record Service<R, Q>(Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+  /** {@code admits} is given the peer address of the node that asks. */
+  record Service<R, Q>(
+      Class<Q> type, Function<Q, CompletableFuture<R>> handler, Predicate<String> admits) {
     CompletableFuture<R> handle(Object request) {
       try {
         return handler.apply(type.cast(request));
@@ -134,7 +137,32 @@ public final class NettyPeers implements Peers, AutoCloseable {
   @Override
   public <R, Q extends Request<R>> void serve(
       Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
-    Service<?, ?> earlier = services.put(PeerFrames.nameOf(type), new Service<>(type, handler));
+    add(new Service<>(type, handler, asker -> true));
+  }
+
+  /**
+   * The same peers, but what is served through them is served only to the nodes at these peer
+   * addresses. A copy of the cluster, as in a restore drill, has its id and knows where its nodes
+   * are, but asks from other addresses.
+   */
+  public Peers servingOnly(Predicate<String> members) {
+    return new Peers() {
+      @Override
+      public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
+        return NettyPeers.this.ask(address, request, timeoutMs);
+      }
+
+      @Override
+      public <R, Q extends Request<R>> void serve(
+          Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+        add(new Service<>(type, handler, members));
+      }
+    };
+  }
+
+  private void add(Service<?, ?> service) {
+    Class<?> type = service.type();
+    Service<?, ?> earlier = services.put(PeerFrames.nameOf(type), service);
     if (earlier != null && earlier.type() != type) {
       throw new IllegalStateException(
           type + " and " + earlier.type() + " share a name on the wire");
@@ -154,7 +182,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
         timer = listener.eventLoop();
       } else {
         PeerLink link = link(new Lane(address, request.bulky()));
-        link.send(clusterId, request, reply);
+        link.send(clusterId, ownAddress, request, reply);
         requests.increment();
         timer = link.loop();
       }

@@ -24,14 +24,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * frame = length:4 HEARTBEAT
- *       | length:4 REQUEST id:8 nameLength:2 name clusterLength:2 cluster CBOR
+ *       | length:4 REQUEST id:8 nameLength:2 name clusterLength:2 cluster askerLength:2 asker CBOR
  *       | length:4 (REPLY | REFUSED | FAILED) id:8 CBOR
  * name  = format "/" type
  * </pre>
  *
  * Each request names its format, so nodes of different formats do nothing for each other. It also
  * names the asker's cluster, if the asker has one yet, since an address can pass to a node of
- * another cluster, whose logs and windows have the same names as ours.
+ * another cluster, whose logs and windows have the same names as ours. The asker is its peer
+ * address.
  */
 final class PeerFrames {
   static final byte HEARTBEAT = 0;
@@ -67,10 +68,12 @@ final class PeerFrames {
     return Unpooled.buffer(5).writeInt(1).writeByte(HEARTBEAT);
   }
 
-  static ByteBuf request(long id, @Nullable String clusterId, Peers.Request<?> request) {
+  static ByteBuf request(
+      long id, @Nullable String clusterId, String asker, Peers.Request<?> request) {
     ByteBuf frame = begin(REQUEST, id);
     writeName(frame, nameOf(request.getClass()));
     writeName(frame, clusterId == null || request.crossesClusters() ? ANY_CLUSTER : clusterId);
+    writeName(frame, asker);
     return finish(frame, request);
   }
 

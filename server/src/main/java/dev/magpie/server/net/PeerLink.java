@@ -105,7 +105,11 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /** Call on any thread. */
-  <R> void send(@Nullable String clusterId, Peers.Request<R> request, CompletableFuture<R> reply) {
+  <R> void send(
+      @Nullable String clusterId,
+      String asker,
+      Peers.Request<R> request,
+      CompletableFuture<R> reply) {
     if (broken.isDone()) {
       throw broken.join();
     }
@@ -113,7 +117,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
       throw new NoAnswer(address, "too much already waits to be sent");
     }
     long id = lastId.incrementAndGet();
-    ByteBuf frame = PeerFrames.request(id, clusterId, request);
+    ByteBuf frame = PeerFrames.request(id, clusterId, asker, request);
     queuedBytes.addAndGet(frame.readableBytes());
     calls.put(id, new Call<>(request.replyType(), reply));
     reply.whenComplete((value, failure) -> calls.remove(id));

@@ -59,6 +59,7 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     String askersCluster = PeerFrames.readName(frame);
+    String asker = PeerFrames.readName(frame);
     // The name only picks among the served types: it never loads a class.
     Service<?, ?> service = services.get(name);
     if (service == null) {
@@ -71,6 +72,10 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
         && !askersCluster.equals(PeerFrames.ANY_CLUSTER)
         && !askersCluster.equals(ours)) {
       refuse(channel, id, "belongs to another cluster, " + ours);
+      return;
+    }
+    if (!service.admits().test(asker)) {
+      refuse(channel, id, "knows no member at " + asker);
       return;
     }
     Object request;

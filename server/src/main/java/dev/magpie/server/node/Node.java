@@ -153,7 +153,7 @@ public final class Node implements AutoCloseable {
             member.firstWindow(),
             member.directory(),
             storage.logs(),
-            peers,
+            peers.servingOnly(address -> member.directory().view().hasMemberAt(address)),
             clock,
             compute,
             new HeapShares(

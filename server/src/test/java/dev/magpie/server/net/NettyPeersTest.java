@@ -114,11 +114,12 @@ class NettyPeersTest {
   private String answerTo(String name) throws IOException {
     try (Socket socket = new Socket(LOOPBACK, port)) {
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-      out.writeInt(14 + name.length());
+      out.writeInt(16 + name.length());
       out.writeByte(PeerFrames.REQUEST);
       out.writeLong(1);
       out.writeUTF(name);
       out.writeUTF(PeerFrames.ANY_CLUSTER);
+      out.writeUTF(""); // The asker.
       out.writeByte(0xA0); // An empty map in CBOR.
       DataInputStream in = new DataInputStream(socket.getInputStream());
       byte[] frame;
