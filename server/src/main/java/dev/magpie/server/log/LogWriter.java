@@ -34,7 +34,7 @@ public interface LogWriter {
 
   /**
    * An idle writer cannot tell that disks hang. For as long as this keeps being called, it sends
-   * them trial writes, which add nothing to the log. False while too many of those are unanswered.
+   * them trial writes, which add nothing to the log. False while too few have passed theirs.
    */
   boolean tryDisks();
 

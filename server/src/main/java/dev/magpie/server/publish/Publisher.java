@@ -117,6 +117,8 @@ public final class Publisher {
     // While no result can be stored, giving a group up would show nobody anything sooner.
     if (loop.nowMs() - lastTickMs > PAUSED_MS || !tenure.reachesQuorum()) {
       Arrays.fill(awaitedSinceMs, loop.nowMs());
+      // Nothing else may be written that would show when the disks work again.
+      tenure.tryDisks();
     }
     lastTickMs = loop.nowMs();
     expiry.tick();

@@ -49,6 +49,8 @@ final class LedgerWriter {
     // For how long it has had entries in flight without a break.
     int ticksAwaited;
     boolean onTrial;
+    // Its last trial failed, and it is not known to have synced anything since.
+    boolean failedTrial;
 
     Copy(String node, Health.State health) {
       this.node = node;
@@ -151,7 +153,9 @@ final class LedgerWriter {
     }
     triedMs = loop.nowMs();
     for (Copy copy : copies) {
-      if (isFed(copy) && !copy.onTrial && !copy.health.hasSyncedWithin(TRIAL_PAUSE_MS / 2)) {
+      if (copy.health.hasSyncedWithin(TRIAL_PAUSE_MS / 2)) {
+        copy.failedTrial = false;
+      } else if (isFed(copy) && !copy.onTrial) {
         copy.onTrial = true;
         bookies
             .append(copy.node, marker)
@@ -162,13 +166,14 @@ final class LedgerWriter {
 
   private void tried(Copy copy, Added answer) {
     copy.onTrial = false;
+    copy.failedTrial = answer != Added.SYNCED;
     if (answer == Added.SYNCED) {
       copy.health.noteSynced();
     }
   }
 
   boolean awaitsTrial() {
-    return count(copy -> !copy.onTrial) < quorum;
+    return count(copy -> copy.isLive() && !copy.onTrial && !copy.failedTrial) < quorum;
   }
 
   int fitMembers() {

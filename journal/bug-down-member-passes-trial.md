@@ -1,0 +1,24 @@
+# A storage node that was down passed the publisher's trial write
+
+Status: fixed.
+
+## How it showed
+
+By reading, and then in the simulation. Of the results log's three members one was paused and another's disk hung. With a `partial_after` of 2 s, a publisher without groups gave up every group,
+and the empty result became durable when the member woke. That window stayed partial for good (P53).
+
+## Cause
+
+The publisher gives no group up while too many trial writes are unanswered. A member that is down is sent none, and so counted as one that had answered. So did one whose trial had failed.
+
+## Fix
+
+A quorum of members must be up, and have no trial that is open or has failed.
+
+## Cost
+
+None.
+
+## Test
+
+`PartialResultScenariosTest.aMemberThatIsDownDoesNotPassItsTrial`.
