@@ -16,13 +16,13 @@ each log of their id. Both could then vouch for `latest`, for a 404 or for a wit
 It now also reads the record that each run signs when it starts, and is false once a later run has signed. A run signs before it takes any
 log over.
 
-By reading, one gap remains. A twin that stops within a minute withdraws its signature, so the first run counts as current again. If that twin had
-taken a log over meanwhile, the first run learns of it only at its next entry.
+That left a gap, which someone who did not write the fix then showed. A twin that stops within a minute withdraws its signature, so the first run counted as current again, although the twin
+might have published more. Now such a run first claims each log of its id once more, and withdraws only if that has succeeded. The first run then begins new tenures.
 
 ## Cost
 
-Each such proof reads two entries from the voters side by side, not one.
+Each such proof reads two entries from the voters side by side, not one. A node that stops within a minute of its start raises the epochs of the logs that it could not hand over, and waits up to a second for that.
 
 ## Test
 
-`MetadataTest.aReplacedRunHoldsNoEpochThoughItsIdDoes`.
+`MetadataTest.aReplacedRunHoldsNoEpochThoughItsIdDoes` and `aRunHoldsNoEpochAfterATwinHasComeAndGone`.

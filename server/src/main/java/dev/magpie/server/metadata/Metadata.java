@@ -148,7 +148,7 @@ public final class Metadata implements AutoCloseable {
   @Override
   public void close() {
     tender.interrupt();
-    presence.leave();
+    presence.leave(directory::claimAnew);
     watcher.close();
     store.session().close();
   }

@@ -11,6 +11,7 @@ import dev.magpie.server.runtime.Peers;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 
 /**
  * Holds the entry that says that this node is up.
@@ -99,15 +100,26 @@ final class Presence {
     }
   }
 
-  /** Call before a clean stop. */
-  void leave() {
+  /**
+   * Call before a clean stop.
+   *
+   * @param endEpochs must succeed before an earlier run may count as current again, since this one
+   *     may have written under the epochs of their id
+   */
+  void leave(Supplier<CompletableFuture<?>> endEpochs) {
     if (hasHeld()
         && System.nanoTime() - startNanos < MISTAKE_NANOS
         && store.session().connected()) {
-      store
-          .write(recordPath(), new byte[0], signed)
+      isReplaced()
+          .thenCompose(
+              replaced ->
+                  replaced
+                      ? CompletableFuture.completedFuture(false)
+                      : endEpochs
+                          .get()
+                          .thenCompose(ended -> store.write(recordPath(), new byte[0], signed)))
           .exceptionally(failure -> false)
-          .completeOnTimeout(false, LOOK_MS, MILLISECONDS)
+          .completeOnTimeout(false, ASK_MS, MILLISECONDS)
           .join();
     }
   }

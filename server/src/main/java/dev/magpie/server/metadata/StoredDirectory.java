@@ -65,6 +65,15 @@ final class StoredDirectory implements Directory {
             });
   }
 
+  /** Ends each epoch in which this run knows its id to own a log. */
+  CompletableFuture<?> claimAnew() {
+    return CompletableFuture.allOf(
+        view.owners().entrySet().stream()
+            .filter(log -> log.getValue().owner().equals(id))
+            .map(log -> claim(log.getKey(), log.getValue().epoch()))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   @Override
   public CompletableFuture<Boolean> isCurrent(String log, long epoch) {
     // An owner is named by its id, which a replaced run shares with its successor.

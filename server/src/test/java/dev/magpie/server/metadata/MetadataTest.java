@@ -343,6 +343,19 @@ class MetadataTest {
     assertThat(fresh.directory().isCurrent("log", 1).get()).isTrue();
   }
 
+  /** The twin may have taken the log over, and published more, under the same epoch. */
+  @Test
+  void aRunHoldsNoEpochAfterATwinHasComeAndGone() throws Exception {
+    Metadata old = unreachableRun("n");
+    assertThat(old.directory().claim("log", 0).get()).isTrue();
+    unreachableRun("n").close();
+
+    assertThat(old.directory().isCurrent("log", 1).get()).isFalse();
+    // The log is still its own, but it must fence and read it again.
+    await("it learns of the new epoch", () -> old.directory().view().epochOf("log") == 2);
+    assertThat(old.directory().view().owners()).containsEntry("log", new Ownership("n", 2));
+  }
+
   @Test
   void aReplacedRunThatStopsDoesNotMarkItsSuccessorAsLeaving() throws Exception {
     Metadata old = unreachableRun("n");
