@@ -1,6 +1,6 @@
 # A sender could hold a window for long by keeping its group's thread busy
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -15,10 +15,13 @@ A single pause of a group's thread of over 750 ms counted as an outage, after wh
 
 The thread's own processor time tells the two apart. A pause that it spent at work counts as backpressure does, so the limit stays. In the ten seconds after a log has changed hands it is still an outage, since the work may be a replay.
 
-With 96 such batches, results came after 10.5 s in both runs before the fix, and after 8.7, 8.6 and 4.6 s with it. The machine was very busy. Only the last run was traced: it had pauses of up to 1.5 s, about a third of which was work, and the late seals all came at the limit.
+At first the thread had to have worked for an eighth of the pause, lest a long stop in the middle of some work should pass for work. With 96 such batches on a very busy machine, results then came after 8.7, 8.6 and 4.6 s,
+against 10.5 s before. The likely cause of the first two is a thread that got less of a processor than that.
 
-So the other two runs probably still broke the limit. The likely cause is a thread that got too little of a processor to count as busy, or a long pause of the collector.
-A seal also waits behind the work that the thread has begun. Breaking that work into short steps would mend more than this fix does, and was not tried.
+Now the share does not matter. Whether the process stood still is asked of the node's clock, which all threads read and which notes every gap of over a second. If there was none, 100 ms of work make the thread a busy one.
+The real load was not run again.
+
+A seal still waits for the one task that the thread has begun, and a pause of the collector of over a second still counts as an outage.
 
 ## Cost
 
@@ -26,4 +29,5 @@ A node that is overloaded for seconds at a time redates the backlog of honest se
 
 ## Test
 
-`SealPolicyTest.aThreadThatASenderKeepsBusyForLongEarnsNoLongerWait`, and the two beside it for true outages. `aThreadThatASenderKeepsBusyOnCrowdedProcessorsEarnsNoLongerWait` is expected to fail. No test covers the reading of the processor time, since the simulation has none.
+`SealPolicyTest.aThreadThatASenderKeepsBusyForLongEarnsNoLongerWait` and `aThreadThatASenderKeepsBusyOnCrowdedProcessorsEarnsNoLongerWait`. In `WatermarkScenariosTest`,
+`threadsThatAreKeptBusyOnCrowdedProcessorsHoldAWindowForThreeSecondsAtMost` and `aProcessThatIsStoppedInTheMiddleOfItsWorkWaitsForTheBacklog` run whole nodes.

@@ -192,6 +192,9 @@ public final class Bench {
   /** Receipts do not tell the truth about some shards only, or about batches that got none. */
   private @Nullable Verdict check(WindowResult result, ReceiptTally tally)
       throws InterruptedException {
+    if (!result.complete()) {
+      tally.doubt(result.window());
+    }
     Optional<ExactTally> truth = tally.take(result.window(), result.complete() ? PATIENCE_MS : 0);
     if (result.complete() && truth.isPresent()) {
       return ResultChecker.check(layout, result, truth.get());

@@ -71,6 +71,11 @@ final class ReceiptTally implements BatchListener, AutoCloseable {
     open.remove(batch);
   }
 
+  /** The shards that a partial result lacks may still take events into its window. */
+  void doubt(long window) {
+    doubtfulWindows.add(window);
+  }
+
   /**
    * The truth about a window whose result has arrived, or empty if receipts cannot tell it. A batch
    * that is sent from now on cannot be in that result, so only the open ones are waited for.

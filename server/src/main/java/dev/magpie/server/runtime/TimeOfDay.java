@@ -17,4 +17,9 @@ public interface TimeOfDay {
   default double pace() {
     return 1;
   }
+
+  /** Grows whenever the whole process has stood still for over a second. */
+  default long pausedMs() {
+    return 0;
+  }
 }

@@ -287,6 +287,7 @@ final class GroupOwner {
     private long epochs = sumOfEpochs();
     private long lookedMs = loop.nowMs();
     private long lookedWorkedMs = loop.workedMs();
+    private long lookedPausedMs = context.clock().pausedMs();
     private long lookedTimeMs = context.timeMs();
     // Since when its node has been seen not to know the time.
     private long behindSinceMs = Long.MAX_VALUE;
@@ -391,7 +392,10 @@ final class GroupOwner {
       long nowMs = context.timeMs();
       long sinceMs = Math.min(loop.nowMs() - lookedMs, nowMs - lookedTimeMs);
       long workedMs = loop.workedMs();
-      if (sinceMs > 2 * TICK_MS) {
+      long pausedMs = context.clock().pausedMs();
+      if (sinceMs > 2 * TICK_MS && pausedMs > lookedPausedMs) {
+        policy.noteOutage(nowMs - sinceMs, nowMs);
+      } else if (sinceMs > 2 * TICK_MS) {
         if (workedMs > lookedWorkedMs) {
           // What the work was for depends on this.
           noteAnyFailover();
@@ -399,6 +403,7 @@ final class GroupOwner {
         policy.notePause(nowMs - sinceMs, nowMs, workedMs - lookedWorkedMs);
       }
       lookedWorkedMs = workedMs;
+      lookedPausedMs = mayBeBehind ? lookedPausedMs : pausedMs;
       lookedMs = mayBeBehind ? lookedMs : loop.nowMs();
       lookedTimeMs = nowMs;
     }
@@ -416,7 +421,7 @@ final class GroupOwner {
       }
       refusedAtMs.values().removeIf(atMs -> nowMs - atMs > REFUSED_WITHIN_MS);
       if (refused && refusedAtMs.size() >= REFUSED_SOURCES) {
-        policy.noteOutage(context.timeMs() - TICK_MS, context.timeMs());
+        policy.noteRefusals(context.timeMs() - TICK_MS, context.timeMs());
       }
     }
 
@@ -434,9 +439,9 @@ final class GroupOwner {
           .sum();
     }
 
-    /** Events must not be put in a window that is already published without this group. */
+    /** A window that was published without this group waits for its backlog like any other. */
     private long oldestAllowed() {
-      return Math.max(published.getAsLong() + 1, policy.oldestAllowed(context.timeMs()));
+      return policy.oldestAllowed(context.timeMs());
     }
 
     /** Overdue windows give way, oldest first, if they keep the senders from catching up. */
@@ -517,7 +522,7 @@ final class GroupOwner {
         throw Refusal.unavailable("storage is full");
       }
       if (mayBeBehind && layout.windowOf(batch.latestMs()) > open.newest()) {
-        policy.noteOutage(context.timeMs() - TICK_MS, context.timeMs());
+        policy.noteRefusals(context.timeMs() - TICK_MS, context.timeMs());
         throw Refusal.unavailable("this node has been paused, and cannot tell the time yet");
       }
       state.sessions().checkRoom(batch, open);

@@ -242,8 +242,7 @@ final class GroupState {
       behind = sessions.sourcesBehind(window - 1).filter(this::speaksFor).count();
       noteSeal(window, behind);
       reached = Math.max(reached, window);
-      // Windows are sealed in a burst when they are overdue, or are published while this node's
-      // time is behind. That must not pass for time.
+      // Windows are sealed in a burst when they are overdue, or lost. That must not pass for time.
       long due = context.layout().windowOf(context.timeMs() - context.graceMs());
       if (window >= due && window <= context.currentWindow()) {
         ageSessions(context.timeMs());

@@ -4,6 +4,8 @@ import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.shard.session.Awaited;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -17,7 +19,8 @@ import java.util.TreeMap;
  *   <li><b>Late,</b> after an outage in which the group could not take events. The grace is then
  *       suspended for as long as the events that were held up keep arriving. A sender can stretch
  *       that only to a multiple of the outage. It can cause backpressure and short pauses itself,
- *       so however many of those there are, a window waits only for the clients' next tries.
+ *       so however many of those there are, a window waits only for the clients' next tries. Nor do
+ *       long outages add up: a window waits as long as the worst of them accounts for by itself.
  * </ul>
  */
 final class SealPolicy {
@@ -51,6 +54,17 @@ final class SealPolicy {
   /** A backlog has ended when none of it has come for this long. */
   private static final long BACKLOG_GAP_MS = 500;
 
+  private record Outage(long beganMs, long lengthMs) {
+    long endMs() {
+      return beganMs + lengthMs;
+    }
+
+    /** One that began after the window was due counts as if it had begun just then. */
+    long caughtUpMs(long dueMs) {
+      return Math.min(beganMs, dueMs) + lengthMs + CATCH_UP_PER_OUTAGE * lengthMs;
+    }
+  }
+
   private final Layout layout;
   private long graceMs;
   private long maxWaitMs;
@@ -62,9 +76,10 @@ final class SealPolicy {
   private long certainOutageMs;
   // Each outage adds to the time for catching up.
   private long catchUpEndMs;
-  // As much of that time as one long outage accounts for by itself.
-  private long longCatchUpEndMs;
+  // Those that no sender could have caused, for as long as senders may be catching up with them.
+  private final List<Outage> longOutages = new ArrayList<>();
   private final long takenOverMs;
+  private long refusedMs = Long.MIN_VALUE;
   private long failoverMs = Long.MIN_VALUE;
   // When a punctual sender was last seen to be behind although the grace had ended.
   private long strandedSeenMs = Long.MIN_VALUE;
@@ -86,7 +101,7 @@ final class SealPolicy {
     firstResumedMs = nowMs;
     resumedMs = nowMs;
     catchUpEndMs = nowMs + Math.min(maxWaitMs, CATCH_UP_PER_OUTAGE * outageMs);
-    longCatchUpEndMs = catchUpEndMs;
+    longOutages.add(new Outage(nowMs - outageMs, outageMs));
     takenOverMs = nowMs;
   }
 
@@ -96,23 +111,28 @@ final class SealPolicy {
     this.maxWaitMs = Math.max(graceMs, maxWaitMs);
   }
 
-  /** The group has not taken all that it was offered since then: it stood still, or was full. */
+  /** The group has turned punctual senders away since then. */
+  void noteRefusals(long beganMs, long nowMs) {
+    refusedMs = nowMs;
+    addOutage(beganMs, nowMs);
+  }
+
+  /** The group has stood still since then. */
   void noteOutage(long beganMs, long nowMs) {
     long lengthMs = addOutage(beganMs, nowMs);
     if (CATCH_UP_PER_OUTAGE * lengthMs > MAX_RETRY_MS) {
-      longCatchUpEndMs = Math.max(longCatchUpEndMs, nowMs + CATCH_UP_PER_OUTAGE * lengthMs);
+      longOutages.removeIf(outage -> outage.caughtUpMs(nowMs) < nowMs);
+      longOutages.add(new Outage(nowMs - lengthMs, lengthMs));
     }
   }
 
   /**
-   * The group's thread has not come round since then, and used this much processor time. A sender
-   * can keep it busy, so that counts as backpressure does, however long it took. But after a
-   * failover the work may be a replay.
+   * The process ran, but the group's thread has not come round since then, and used this much
+   * processor time. A sender can keep it busy, so that counts as backpressure does, however long it
+   * took and however little of a processor it got. But after a failover the work may be a replay.
    */
   void notePause(long beganMs, long nowMs, long workedMs) {
-    // A busy thread may have to share its processor.
-    boolean wasBusy = workedMs > USUAL_WORK_MS + (nowMs - beganMs) / 8;
-    if (!wasBusy || failoverMs > beganMs - RECOVERY_MS) {
+    if (workedMs <= USUAL_WORK_MS || failoverMs > beganMs - RECOVERY_MS) {
       noteOutage(beganMs, nowMs);
     } else {
       addOutage(beganMs, nowMs);
@@ -207,12 +227,21 @@ final class SealPolicy {
     long lengthMs = awaited.late() ? outageMs : certainOutageMs;
     // Clients pause between tries in proportion to it.
     long longestMs = awaited.late() ? MAX_RETRIES_MS : MAX_RETRY_MS;
-    long heldMs = resumedMs + Math.max(graceMs, Math.min(longestMs, lengthMs / 2));
+    long retryMs = Math.max(graceMs, Math.min(longestMs, lengthMs / 2));
     // They work through a backlog in order, so an older window's events speak for this one too.
-    for (long arrivalMs : lastArrivalMs.headMap(window, true).values()) {
-      heldMs = Math.max(heldMs, arrivalMs + BACKLOG_GAP_MS);
+    long arrivalMs = Long.MIN_VALUE;
+    for (long oneMs : lastArrivalMs.headMap(window, true).values()) {
+      arrivalMs = Math.max(arrivalMs, oneMs);
     }
-    long latestMs = Math.max(layout.endOf(window) + graceMs + MAX_RETRY_MS, longCatchUpEndMs);
+    long dueMs = layout.endOf(window) + graceMs;
+    long latestMs = dueMs + MAX_RETRY_MS;
+    // Each pause renews the wait for the next tries, but only while there are signs of a backlog.
+    long awaitedMs = Math.max(latestMs, Math.max(arrivalMs, refusedMs) + retryMs);
+    for (Outage outage : longOutages) {
+      latestMs = Math.max(latestMs, outage.caughtUpMs(dueMs));
+      awaitedMs = Math.max(awaitedMs, Math.min(outage.endMs() + retryMs, outage.caughtUpMs(dueMs)));
+    }
+    long heldMs = Math.max(Math.min(resumedMs + retryMs, awaitedMs), arrivalMs + BACKLOG_GAP_MS);
     heldMs = Math.min(heldMs, Math.min(catchUpEndMs, latestMs));
     long movedMs = Math.max(failoverMs, takenOverMs);
     // A client's patience with its node grows with past delays, and not with this outage.

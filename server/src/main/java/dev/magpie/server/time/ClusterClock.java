@@ -227,6 +227,11 @@ public final class ClusterClock implements TimeOfDay {
     return pace;
   }
 
+  @Override
+  public long pausedMs() {
+    return stopwatch.read().gapsMs();
+  }
+
   /** How far this machine's own clock is ahead of the cluster's time. */
   public long ownClockAheadMs() {
     return wall.millis() - timeMs();

@@ -8,7 +8,6 @@ import dev.magpie.server.shard.session.Awaited;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SealPolicyTest {
   private static final long WINDOW = 100;
@@ -37,6 +36,30 @@ class SealPolicyTest {
   }
 
   @Test
+  void longOutagesDoNotAddUp() {
+    assertThat(waitWithOutagesOf(1000, END_MS - 2500)).isEqualTo(500 + 5 * 1000);
+  }
+
+  @Test
+  void aLongOutageThatBeginsWhileTheWindowWaitsCountsInFull() {
+    policy.noteOutage(END_MS, END_MS + 700);
+    policy.noteOutage(END_MS + 2000, END_MS + 7000);
+    assertThat(waitWithOutagesOf(100, END_MS + 7100)).isEqualTo(500 + 5 * 5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {250, 1000})
+  void laterPausesDoNotUseUpTheTimeForCatchingUpWhenNoBacklogComes(long lengthMs) {
+    policy.noteOutage(END_MS - 1000, END_MS + 4000);
+    long nowMs = END_MS + 4000;
+    while (policy.sealAtMs(WINDOW, LATE, true) > nowMs) {
+      nowMs += 1500;
+      policy.notePause(nowMs - lengthMs, nowMs, 0);
+    }
+    assertThat(nowMs - END_MS).isBetween(4000 + 2500L, 4000 + 4500L);
+  }
+
+  @Test
   void aThreadThatASenderKeepsBusyForLongEarnsNoLongerWait() {
     policy.notePause(END_MS + 200, END_MS + 2200, 600);
     assertThat(waitWithOutagesOf(100, END_MS + 2300)).isEqualTo(500 + 3000);
@@ -56,9 +79,6 @@ class SealPolicyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A busy thread that gets little of a processor is taken for one that was stopped",
-      withExceptions = AssertionError.class)
   void aThreadThatASenderKeepsBusyOnCrowdedProcessorsEarnsNoLongerWait() {
     policy.notePause(END_MS + 200, END_MS + 2200, 300);
     assertThat(waitWithOutagesOf(100, END_MS + 2300)).isEqualTo(500 + 3000);

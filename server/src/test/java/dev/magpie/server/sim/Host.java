@@ -42,6 +42,8 @@ final class Host {
 
   // The share of its processors that it reports in use for each of its logs.
   double busyPerLog;
+  // The processor time that each thread of its groups reports to have used.
+  long groupsWorkedMs;
   long cpuDelayMs;
   long logDelayMs;
   // Its writers get no more than one entry through in this time.
@@ -57,6 +59,7 @@ final class Host {
   private long msPerEntryRead;
   private long msPerFold;
   private long busyUntilMs;
+  private long workMs;
   private final Scheduler scheduler;
   private final long skewMs;
 
@@ -123,8 +126,14 @@ final class Host {
     if (ms == 0) {
       return 0;
     }
+    workMs += ms;
     busyUntilMs = Math.max(busyUntilMs, scheduler.nowMs()) + ms;
     return busyUntilMs - scheduler.nowMs();
+  }
+
+  /** How much of its replays and folds is done. */
+  long computedMs() {
+    return workMs - Math.max(0, busyUntilMs - scheduler.nowMs());
   }
 
   /** How long a task waits for a processor. */

@@ -156,6 +156,11 @@ final class Life {
     }
 
     @Override
+    public long workedMs() {
+      return host.groupsWorkedMs;
+    }
+
+    @Override
     public void execute(Runnable task) {
       tasks.add(task);
       if (tasks.size() == 1) {

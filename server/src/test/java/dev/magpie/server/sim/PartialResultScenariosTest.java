@@ -77,6 +77,40 @@ class PartialResultScenariosTest {
     assertThat(resultsWithin(world, 5000 + 9000 + 1000)).hasSize(1);
   }
 
+  /** Its members count as stuck by then, and only another trial can show that they work again. */
+  @RepeatedTest(SEEDS)
+  void disksThatHaveComeOutOfAHangDelayNoPartialResult() {
+    Simulation world = withALogOnEachOfThreeNodes(8000);
+    world.hosts.forEach(host -> EndlessProgress.plantIn(requireNonNull(host.life).handlers));
+    for (Host host : othersThanThePublisher(world)) {
+      SimulatedDisk disk = world.logs.nodeNamed(host.id).disk;
+      disk.syncMs = 24_000;
+      disk.slow.lastFor(1000);
+    }
+    // The rest of the hang, the deadline, the longest wait, and the 3 s that are promised.
+    assertThat(resultsWithin(world, 25_000 + 8000 + 1000 + 3000)).isNotEmpty();
+  }
+
+  @RepeatedTest(SEEDS)
+  void aMemberThatIsDownDoesNotPassItsTrial() {
+    Simulation world = withALogOnEachOfThreeNodes(2000);
+    List<Host> others = othersThanThePublisher(world);
+    world.metadata.down.lastFor(15_000);
+    others.get(0).paused.lastFor(15_000);
+    hang(world, others.get(1).id, 1000);
+    assertCompleteFor(world, 70_000, 60_000);
+  }
+
+  /** In the middle of a window. The longest wait is a second. */
+  private Simulation withALogOnEachOfThreeNodes(long partialAfterMs) {
+    Layout layout = new Layout(10_000, 4, 2, 2);
+    ClusterSettings settings =
+        new ClusterSettings(layout, "auto", "auto", false, true, 500, partialAfterMs, 1000, 60_000);
+    Simulation world = settled(seed, new Plan(3, 3, settings, 600_000), StoragePlan.ON_EVERY_NODE);
+    world.scheduler.runFor(Math.floorMod(5000 - world.scheduler.timeOfDayMs(), 10_000L));
+    return world;
+  }
+
   private static void hang(Simulation world, String node, long beginsWithinMs) {
     SimulatedDisk disk = world.logs.nodeNamed(node).disk;
     disk.syncMs = 45_000;
@@ -99,6 +133,31 @@ class PartialResultScenariosTest {
         .allSatisfy(
             published ->
                 assertThat(published.lateMs()).isBetween(7900 + maxWaitMs, 8300 + maxWaitMs));
+  }
+
+  /** Without the voters, nobody can take the logs of the node that dies. */
+  @RepeatedTest(SEEDS)
+  void aBacklogCountsInItsOwnWindowsAlthoughThoseWerePublishedWithoutItsGroup() {
+    Seeds.silenceNodes();
+    Simulation world = new Simulation(new Scheduler(seed, line -> {}), Plan.onOwnMachines(5, 5000));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    Fleet fleet = new Fleet(world);
+    for (int i = 0; i < 8; i++) {
+      fleet.add(50, true);
+    }
+    world.scheduler.runFor(15_000);
+    world.metadata.down.lastFor(20_000);
+    othersThanThePublisher(world).get(3).crash();
+
+    List<Model.Published> results = resultsWithin(world, 40_000);
+    assertThat(results).filteredOn(one -> !one.result().complete()).hasSizeGreaterThan(1);
+    assertThat(results.get(results.size() - 1).result().complete()).isTrue();
+    for (Model.Published one : results) {
+      assertThat(world.model.savedIn(one.result().window()).stream().filter(Model.Saved::redated))
+          .as("redated into %s", one)
+          .isEmpty();
+    }
   }
 
   private static List<Host> othersThanThePublisher(Simulation world) {

@@ -13,6 +13,7 @@ import dev.magpie.server.sim.Model.Published;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -294,6 +295,34 @@ class WatermarkScenariosTest {
     ageMs.set(3000);
     world.hosts.forEach(host -> host.paused.lastFor(400));
     assertThat(resultsWithin(world, 9000)).hasSize(5).allMatch(one -> one.lateMs() < 3000);
+  }
+
+  @RepeatedTest(2)
+  void threadsThatAreKeptBusyOnCrowdedProcessorsHoldAWindowForThreeSecondsAtMost() {
+    List<Published> results = resultsAfterWorkDuring(host -> host.groupsHang.lastFor(2500));
+    assertThat(results).isNotEmpty().allMatch(one -> one.lateMs() < GRACE_MS + 3000 + EARLY_MS);
+  }
+
+  @RepeatedTest(2)
+  void aProcessThatIsStoppedInTheMiddleOfItsWorkWaitsForTheBacklog() {
+    assertWhole(resultsAfterWorkDuring(host -> host.paused.lastFor(2500)), 0, 10_000);
+  }
+
+  /** The backlog of a punctual sender then arrives for four seconds. */
+  private List<Published> resultsAfterWorkDuring(Consumer<Host> pause) {
+    AtomicLong ageMs = new AtomicLong();
+    addTrickle(ageMs::get);
+    addSenders(8);
+    world.scheduler.runFor(10_000);
+    runUntilWindowEnd(-100);
+    world.hosts.forEach(pause);
+    world.hosts.forEach(host -> host.groupsWorkedMs += 300);
+    for (long afterMs = 100; afterMs < 6500; afterMs += 100) {
+      long age = afterMs;
+      world.scheduler.after(afterMs, () -> ageMs.set(age));
+    }
+    world.scheduler.after(6500, () -> ageMs.set(0));
+    return resultsWithin(world, 12_000);
   }
 
   @RepeatedTest(SEEDS)
