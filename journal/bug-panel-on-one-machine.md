@@ -14,12 +14,13 @@ more seats on one machine. Silence counts only while most of the panel answers.
 
 ## Fix
 
-The seats are spaced in the order of zones and machines, so each gets them in proportion to its nodes.
+At first the seats were spaced in the order of zones and machines. Someone who did not write that showed that rounding still gave three of five seats to a machine with three of seven nodes.
+Now they are dealt out to the machines in turn, and among those to the zones in turn.
 
 ## Cost
 
-The members are sorted in each round of heartbeats while an owner is silent. A machine that has most of the nodes still has most seats.
+The members are sorted in each round of heartbeats while an owner is silent. A machine that has half of the nodes or more may still have most seats.
 
 ## Test
 
-`FailoverScenariosTest.aMachineWithSeveralNodesDoesNotTakeThePanelWithIt`.
+`FailoverScenariosTest.aMachineWithSeveralNodesDoesNotTakeThePanelWithIt` and `aMachineWithFewerThanHalfOfTheNodesDoesNotHoldMostOfThePanel`.

@@ -1,6 +1,6 @@
 # A second hang of the compute threads is found late
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -13,14 +13,16 @@ The limit for a task is twice the time of the slowest one in the last two minute
 
 ## Fix
 
-None yet. A fixed limit would send a log round for ever if its lawful work takes longer. A limit that only doubles with each slow task would
-find the second hang after 8 s, but would move the logs of a node with very slow work three times instead of once. We have not tried that.
-Comparing the task's processor time with its elapsed time might tell the two apart.
+A slow task raises the limit only as far as the compute threads really worked meanwhile: its time counts up to eight times their processor time, which leaves room for crowded processors.
+
+A fixed limit would send a log round for ever if its lawful work takes longer. One that doubles with each slow task would find the third hang as late as this one.
+
+A thread that spins, or one that hangs while others work hard, still looks like slow work once it ends.
 
 ## Cost
 
-None.
+Each task reads the processor time of the compute threads twice. Slow work that gets less than a sixteenth of a processor is taken for a hang each time.
 
 ## Test
 
-`OpenFailoverBugsTest.aSecondHangOfTheComputeThreadsIsFoundAsSoonAsTheFirst` is expected to fail.
+`WatchedExecutorTest.aSecondHangOfTheComputeThreadsIsFoundAsSoonAsTheFirst`, and beside it `slowWorkIsNotTakenForAHangTwiceEvenOnCrowdedProcessors`.

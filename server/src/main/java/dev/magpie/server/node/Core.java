@@ -72,7 +72,7 @@ public final class Core {
       long resultsRetentionMs,
       Processors processors,
       BooleanSupplier leadsVoters) {
-    this.compute = new WatchedExecutor(given.compute(), control::nowMs);
+    this.compute = new WatchedExecutor(given.compute(), control::nowMs, processors::computedMs);
     this.context = given.withCompute(compute);
     this.control = control;
     this.leadsVoters = leadsVoters;

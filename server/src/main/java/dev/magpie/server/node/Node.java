@@ -24,7 +24,6 @@ import dev.magpie.server.shard.entry.Packing;
 import dev.magpie.server.takeover.FailoverController;
 import dev.magpie.server.time.ClusterClock;
 import io.netty.util.ResourceLeakDetector;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -37,8 +36,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -144,8 +141,7 @@ public final class Node implements AutoCloseable {
     own(new TimeFile(config.dataDir(), clock::timeMs));
 
     int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
-    ExecutorService compute =
-        Executors.newFixedThreadPool(threads, new DefaultThreadFactory("compute", true));
+    OwnProcessors processors = new OwnProcessors(threads);
     Context context =
         new Context(
             config.id(),
@@ -155,7 +151,7 @@ public final class Node implements AutoCloseable {
             storage.logs(),
             peers.servingOnly(address -> member.directory().view().hasMemberAt(address)),
             clock,
-            compute,
+            processors.compute(),
             new HeapShares(
                 HeapShares.ofThisProcess().heapBytes(),
                 config.member().roles().equals(Set.of(Role.SHARD))));
@@ -170,7 +166,7 @@ public final class Node implements AutoCloseable {
             config.has(Role.SHARD),
             config.failover(),
             config.resultsRetentionMs(),
-            new OwnProcessors(compute),
+            processors,
             seatKeeper::leads);
     WarmUp.giveWayTo(api::connections, core::events);
     backend.begin(new NodeBackend.Joined(member, storage, clock, core));

@@ -2,6 +2,7 @@ package dev.magpie.server.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.magpie.server.placement.Processors;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -10,13 +11,18 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 
 /** This process's processors, as the operating system accounts for them. */
 final class OwnProcessors implements Processors {
   /** Longer than the slice that a throttled process gets in one piece. */
   private static final long TRIAL_NANOS = 40_000_000;
 
+  private static final long SAMPLE_NANOS = 2_000_000_000;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final String ALLOWED = "Cpus_allowed_list:";
 
   /** Time that a hypervisor took is in neither, so a full virtual machine counts as full. */
@@ -62,11 +68,50 @@ final class OwnProcessors implements Processors {
 
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final List<Thread> computeThreads = new CopyOnWriteArrayList<>();
   private final Executor compute;
   private Ticks last = readTicks();
+  private Ticks sample = last;
+  private long sampledNanos = System.nanoTime();
+  private boolean full;
 
-  OwnProcessors(Executor compute) {
-    this.compute = compute;
+  /** With this many compute threads. */
+  OwnProcessors(int threads) {
+    ThreadFactory factory = new DefaultThreadFactory("compute", true);
+    this.compute =
+        Executors.newFixedThreadPool(
+            threads,
+            task -> {
+              Thread thread = factory.newThread(task);
+              computeThreads.removeIf(old -> old.getState() == Thread.State.TERMINATED);
+              computeThreads.add(thread);
+              return thread;
+            });
+  }
+
+  /** The threads that replay and fold. */
+  Executor compute() {
+    return compute;
+  }
+
+  @Override
+  public long computedMs() {
+    long nanos = 0;
+    for (Thread thread : computeThreads) {
+      nanos += Math.max(0, THREADS.getThreadCpuTime(thread.getId()));
+    }
+    return nanos / 1_000_000;
+  }
+
+  @Override
+  public synchronized boolean areFull() {
+    if (System.nanoTime() - sampledNanos >= SAMPLE_NANOS) {
+      Ticks earlier = sample;
+      sample = readTicks();
+      sampledNanos = System.nanoTime();
+      full = sample.busySince(earlier) >= FULL;
+    }
+    return full;
   }
 
   /** The JVM's figure knows a container's quota, but not to which processors it is pinned. */
@@ -90,10 +135,9 @@ final class OwnProcessors implements Processors {
   }
 
   private static double spin() {
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long beganNanos = System.nanoTime();
-    long usedNanos = threads.getCurrentThreadCpuTime();
-    while (usedNanos >= 0 && threads.getCurrentThreadCpuTime() - usedNanos < TRIAL_NANOS) {
+    long usedNanos = THREADS.getCurrentThreadCpuTime();
+    while (usedNanos >= 0 && THREADS.getCurrentThreadCpuTime() - usedNanos < TRIAL_NANOS) {
       Thread.onSpinWait();
     }
     return (double) TRIAL_NANOS / (System.nanoTime() - beganNanos);

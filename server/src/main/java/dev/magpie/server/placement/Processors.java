@@ -4,8 +4,17 @@ import java.util.concurrent.CompletableFuture;
 
 /** The processors that a node may use. What they report only guides where logs go. */
 public interface Processors {
+  /** The share in use from which they count as full. */
+  double FULL = 0.95;
+
   /** The share of them that was in use since the last call; 0 if that is unknown. */
   double busy();
+
+  /** Whether they have just had next to no idle time, so that any thread may have to wait. */
+  boolean areFull();
+
+  /** The processor time that the threads which replay and fold have used. Thread-safe. */
+  long computedMs();
 
   /** False while the code that they run is too cold to fold a window in time. */
   boolean isWarm();

@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Passes tasks on to some threads, and tells when one is overdue, be it running or still waiting.
- * Work that is slow but ends raises the limit, so that it is not taken for a hang twice.
- * Thread-safe.
+ * Work that is slow but ends raises the limit, so that it is not taken for a hang twice. A hang
+ * that ends does not, since it used no processor. Thread-safe.
  */
 public final class WatchedExecutor implements Executor {
   /** Far above the longest fold on a sound machine, and half the default wait for a group. */
@@ -16,14 +16,22 @@ public final class WatchedExecutor implements Executor {
 
   private static final long SLOWEST_KEPT_MS = 120_000;
 
+  /** On crowded processors, work may last this many times as long as it runs. */
+  private static final long CROWDING = 8;
+
+  private record Start(long atMs, long workedMs) {}
+
   private final Executor threads;
   private final LongSupplier nowMs;
+  private final LongSupplier workedMs;
   // When each unfinished task was handed in, oldest first.
-  private final Map<Object, Long> unfinished = new LinkedHashMap<>();
+  private final Map<Object, Start> unfinished = new LinkedHashMap<>();
   private long slowestMs;
   private long slowestEndedMs;
 
-  public WatchedExecutor(Executor threads, LongSupplier nowMs) {
+  /** {@code workedMs} gives the processor time that those threads have used so far. */
+  public WatchedExecutor(Executor threads, LongSupplier nowMs, LongSupplier workedMs) {
+    this.workedMs = workedMs;
     this.threads = threads;
     this.nowMs = nowMs;
   }
@@ -51,22 +59,26 @@ public final class WatchedExecutor implements Executor {
     if (unfinished.isEmpty()) {
       return 0;
     }
-    long ageMs = nowMs.getAsLong() - unfinished.values().iterator().next();
+    long ageMs = nowMs.getAsLong() - unfinished.values().iterator().next().atMs();
     return Math.max(0, ageMs - Math.max(LEAST_LIMIT_MS, 2 * slowestMs));
   }
 
   private synchronized Object begin() {
     Object ticket = new Object();
-    unfinished.put(ticket, nowMs.getAsLong());
+    unfinished.put(ticket, new Start(nowMs.getAsLong(), workedMs.getAsLong()));
     return ticket;
   }
 
   private synchronized void end(Object ticket) {
     long endedMs = nowMs.getAsLong();
-    Long beganMs = unfinished.remove(ticket);
-    if (beganMs != null
-        && (endedMs - beganMs > slowestMs || endedMs - slowestEndedMs > SLOWEST_KEPT_MS)) {
-      slowestMs = endedMs - beganMs;
+    Start start = unfinished.remove(ticket);
+    if (start == null) {
+      return;
+    }
+    long tookMs =
+        Math.min(endedMs - start.atMs(), CROWDING * (workedMs.getAsLong() - start.workedMs()));
+    if (tookMs > slowestMs || endedMs - slowestEndedMs > SLOWEST_KEPT_MS) {
+      slowestMs = tookMs;
       slowestEndedMs = endedMs;
     }
   }

@@ -217,7 +217,8 @@ public final class FailoverController {
         standbys.values().stream().map(standby -> standby.owner).toList(),
         owned.stalledMs(),
         states.isEmpty(),
-        !probation.isOver());
+        !probation.isOver(),
+        processors.areFull());
     standbys.forEach(
         (log, standby) -> {
           if (standby.tick() == Standby.State.CLAIMING) {

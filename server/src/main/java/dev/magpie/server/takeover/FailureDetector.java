@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -41,11 +42,6 @@ final class FailureDetector {
 
   private static final int WITNESSES = 3;
   private static final int PANEL = 5;
-
-  /** Seats that are evenly spaced in this order are spread over the zones and the machines. */
-  private static final Comparator<Member> BY_PLACE =
-      Comparator.comparing((Member node) -> Objects.toString(node.zone(), ""))
-          .thenComparing(Member::machine);
 
   /** Each time is that at which an answered heartbeat was sent, so slow replies count as lag. */
   private final class Peer {
@@ -87,6 +83,7 @@ final class FailureDetector {
   private final Troubles ownDelay;
   private final Troubles ownStall;
   private final Troubles commonStall;
+  private long tickedMs;
   private long heardAnyMs;
   private long heardMostMs;
   private long unsteadyMs = Long.MIN_VALUE / 2;
@@ -97,6 +94,7 @@ final class FailureDetector {
     this.context = context;
     this.loop = loop;
     this.settings = settings;
+    this.tickedMs = loop.nowMs();
     this.ownDelay = new Troubles();
     this.ownStall = new Troubles();
     this.commonStall = new Troubles();
@@ -108,8 +106,11 @@ final class FailureDetector {
    * @param stalledMs this node's own, as in {@link LogState}
    * @param idle whether it has no logs, and so cannot feel a stall that any owner would have
    * @param onTrial whether it must learn how its links are, even if it watches no owner
+   * @param crowded whether its processors are full. It then counts as delayed and as stalled
+   *     already, since the first long wait for a processor would look like a failure
    */
-  void tick(Collection<Member> owners, long stalledMs, boolean idle, boolean onTrial) {
+  void tick(
+      Collection<Member> owners, long stalledMs, boolean idle, boolean onTrial, boolean crowded) {
     if (peers.isEmpty()) {
       heardAnyMs = loop.nowMs();
     }
@@ -122,8 +123,11 @@ final class FailureDetector {
     watched.addAll(witnesses);
     peers.keySet().retainAll(watched.stream().map(Member::id).toList());
     watched.forEach(node -> peers.computeIfAbsent(node.id(), id -> new Peer()));
-    noteDelays(panel);
-    noteStalls(stalledMs, idle);
+    noteDelays(panel, crowded ? settings.timeoutMs() * 3 / 4 : 0);
+    // After a pause, this node's other threads may have caught up before it looked at them.
+    long lateMs = loop.nowMs() - tickedMs - settings.heartbeatMs();
+    tickedMs = loop.nowMs();
+    noteStalls(stalledMs, idle, Math.max(lateMs, crowded ? settings.longestStepMs() : 0));
     for (Member node : watched) {
       Peer peer = peerOf(node);
       if (hasSession(node)) {
@@ -142,12 +146,12 @@ final class FailureDetector {
     return loop.nowMs() - peerOf(node).heardDirectlyMs >= settings.timeoutMs() / 2;
   }
 
-  private void noteDelays(List<Member> panel) {
+  private void noteDelays(List<Member> panel, long leastMs) {
     // This node is not among its peers, and so counts as just heard.
     long[] heardMs = panel.stream().mapToLong(node -> peerOf(node).heardDirectlyMs).toArray();
     heardMostMs = panel.isEmpty() ? loop.nowMs() : reachedByMost(heardMs);
     long delayMs = loop.nowMs() - Math.min(heardAnyMs, heardMostMs) - settings.heartbeatMs();
-    ownDelay.add(delayMs);
+    ownDelay.add(Math.max(leastMs, delayMs));
     if (delayMs >= settings.timeoutMs()) {
       unsteadyMs = loop.nowMs();
     }
@@ -157,7 +161,7 @@ final class FailureDetector {
     }
   }
 
-  private void noteStalls(long stalledMs, boolean idle) {
+  private void noteStalls(long stalledMs, boolean idle, long leastMs) {
     // Of each owner, that of the log which is best off.
     long[] others =
         peers.values().stream()
@@ -168,7 +172,8 @@ final class FailureDetector {
             .sorted()
             .toArray();
     // One owner alone is no measure for itself.
-    ownStall.add(Math.max(stalledMs, idle && others.length > 1 ? others[0] : 0));
+    long ownMs = Math.max(stalledMs, idle && others.length > 1 ? others[0] : 0);
+    ownStall.add(Math.max(leastMs, ownMs));
     commonStall.add(
         reachedByMost(
             LongStream.concat(LongStream.of(stalledMs), LongStream.of(others)).toArray()));
@@ -287,16 +292,25 @@ final class FailureDetector {
 
   /**
    * The same odd number of nodes for every standby, so that only one side of a split has most of
-   * them. They are asked only while an owner is silent, or a crowd would swamp them.
+   * them. Seats are dealt out to the machines in turn, so that none takes most with it when it
+   * fails. They are asked only while an owner is silent, or a crowd would swamp them.
    */
   private List<Member> panel() {
     List<Member> up =
-        context.directory().view().members().values().stream()
-            .filter(this::hasSession)
-            .sorted(BY_PLACE)
-            .toList();
-    int size = Math.min(PANEL, (up.size() - 1) | 1);
-    return IntStream.range(0, size).mapToObj(i -> up.get(i * up.size() / size)).toList();
+        context.directory().view().members().values().stream().filter(this::hasSession).toList();
+    List<Member> byZone = inTurns(up, node -> Objects.toString(node.zone(), ""));
+    return inTurns(byZone, Member::machine)
+        .subList(0, Math.min(PANEL, Math.max(0, (up.size() - 1) | 1)));
+  }
+
+  /** The first node of each place, then the second of each, and so on. */
+  private static List<Member> inTurns(List<Member> nodes, Function<Member, String> placeOf) {
+    Map<String, Integer> dealt = new HashMap<>();
+    Map<String, Integer> turns = new HashMap<>();
+    nodes.forEach(node -> turns.put(node.id(), dealt.merge(placeOf.apply(node), 1, Integer::sum)));
+    return nodes.stream()
+        .sorted(Comparator.comparingInt(node -> turns.getOrDefault(node.id(), 0)))
+        .toList();
   }
 
   /** Evenly spaced round the cluster from this node, so that all are asked about equally often. */

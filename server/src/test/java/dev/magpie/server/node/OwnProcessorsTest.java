@@ -8,6 +8,14 @@ import org.junit.jupiter.api.Test;
 
 class OwnProcessorsTest {
   @Test
+  void countsTheWorkOfItsComputeThreads() {
+    OwnProcessors processors = new OwnProcessors(2);
+    assertThat(processors.computedMs()).isZero();
+    processors.trySpeed().join();
+    assertThat(processors.computedMs()).isGreaterThanOrEqualTo(40);
+  }
+
+  @Test
   void countsOnlyItsOwnProcessorsAndLeavesStolenTimeOut() {
     List<String> stat =
         List.of(

@@ -63,6 +63,12 @@ class FailoverRulesTest {
             "outageEndMs = loop.nowMs();",
             ""),
         new Rule(
+            "a standby's own pause is a stall of its own",
+            "Failover.anOwnerThatWakesLast",
+            DETECTOR,
+            "Math.max(lateMs,",
+            "Math.max(0,"),
+        new Rule(
             "an outage is not remembered at its full length",
             "Failover.aFailureSoonAfterAPauseOfAll",
             DETECTOR,
@@ -164,6 +170,18 @@ class FailoverRulesTest {
             DETECTOR,
             "usualReplyMs(owner))",
             "0)"),
+        new Rule(
+            "a standby on full processors bears a longer silence",
+            "Overload.onFullProcessorsAnOwnerKeeps",
+            DETECTOR,
+            "crowded ? settings.timeoutMs()",
+            "false ? settings.timeoutMs()"),
+        new Rule(
+            "a standby on full processors excuses a longer stall",
+            "Overload.onFullProcessorsAnOwnerWhoseGroups",
+            DETECTOR,
+            "crowded ? settings.longestStepMs()",
+            "false ? settings.longestStepMs()"),
         new Rule(
             "a stall is set against one that most owners share",
             "Overload.aShortStruggleOfMostMachinesMovesNoLog",

@@ -89,7 +89,7 @@ class FailoverScenariosTest {
     assertThat(world.metadata.claims()).isEqualTo(claims);
   }
 
-  @RepeatedTest(2)
+  @RepeatedTest(2 * SEEDS)
   void anOwnerThatWakesLastFromALongPauseOfAllKeepsItsLogs() {
     Simulation world = cluster(5, 1000);
     long claims = world.metadata.claims();
@@ -453,6 +453,17 @@ class FailoverScenariosTest {
     assertCompleteFor(world, 10_000, FRESH_MS);
   }
 
+  /** Seven nodes on three machines: the first has three of them, which is not most. */
+  @RepeatedTest(2)
+  void aMachineWithFewerThanHalfOfTheNodesDoesNotHoldMostOfThePanel() {
+    Plan usual = Plan.of(7, 1000, 8000);
+    Simulation world =
+        settled(seed, new Plan(7, 7, usual.settings(), 600_000, usual.readiness(), 3));
+    String machine = world.hosts.get(0).member.machine();
+    world.hosts.stream().filter(host -> host.member.machine().equals(machine)).forEach(Host::crash);
+    assertCompleteFor(world, 10_000, FRESH_MS);
+  }
+
   private static long takeoversForFailure(Simulation world) {
     return world.hosts.stream()
         .map(host -> requireNonNull(requireNonNull(host.core()).failover()))
@@ -529,6 +540,27 @@ class FailoverScenariosTest {
       assertCompleteFor(world, 2000, FRESH_MS);
     }
     assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  /** Another node's slow replies make its standbys bear each pause, at first or for good. */
+  @RepeatedTest(SEEDS)
+  void anOwnerThatStandsStillAgainAndAgainHoldsNoWindowForLong() {
+    Simulation world = cluster(5, 10_000);
+    // It is never done, so each window is awaited for as long as the owner's pauses allow.
+    world.addSource(200, 0);
+    world.sources.get(world.sources.size() - 1).sendWatermarks(20_000);
+    world.scheduler.runFor(20_000);
+    runUntilIntoWindow(world, 8000);
+    Host owner = world.ownerOf(GROUP);
+    Host slow = world.hosts.get((owner.index + 1) % 5);
+    for (long atMs = 0; atMs < (seed % 2 == 0 ? 1 : 24_000); atMs += 6000) {
+      world.scheduler.after(atMs, () -> slow.paused.lastFor(380));
+    }
+    long stillMs = seed <= 2 ? 750 : 950;
+    for (long atMs = 1000; atMs < 24_000; atMs += stillMs * 5 / 4) {
+      world.scheduler.after(atMs, () -> owner.paused.lastFor(stillMs));
+    }
+    assertCompleteFor(world, 30_000, 8000);
   }
 
   private static void cut(Simulation world, Host one, Host other, long ms) {

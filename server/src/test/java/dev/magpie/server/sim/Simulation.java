@@ -231,6 +231,16 @@ final class Simulation {
       }
 
       @Override
+      public boolean areFull() {
+        return host.busyPerLog > 0 && busy() >= FULL;
+      }
+
+      @Override
+      public long computedMs() {
+        return host.computedMs();
+      }
+
+      @Override
       public boolean isWarm() {
         return !host.cold.isOn();
       }

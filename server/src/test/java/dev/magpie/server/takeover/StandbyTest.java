@@ -68,7 +68,7 @@ class StandbyTest {
     Standby standby = new Standby(context, loop, settings, detector, duties, LOG, 3, owner, 0);
 
     for (int tick = 0; tick < 6; tick++) {
-      detector.tick(List.of(owner), 0, false, false);
+      detector.tick(List.of(owner), 0, false, false, false);
       standby.tick();
       replies.put("owner", reply(3, CURRENT));
     }
