@@ -26,6 +26,11 @@ public interface Directory {
    */
   CompletableFuture<Boolean> isCurrent(String log, long epoch);
 
+  /** Whether another process has started with this node's id since. Never a stale read. */
+  default CompletableFuture<Boolean> isReplaced() {
+    return CompletableFuture.completedFuture(false);
+  }
+
   /**
    * Tells all nodes. It does nothing if this one is already leaving, was replaced, or is no member.
    */

@@ -84,6 +84,11 @@ final class StoredDirectory implements Directory {
   }
 
   @Override
+  public CompletableFuture<Boolean> isReplaced() {
+    return presence.isReplaced();
+  }
+
+  @Override
   public CompletableFuture<Void> announce(Availability availability) {
     String path = MEMBERS + "/" + id;
     return store

@@ -145,7 +145,7 @@ public final class Core {
     @Override
     public Tenure beginTenure(String log, long epoch) {
       if (log.equals(Context.RESULTS_LOG)) {
-        Tenure tenure = new Tenure(log, epoch, control);
+        Tenure tenure = new Tenure(log, epoch, control, context.directory()::isReplaced);
         Publisher.start(context, tenure, feed);
         rollups.accompany(tenure);
         return tenure;
@@ -153,7 +153,7 @@ public final class Core {
       groupTenures.removeIf(Tenure::hasEnded);
       Loop leastBusy =
           groupLoops.stream().min(Comparator.comparing(Core.this::groupsOn)).orElseThrow();
-      Tenure tenure = new Tenure(log, epoch, leastBusy);
+      Tenure tenure = new Tenure(log, epoch, leastBusy, context.directory()::isReplaced);
       groupTenures.add(tenure);
       groups.start(logs.indexOf(log), tenure);
       return tenure;

@@ -1,6 +1,7 @@
 package dev.magpie.server.takeover;
 
 import dev.magpie.server.log.DurableMark;
+import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.Loop;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,7 @@ public final class Tenure {
   private final String log;
   private final long epoch;
   private final Loop loop;
+  private final Supplier<CompletableFuture<Boolean>> isReplaced;
   private final long beganMs;
   private final Deque<Append> appends = new ArrayDeque<>();
   private final List<Runnable> endActions = new ArrayList<>();
@@ -47,6 +50,13 @@ public final class Tenure {
   private volatile @Nullable String endReason;
 
   public Tenure(String log, long epoch, Loop loop) {
+    this(log, epoch, loop, () -> CompletableFuture.completedFuture(false));
+  }
+
+  /** {@code isReplaced} tells whether a later process has this node's id, and so its epochs. */
+  public Tenure(
+      String log, long epoch, Loop loop, Supplier<CompletableFuture<Boolean>> isReplaced) {
+    this.isReplaced = isReplaced;
     this.log = log;
     this.epoch = epoch;
     this.loop = loop;
@@ -56,12 +66,25 @@ public final class Tenure {
 
   /** Fences earlier writers, then runs the task with {@link #nextIndex} at the log's end. */
   public void takeOver(LogStore logs, Runnable then) {
-    await(logs.takeOver(log, epoch), then);
+    await(unlessReplaced(() -> logs.takeOver(log, epoch)), then);
   }
 
   /** See {@link LogStore#takeOver(String, long, LongUnaryOperator)}. */
   public void takeOver(LogStore logs, LongUnaryOperator pastLoss, Runnable then) {
-    await(logs.takeOver(log, epoch, pastLoss), then);
+    await(unlessReplaced(() -> logs.takeOver(log, epoch, pastLoss)), then);
+  }
+
+  /** A successor that was fenced within its own epoch would still pass for the current writer. */
+  private CompletableFuture<LogWriter> unlessReplaced(
+      Supplier<CompletableFuture<LogWriter>> takeover) {
+    return isReplaced
+        .get()
+        .thenCompose(
+            replaced ->
+                replaced
+                    ? CompletableFuture.failedFuture(
+                        new LogException("another process has started with this node's id"))
+                    : takeover.get());
   }
 
   private void await(CompletableFuture<LogWriter> takeover, Runnable then) {

@@ -341,6 +341,8 @@ class MetadataTest {
 
     assertThat(old.directory().isCurrent("log", 1).get()).isFalse();
     assertThat(fresh.directory().isCurrent("log", 1).get()).isTrue();
+    assertThat(old.directory().isReplaced().get()).isTrue();
+    assertThat(fresh.directory().isReplaced().get()).isFalse();
   }
 
   /** The twin may have taken the log over, and published more, under the same epoch. */

@@ -393,6 +393,28 @@ class FailoverScenariosTest {
         .isGreaterThanOrEqualTo(world.model.latest() - 3);
   }
 
+  /** Its successor has the same epoch, and would go on vouching for a result that is stale. */
+  @RepeatedTest(2)
+  void aReplacedProcessDoesNotTakeItsLogBackFromItsSuccessor() {
+    Simulation world = cluster(3, 1000);
+    String log = seed == 1 ? Context.RESULTS_LOG : GROUP;
+    Host replaced = world.ownerOf(log);
+    int served = world.logsServedBy(replaced);
+    long epoch = world.metadata.truth().epochOf(log);
+    replaced.replaced = true;
+    Host successor = world.hosts.get((replaced.index + 1) % 3);
+    world.calls.ask(
+        successor, core -> core.context().logs().takeOver(log, epoch), writer -> {}, refusal -> {});
+    world.scheduler.runFor(4000);
+    assertThat(world.logsServedBy(replaced)).isEqualTo(served - 1);
+
+    replaced.replaced = false;
+    world.await(
+        "it goes on once the other has withdrawn",
+        2000,
+        () -> world.logsServedBy(replaced) == served);
+  }
+
   @RepeatedTest(2)
   void aPublisherWhoseComputeThreadsHangLosesItsLog() {
     Simulation world = cluster(3, 1000);

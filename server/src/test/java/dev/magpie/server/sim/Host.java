@@ -37,6 +37,9 @@ final class Host {
   /** Which of its requests to other nodes are lost. */
   Predicate<Object> dropsRequests = request -> false;
 
+  /** The metadata say that another process has started with its id. */
+  boolean replaced;
+
   /** Its folds never end, while all else works. */
   boolean computeHangs;
 

@@ -217,6 +217,11 @@ final class Metadata {
     }
 
     @Override
+    public CompletableFuture<Boolean> isReplaced() {
+      return completedFuture(life.host.replaced);
+    }
+
+    @Override
     public CompletableFuture<Void> announce(Availability availability) {
       Supplier<Boolean> write =
           () -> {

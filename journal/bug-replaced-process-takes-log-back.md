@@ -1,0 +1,27 @@
+# A replaced process took its logs back from its successor
+
+Status: fixed.
+
+## How it showed
+
+By reading, and then in the simulation. A process and its replacement that cannot reach each other both run for up to 18 s, under the same epochs. When the replacement fenced a log, the old process
+took it over again 200 ms later. Its next result would have been shown while the replacement, which had yet to learn of the fence, still vouched for the one before as the latest (P42).
+The test shows the takeover. It does not show the stale answer.
+
+## Cause
+
+Only proofs asked whether the process [had been replaced](bug-epoch-of-a-replaced-process.md). A new tenure did not.
+
+## Fix
+
+Each tenure asks the voters first, and fences nothing if a later run has signed.
+
+A narrow race is left among [the suspicions](suspicions.md).
+
+## Cost
+
+Each takeover waits for one more round trip to the voters. We did not measure it.
+
+## Test
+
+`FailoverScenariosTest.aReplacedProcessDoesNotTakeItsLogBackFromItsSuccessor`.
