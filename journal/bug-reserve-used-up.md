@@ -1,6 +1,6 @@
-# Seals and results can use up the reserve
+# Seals and results could use up the reserve
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -10,27 +10,26 @@ two months at the default window, which is longer than results are kept. So it t
 
 ## Cause
 
-Every window has a result, and it is kept for its retention. A disk that cannot hold that many must fill, so no fix can keep results coming. The fault is
-that a shorter retention may then not help. A trim is made by a log's owner after a seal, and the seals have taken the room for both the takeover and that seal.
+Data ages only while its log has an owner, and expires only through a new entry. Seals and results took the last room, after which no log had an owner. So nothing ever expired,
+not even events that were a minute short of their retention.
 
 ## Fix
 
-None yet. Nothing is lost, and the cluster goes on once the disks are enlarged. These were thought through, and none was built:
+A disk that has only a sixteenth of its reserve left says that it is *spent*. The owners of logs that need it stay, so the time served goes on, but they ration their seals and results:
+each pause is a quarter of the time for which the disks have been spent. The number of entries then grows only with the logarithm of that time, and the last room outlasts any retention. As soon as something has expired, they go on at the full pace.
 
-- A lower floor for the first entries of a ledger. Writers that get no room give up and are replaced every ten seconds, so they would use that up too.
-- Room that only a newly started process may use. A shorter retention counts only when every node has it, and by then the first two to restart have spent theirs. It would
-  have to wait until the nodes agree.
-- Sealing and publishing ever more rarely as the room shrinks, so that time served goes on and some room always remains. This looks right, but the failure detector would have to
-  tell such an owner from one that is stuck.
+Only closed segments can be trimmed, so each writer rolls over once when its disks become spent, and then no more. The publisher trims after each rationed result. A member that is spent gets no entries while two others can take them.
+
+Other designs were dropped. Room that is kept for takeovers would be used up too, since a writer that gets no room is replaced every ten seconds. A trim without a writer frees nothing in a log that is all one segment.
 
 ## Cost
 
-None so far.
+Results become late a little sooner than they used to stop: with 8 MB left of a reserve of 64 MB, and 132 MB of one of 2 GB. Room that an expiry frees comes back late by up to a quarter of the time that the disks were spent, and by over half for results, which take two entries to expire. A bookie's report has a new field.
+
+No fix can keep results on time on disks that cannot hold a retention's worth of them, since every window has a result and none may expire early. They then come as fast as old ones expire, until an operator shortens the retention or adds room.
+
+Each takeover still costs two new files and starts the pauses anew. So very many of them on spent disks can use up the last room, as another program can.
 
 ## Test
 
-`SpentReserveTest.sealsLeaveRoomForATakeover`, which is expected to fail.
-
-## Review
-
-Someone else weighed a trim without a writer, and room that is set free when the retention gets shorter, and built neither. Results expire only through a new entry of their log. And a log that is all one segment frees nothing until a whole new retention has been served, so no fixed amount of room is enough in every case.
+`SmallDiskScenariosTest` fills simulated disks, and waits for results with new events, once without any help and once after a shorter retention. `SpentReserveTest` shows that a real store still has room when it calls itself spent.

@@ -23,6 +23,9 @@ public interface LogWriter {
   /** False while disks are so full that only the few entries which free space should be written. */
   boolean hasRoom();
 
+  /** Whether the disks' reserve is spent too. What is left must last until something expires. */
+  boolean isSpent();
+
   /** Nearly full disks might refuse a larger entry, which would hold up all that follow it. */
   long fittingBytes();
 

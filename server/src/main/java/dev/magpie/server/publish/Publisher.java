@@ -8,6 +8,7 @@ import dev.magpie.server.fold.FoldLimits;
 import dev.magpie.server.fold.Gathering;
 import dev.magpie.server.fold.SecondRound;
 import dev.magpie.server.fold.SecondRound.Narrowed;
+import dev.magpie.server.retention.Ration;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.WindowPart;
 import dev.magpie.server.takeover.Tenure;
@@ -57,6 +58,7 @@ public final class Publisher {
   private final SummaryWriter summaries;
   private final ResultExpiry expiry;
   private final Overflow overflow;
+  private final Ration ration;
   // Consecutive windows, of which the first is the next to publish.
   private final Deque<Gathering> gatherings = new ArrayDeque<>();
   // For each group, since when it could have been delivering the next window to publish.
@@ -77,6 +79,7 @@ public final class Publisher {
     this.summaries = new SummaryWriter(context, tenure);
     this.overflow = new Overflow(context, tenure);
     this.expiry = new ResultExpiry(tenure, context.clock(), feed, last);
+    this.ration = new Ration(loop, layout.windowMs(), tenure::isSpent);
     this.awaitedSinceMs = new long[layout.groups()];
     this.progressMs = new long[layout.groups()];
   }
@@ -129,7 +132,8 @@ public final class Publisher {
     long due = layout.windowOf(context.timeMs() + HEAD_START_MS);
     while (nextToGather < due
         && gatherings.size() < FoldLimits.of(context).windowsAtOnce()
-        && hasRoomFor(due - nextToGather)) {
+        && hasRoomFor(due - nextToGather)
+        && ration.take()) {
       gatheredMs = loop.nowMs();
       long window = nextToGather++;
       awaitAfresh();
@@ -237,6 +241,9 @@ public final class Publisher {
         ResultEntry.of(window, head, json, prepared.summary(), chunks),
         () -> feed.learnFromLog(window, json, head.expired()));
     tenure.afterAppends(() -> expiry.published(window, head.stamp()));
+    if (tenure.isSpent()) {
+      tenure.afterAppends(this::trim);
+    }
     folding = false;
     tick();
   }

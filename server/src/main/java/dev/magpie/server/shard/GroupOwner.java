@@ -10,6 +10,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Beat;
 import dev.magpie.server.cluster.Ownership;
+import dev.magpie.server.retention.Ration;
 import dev.magpie.server.retention.ServedTime;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
@@ -283,6 +284,7 @@ final class GroupOwner {
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
     private final long beganMs = loop.nowMs();
     private final ServedTime served;
+    private final Ration ration = new Ration(loop, layout.windowMs(), tenure::isSpent);
     private final Map<String, Long> refusedAtMs = new HashMap<>();
     private long epochs = sumOfEpochs();
     private long lookedMs = loop.nowMs();
@@ -351,7 +353,7 @@ final class GroupOwner {
       while (sealAtMs <= nowMs) {
         sealAtMs = sealAtMs(++window, nowMs);
       }
-      if (window > state.oldestOpen()) {
+      if (window > state.oldestOpen() && ration.take()) {
         sealBelow(window);
         policy.noteSeal(window - 1, nowMs);
       }
@@ -461,7 +463,9 @@ final class GroupOwner {
         scheduleSave();
         return;
       }
-      if (oldestAllowed() > state.oldestOpen()) {
+      boolean hasRoom = tenure.hasRoom();
+      // Without room, no event can come into the windows that are left open.
+      if (oldestAllowed() > state.oldestOpen() && (hasRoom || ration.take())) {
         sealBelow(oldestAllowed());
       }
       List<Letter> letters = inbox.takeAll();
@@ -473,7 +477,6 @@ final class GroupOwner {
       unanswered.addLast(letters);
       boolean mayBeBehind = context.clock().mayBeBehind();
       OpenWindows open = state.openWindows();
-      boolean hasRoom = tenure.hasRoom();
       List<Runnable> answers = new ArrayList<>(letters.size());
       List<Batch> fresh = new ArrayList<>();
       int freshBytes = 0;

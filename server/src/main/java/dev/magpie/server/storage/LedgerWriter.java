@@ -69,6 +69,7 @@ final class LedgerWriter {
   private final List<Copy> copies;
   private final int quorum;
   private final long createdMs;
+  private final boolean begunSpent;
   private final TreeMap<Long, LedgerEntry> kept = new TreeMap<>();
   // When each entry was added that no member has answered for yet.
   private final TreeMap<Long, Long> unansweredSinceMs = new TreeMap<>();
@@ -91,6 +92,7 @@ final class LedgerWriter {
     this.createdMs = loop.nowMs();
     this.copies = members.stream().map(node -> new Copy(node, health.of(node))).toList();
     this.quorum = Segment.quorumOf(members.size());
+    this.begunSpent = isSpent();
     add(log.getBytes(UTF_8));
     this.marker = requireNonNull(kept.get(0L));
   }
@@ -122,8 +124,13 @@ final class LedgerWriter {
     return fenced;
   }
 
+  /**
+   * Only a closed segment can be trimmed, but each new one takes room. So on disks that are spent,
+   * a ledger is closed at once, and its successor is not.
+   */
   boolean isDue(long maxBytes, Duration maxAge) {
-    return added > 1 && (bytes >= maxBytes || loop.nowMs() - createdMs >= maxAge.toMillis());
+    boolean isOld = isSpent() ? !begunSpent : loop.nowMs() - createdMs >= maxAge.toMillis();
+    return added > 1 && (bytes >= maxBytes || isOld);
   }
 
   /** A member that has restarted cannot vouch for this ledger in a recovery. */
@@ -189,6 +196,10 @@ final class LedgerWriter {
     return count(copy -> copy.isLive() && copy.health.isFull()) == 0 || hasRoomyQuorum();
   }
 
+  boolean isSpent() {
+    return count(copy -> copy.isLive() && copy.health.isSpent()) > 0 && !hasUnspentQuorum();
+  }
+
   /** The largest entry for which a quorum has room. */
   long fittingBytes() {
     long[] sizes =
@@ -252,9 +263,15 @@ final class LedgerWriter {
     return count(copy -> copy.isLive() && !copy.health.isFull()) >= quorum;
   }
 
-  /** A full member keeps its reserve while the others can do without it. */
+  private boolean hasUnspentQuorum() {
+    return count(copy -> copy.isLive() && !copy.health.isSpent()) >= quorum;
+  }
+
+  /** A member keeps its reserve, or the last of it, while the others can do without it. */
   private boolean isFed(Copy copy) {
-    return copy.isLive() && !(copy.health.isFull() && hasRoomyQuorum());
+    return copy.isLive()
+        && !(copy.health.isFull() && hasRoomyQuorum())
+        && !(copy.health.isSpent() && hasUnspentQuorum());
   }
 
   private void feed(Copy copy) {

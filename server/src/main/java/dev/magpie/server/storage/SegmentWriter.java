@@ -71,6 +71,7 @@ final class SegmentWriter implements LogWriter {
   private int ticksWithoutProgress;
   private volatile @Nullable LogException failure;
   private volatile boolean hasRoom;
+  private volatile boolean spent;
   private volatile long fittingBytes;
   private volatile int copies;
   private volatile boolean reachesQuorum = true;
@@ -88,6 +89,7 @@ final class SegmentWriter implements LogWriter {
     this.current = new Open(segment, ledger);
     this.mark = new DurableMark(segment.ledger(), start, segment.ledger());
     this.hasRoom = ledger.hasRoom();
+    this.spent = ledger.isSpent();
     this.fittingBytes = ledger.fittingBytes();
     this.copies = ledger.reachedMembers();
     ledger.onChange(this::report);
@@ -123,6 +125,11 @@ final class SegmentWriter implements LogWriter {
   @Override
   public boolean hasRoom() {
     return hasRoom;
+  }
+
+  @Override
+  public boolean isSpent() {
+    return spent;
   }
 
   @Override
@@ -209,6 +216,7 @@ final class SegmentWriter implements LogWriter {
       next.ledger().tick();
     }
     hasRoom = ledger.hasRoom();
+    spent = ledger.isSpent();
     fittingBytes = ledger.fittingBytes();
     copies = ledger.reachedMembers();
     reachesQuorum = ledger.reachesQuorum();

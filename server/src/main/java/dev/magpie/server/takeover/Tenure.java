@@ -145,6 +145,11 @@ public final class Tenure {
     return writer().hasRoom();
   }
 
+  /** See {@link LogWriter#isSpent}. */
+  public boolean isSpent() {
+    return writer().isSpent();
+  }
+
   /** See {@link LogWriter#reachesQuorum}. */
   public boolean reachesQuorum() {
     return writer().reachesQuorum();

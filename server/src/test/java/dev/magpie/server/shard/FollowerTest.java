@@ -231,6 +231,11 @@ class FollowerTest {
     }
 
     @Override
+    public boolean isSpent() {
+      return false;
+    }
+
+    @Override
     public long fittingBytes() {
       return Long.MAX_VALUE;
     }

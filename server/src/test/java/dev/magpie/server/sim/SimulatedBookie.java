@@ -55,7 +55,7 @@ final class SimulatedBookie {
   }
 
   Report report() {
-    return new Report(guard.trustedFrom(), disk.hasRoom(), Long.MAX_VALUE);
+    return new Report(guard.trustedFrom(), disk.hasRoom(), disk.isSpent(), Long.MAX_VALUE, null);
   }
 
   /** Whether the sender knows of no later run. */
@@ -67,7 +67,7 @@ final class SimulatedBookie {
    * @param restoring the entry was read from another copy, and passes fences
    */
   void add(LedgerEntry entry, boolean restoring, Consumer<Added> reply) {
-    if (disk.full.isOn()) {
+    if (!disk.takes(entry)) {
       scheduler.reach(Rare.WRITE_TO_A_FULL_DISK);
       reply.accept(Added.FAILED);
       return;

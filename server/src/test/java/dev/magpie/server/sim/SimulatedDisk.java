@@ -33,6 +33,10 @@ final class SimulatedDisk implements LocalStore {
   final Spell slow;
   long syncMs;
 
+  // As on a small real disk, a third of it is the reserve.
+  private long capacityBytes = Long.MAX_VALUE;
+  private long usedBytes;
+
   private final Scheduler scheduler;
   private final Host host;
   private final LogChecker checker;
@@ -49,6 +53,23 @@ final class SimulatedDisk implements LocalStore {
     full = new Spell(scheduler);
     failing = new Spell(scheduler);
     slow = new Spell(scheduler);
+  }
+
+  /** For a disk that is never wiped or put back. */
+  void limitTo(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  long usedBytes() {
+    return usedBytes;
+  }
+
+  boolean takes(LedgerEntry entry) {
+    return !full.isOn() && usedBytes + entry.size() <= capacityBytes;
+  }
+
+  boolean isSpent() {
+    return usedBytes > capacityBytes - capacityBytes / 5;
   }
 
   void write(LedgerEntry entry, Runnable synced) {
@@ -173,7 +194,10 @@ final class SimulatedDisk implements LocalStore {
   @Override
   public void delete(long ledger) {
     checker.deleting(host, ledger);
-    ledgers.remove(ledger);
+    NavigableMap<Long, Copy> gone = ledgers.remove(ledger);
+    if (gone != null) {
+      gone.values().forEach(copy -> usedBytes -= copy.entry().size());
+    }
   }
 
   @Override
@@ -189,7 +213,7 @@ final class SimulatedDisk implements LocalStore {
 
   @Override
   public boolean hasRoom() {
-    return !noRoom.isOn() && !full.isOn();
+    return !noRoom.isOn() && !full.isOn() && usedBytes < capacityBytes - capacityBytes / 3;
   }
 
   private void keep(LedgerEntry entry) {
@@ -197,6 +221,7 @@ final class SimulatedDisk implements LocalStore {
         ledgers
             .computeIfAbsent(entry.ledger(), id -> new TreeMap<>())
             .put(entry.id(), new Copy(entry, false));
+    usedBytes += entry.size() - (old == null ? 0 : old.entry().size());
     if (old != null && old.damaged()) {
       scheduler.reach(Rare.DAMAGED_COPY_REPLACED);
     }

@@ -224,6 +224,11 @@ final class WatchedLogStore implements LogStore {
     }
 
     @Override
+    public boolean isSpent() {
+      return writer.isSpent();
+    }
+
+    @Override
     public long fittingBytes() {
       return writer.fittingBytes();
     }

@@ -25,7 +25,8 @@ import java.util.stream.Stream;
  * <p>Below the <em>reserve</em> the node says that it has no room, and only seals and results still
  * come. Below half of it the disk is <em>nearly full</em>: it deletes a ballast file, and large
  * checkpoints wait. Below a quarter, it takes only what keeps the logs served. Events expire only
- * while their log is served, so that is what brings the space back.
+ * while their log is served, so that is what brings the space back. With a sixteenth left the disk
+ * is <em>spent</em>, and the logs' owners ration even their seals and results.
  */
 public final class Disk implements AutoCloseable {
   private static final long MB = 1 << 20;
@@ -35,6 +36,8 @@ public final class Disk implements AutoCloseable {
   private static final int LAST_PARTS = 32;
   // Every log writes checkpoints again and again, so they get far less.
   private static final int CHECKPOINT_PARTS = 2048;
+  // What some takeovers of every log and a month of rationed seals and results need at least.
+  private static final long LEAST_LAST_BYTES = 3 * MB / 2;
   private static final int FAILED_READS_ARE_DAMAGE = 5;
 
   private final Path folder;
@@ -48,6 +51,7 @@ public final class Disk implements AutoCloseable {
   private final Set<Long> discarded = ConcurrentHashMap.newKeySet();
   private volatile long files;
   private volatile boolean hasRoom = true;
+  private volatile boolean spent;
 
   /** The cluster's id is in the folder's name, where damage to a file's bytes cannot change it. */
   Disk(Path directory, String clusterId, long maxStoredBytes) throws IOException {
@@ -152,6 +156,10 @@ public final class Disk implements AutoCloseable {
     return hasRoom;
   }
 
+  boolean isSpent() {
+    return spent;
+  }
+
   /** Counts a start that could write but not read, and says whether to take it for damage now. */
   boolean keepsFailingReads() {
     return failedReads.incrementAndGet() % FAILED_READS_ARE_DAMAGE == 0;
@@ -177,11 +185,12 @@ public final class Disk implements AutoCloseable {
    */
   boolean admit(int entryBytes, long owedBytes, boolean isWriteBack) {
     long floor = isWriteBack ? 0 : Math.min(reserveBytes / 4, (long) entryBytes * LAST_PARTS);
-    if (freeBytes.get() - 2L * entryBytes - owedBytes <= Math.max(floor, ballastBytes() / 8)) {
+    if (freeBytes.get() - 2L * entryBytes - owedBytes <= Math.max(floor, metadataBytes())) {
       return false;
     }
     freeBytes.addAndGet(-2L * entryBytes);
     storedBytes.addAndGet(entryBytes);
+    spent |= freeBytes.get() < spentBelow();
     return true;
   }
 
@@ -206,6 +215,7 @@ public final class Disk implements AutoCloseable {
         hasRoom
             ? free > reserveBytes && storedBytes() < maxStoredBytes
             : free > reserveBytes * 9 / 8 && storedBytes() < maxStoredBytes / 10 * 9;
+    spent = free < (spent ? spentBelow() * 9 / 8 : spentBelow());
   }
 
   void measure() {
@@ -213,6 +223,15 @@ public final class Disk implements AutoCloseable {
     storedBytes.set(sizes.getSum());
     files = sizes.getCount();
     measureFree();
+  }
+
+  private long spentBelow() {
+    long last = Math.max(reserveBytes / 16, Math.min(reserveBytes / 3, LEAST_LAST_BYTES));
+    return metadataBytes() + last;
+  }
+
+  private long metadataBytes() {
+    return ballastBytes() / 8;
   }
 
   private long ballastBytes() {

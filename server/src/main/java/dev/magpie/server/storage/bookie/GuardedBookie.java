@@ -115,7 +115,9 @@ final class GuardedBookie implements Bookie, LocalStore {
       MetadataGuard heeded = metadata;
       Mark mark = heeded == null ? null : heeded.mark();
       byte[] report =
-          Json.toBytes(new Report(guard.trustedFrom(), disk.hasRoom(), disk.fittingBytes(), mark));
+          Json.toBytes(
+              new Report(
+                  guard.trustedFrom(), disk.hasRoom(), disk.isSpent(), disk.fittingBytes(), mark));
       return LedgerEntry.of(ledger, entryId, -1, 0, report).writeTo(Unpooled.buffer());
     }
     if (guard.neverHad(ledger, entryId)) {

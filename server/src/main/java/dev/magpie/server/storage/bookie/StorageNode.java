@@ -105,6 +105,9 @@ public final class StorageNode implements AutoCloseable {
     if (!disk.hasRoom()) {
       reasons.add("has no room for new events");
     }
+    if (disk.isSpent()) {
+      reasons.add("has spent its reserve, so results that need it come ever more rarely");
+    }
     return reasons.stream().map(reason -> "storage on " + fleet.self() + " " + reason).toList();
   }
 

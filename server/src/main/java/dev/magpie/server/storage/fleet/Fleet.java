@@ -32,12 +32,14 @@ public interface Fleet extends AutoCloseable {
    * What a bookie says of itself.
    *
    * @param trustedFrom it takes no appends to ledgers below this id
+   * @param spent all that is left of its reserve must last until something expires
    * @param fittingBytes it may refuse a larger entry, because little of its reserve is left
    * @param mark the last that it has left in the metadata
    */
-  record Report(long trustedFrom, boolean hasRoom, long fittingBytes, @Nullable Mark mark) {
+  record Report(
+      long trustedFrom, boolean hasRoom, boolean spent, long fittingBytes, @Nullable Mark mark) {
     public Report(long trustedFrom, boolean hasRoom, long fittingBytes) {
-      this(trustedFrom, hasRoom, fittingBytes, null);
+      this(trustedFrom, hasRoom, false, fittingBytes, null);
     }
   }
 

@@ -78,6 +78,11 @@ public final class Health {
       return last != null && !last.hasRoom();
     }
 
+    public boolean isSpent() {
+      Report last = report;
+      return last != null && last.spent();
+    }
+
     public long fittingBytes() {
       Report last = report;
       return last == null ? Long.MAX_VALUE : last.fittingBytes();

@@ -1,5 +1,6 @@
 package dev.magpie.server.storage.bookie;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.magpie.server.storage.StorageCluster;
@@ -7,25 +8,29 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SpentReserveTest {
   private static final long NEW_LEDGER = 200_000;
   private static final int SEAL_BYTES = 200;
+  private static final int RESULT_BYTES = 4000;
 
-  /** A shorter retention frees nothing until a new owner has written its marker and a seal. */
+  /**
+   * A shorter retention frees nothing until a new owner has written its marker and a seal. {@code
+   * SmallDiskScenariosTest} shows that owners ration their entries once the disks say so.
+   */
   @Test
-  @ExpectedToFail(
-      value = "seals and results can take the last room that a takeover and a trim need",
-      withExceptions = AssertionError.class)
   void sealsLeaveRoomForATakeover(@TempDir Path folder) throws IOException {
     try (Disk disk = new Disk(folder, StorageCluster.ID, Long.MAX_VALUE);
         LedgerStore store = new LedgerStore(disk)) {
       // Nothing measures the disk again, so what it admits here counts as written.
       for (int bytes = SEAL_BYTES << 20; bytes >= SEAL_BYTES; bytes /= 2) {
-        while (disk.admit(bytes, 0, false)) {
+        while (!disk.isSpent() && disk.admit(bytes, 0, false)) {
           // Weeks of seals, in a few steps.
         }
+      }
+      assertThat(disk.isSpent()).isTrue();
+      for (int rationed = 0; rationed < 100; rationed++) {
+        assertThat(disk.admit(RESULT_BYTES, 0, false)).isTrue();
       }
 
       assertThatCode(

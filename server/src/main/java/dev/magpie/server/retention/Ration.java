@@ -1,0 +1,45 @@
+package dev.magpie.server.retention;
+
+import dev.magpie.server.runtime.Loop;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Makes the last room on the disks last until something expires, however long that takes. Belongs
+ * to the owner's loop.
+ *
+ * <p>Data ages only while its log is served, and expires only through a new entry. So an owner
+ * whose disks are spent stays, but writes ever more rarely: each pause is a quarter of the time for
+ * which they have been spent. A month then takes about sixty entries at ten seconds a window.
+ */
+public final class Ration {
+  private static final int PAUSES_IN_SPELL = 4;
+  private static final long NOT_SPENT = Long.MIN_VALUE;
+
+  private final Loop loop;
+  private final long windowMs;
+  private final BooleanSupplier isSpent;
+  private long spentSinceMs = NOT_SPENT;
+  private long nextMs;
+
+  public Ration(Loop loop, long windowMs, BooleanSupplier isSpent) {
+    this.loop = loop;
+    this.windowMs = windowMs;
+    this.isSpent = isSpent;
+  }
+
+  /** Whether a seal or a result may be written now. If so, it counts as written. */
+  public boolean take() {
+    if (!isSpent.getAsBoolean()) {
+      spentSinceMs = NOT_SPENT;
+      return true;
+    }
+    long nowMs = loop.nowMs();
+    if (spentSinceMs == NOT_SPENT) {
+      spentSinceMs = nowMs;
+    } else if (nowMs < nextMs) {
+      return false;
+    }
+    nextMs = nowMs + Math.max(windowMs, (nowMs - spentSinceMs) / PAUSES_IN_SPELL);
+    return true;
+  }
+}
