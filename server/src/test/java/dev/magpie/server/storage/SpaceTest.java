@@ -26,6 +26,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class SpaceTest extends StorageFixture {
@@ -148,8 +150,10 @@ class SpaceTest extends StorageFixture {
         .mapToLong(file -> Long.parseLong(file.getFileName().toString().replace(".entries", "")));
   }
 
-  @Test
-  void aFullStoreThatCannotOpenStillDeletesWhatHasExpired() throws Exception {
+  /** A disk that has run out of inodes still has free bytes. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, Long.MAX_VALUE})
+  void aFullStoreThatCannotOpenStillDeletesWhatHasExpired(long maxStoredBytes) throws Exception {
     cluster.start("a", "b", "c");
     Client client = cluster.client();
     written.append(writeToThree(client, 1), 10);
@@ -159,8 +163,8 @@ class SpaceTest extends StorageFixture {
     await(() -> ledgersOn("a").filter(id -> id == expired || id == kept).count() == 2);
     Node full = cluster.node("a");
     full.stop();
-    // No room, and a file in the way of the journal, stand for a disk without a byte to spare.
-    full.maxStoredBytes = 1;
+    // A file in the way of the journal stands for a disk on which no folder can be made.
+    full.maxStoredBytes = maxStoredBytes;
     Path journals = full.disk.resolve("cluster-" + StorageCluster.ID + "/store/journal");
     Files.move(journals, journals.resolveSibling("journal-aside"));
     Files.createFile(journals);

@@ -143,10 +143,13 @@ public final class StorageNode implements AutoCloseable {
     }
   }
 
-  /** A store needs room to open, and repair, which deletes what has expired, needs the store. */
+  /**
+   * A store needs room to open, and repair, which deletes what has expired, needs the store. Free
+   * bytes are no proof of room, since the disk may be out of inodes or over a quota.
+   */
   private void makeRoomWhileStopped() throws InterruptedException {
     disk.measure();
-    if (disk.hasRoom() || closing.getCount() == 0) {
+    if (closing.getCount() == 0) {
       return;
     }
     try {

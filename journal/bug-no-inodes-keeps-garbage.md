@@ -1,0 +1,23 @@
+# A store that was out of inodes kept what had expired
+
+Status: fixed.
+
+## How it showed
+
+By reading the fix for [a stopped store's garbage](bug-stopped-store-keeps-garbage.md), and then in a test. A store that could not make its journal's folder stayed down and deleted nothing, if its disk had free bytes.
+
+## Cause
+
+A stopped store deleted trimmed ledgers only while it was short of bytes. A disk without free inodes stops a store in the same way.
+
+## Fix
+
+It deletes them whatever has stopped it.
+
+## Cost
+
+A store that fails reads the manifests once before each new start.
+
+## Test
+
+The second case of `SpaceTest.aFullStoreThatCannotOpenStillDeletesWhatHasExpired`. A file in the way of the folder stands for the lack of inodes.
