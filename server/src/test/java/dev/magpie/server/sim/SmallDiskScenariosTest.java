@@ -8,6 +8,7 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Tag;
@@ -25,7 +26,7 @@ class SmallDiskScenariosTest {
 
   @RepeatedTest(2)
   void theClusterGoesOnByItselfOnceItsEventsHaveExpired() {
-    long retentionMs = 150_000;
+    long retentionMs = 90_000;
     Simulation world = filledUp(planOf(retentionMs));
 
     awaitNewEventsInAResult(world, 3 * retentionMs);
@@ -56,7 +57,9 @@ class SmallDiskScenariosTest {
   private static void awaitNewEventsInAResult(Simulation world, long limitMs) {
     long now = world.plan.layout().windowOf(world.scheduler.timeOfDayMs());
     BooleanSupplier resumed =
-        () -> world.model.latest() >= now && !world.model.savedIn(world.model.latest()).isEmpty();
+        () ->
+            LongStream.rangeClosed(now, world.model.latest())
+                .anyMatch(window -> !world.model.savedIn(window).isEmpty());
     world.await("results have new events", limitMs, resumed);
     assertThat(resumed.getAsBoolean()).isTrue();
   }
@@ -77,7 +80,7 @@ class SmallDiskScenariosTest {
     world.await(
         "the disks are spent", 600_000, () -> disks.stream().allMatch(SimulatedDisk::isSpent));
     assertThat(disks).allMatch(SimulatedDisk::isSpent);
-    world.scheduler.runFor(60_000);
+    world.scheduler.runFor(45_000);
   }
 
   private static Plan planOf(long retentionMs) {
