@@ -22,7 +22,7 @@ Each ledger records the ZooKeeper registration of each member, which names the r
 
 Ledgers that are closed from the start would have kept auto-recovery away. But a wiped bookie would then no longer hold back its answers about them.
 
-An external ZooKeeper that goes back is caught by [the storage nodes' marks](bug-second-line.md), if the storage is Magpie's own.
+An external ZooKeeper that goes back is caught by [the storage nodes' marks](bug-second-line.md), if the storage is Magpie's own. If not, that is [a bug of its own](bug-external-old-metadata.md).
 
 ## Cost
 

@@ -4,10 +4,12 @@ import static dev.magpie.server.storage.StorageCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.magpie.server.Folders;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.storage.bookie.Disk;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Bookies.Added;
@@ -25,6 +27,7 @@ import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class ExternalBookKeeperTest extends StorageFixture {
@@ -151,6 +154,61 @@ class ExternalBookKeeperTest extends StorageFixture {
         assertThat(bookies.append("a", late).join()).isNotEqualTo(Added.SYNCED);
       }
     }
+  }
+
+  @Test
+  void entriesThatOldMetadataHasForgottenAreReportedAsLost() throws Exception {
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      forgetTheSecondSegment(stock);
+      try (LedgerLogStore store = open(stock)) {
+        await(() -> Stream.of("a", "b", "c").allMatch(node -> store.health().of(node).isUp()));
+
+        assertThat(store.takeOver(LOG, 3, lost -> 100).join().start()).isEqualTo(100);
+
+        for (long index : new long[] {10, 19}) {
+          assertThat(LostEntries.in(catchThrowable(store.read(LOG, index, 20)::join))).isNotNull();
+        }
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "external bookies keep no copy of the manifests",
+      withExceptions = AssertionError.class)
+  void entriesThatOldMetadataHasForgottenAreFoundAgain() throws Exception {
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      forgetTheSecondSegment(stock);
+      try (LedgerLogStore store = open(stock)) {
+        assertThat(StorageCluster.takeOver(store, LOG, 3).start()).isEqualTo(20);
+      }
+    }
+  }
+
+  /** Entries 10 to 19 go to a second segment. Then the manifest is put back to before it. */
+  private void forgetTheSecondSegment(StockBookies stock) throws Exception {
+    stock.start("a", "b", "c");
+    try (LedgerLogStore store = open(stock)) {
+      await(() -> Stream.of("a", "b", "c").allMatch(node -> store.health().of(node).isUp()));
+      written.append(StorageCluster.takeOver(store, LOG, 1), 10);
+      written.append(StorageCluster.takeOver(store, LOG, 2), 10);
+      Manifest whole = manifestIn(store);
+      List<Segment> older = whole.segments().subList(0, whole.placeOf(9) + 1);
+      Segment last = older.get(older.size() - 1);
+      await(() -> Stream.of("a", "b", "c").allMatch(node -> endsInATombstone(store, node, last)));
+      store.manifests().update(LOG, now -> new Manifest(1, older, 0, 0)).join();
+    }
+  }
+
+  private static boolean endsInATombstone(LedgerLogStore store, String node, Segment segment) {
+    LedgerEntry last =
+        store
+            .fleet()
+            .bookies()
+            .fenceAndRead(node, segment.ledger(), Bookies.LAST_ENTRY)
+            .join()
+            .entry();
+    return last != null && last.isTombstone();
   }
 
   @Test

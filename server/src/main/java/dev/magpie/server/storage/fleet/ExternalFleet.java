@@ -361,7 +361,9 @@ public final class ExternalFleet implements Fleet {
         continue;
       }
       long entries = segment.entryOf(manifest.endOf(place));
-      if (closeLedger(segment.ledger()).join() >= entries || lengthen(segment, entries)) {
+      long known = closeLedger(segment.ledger()).join();
+      if (known >= entries || lengthen(segment, entries)) {
+        markContinued(segment, Math.max(known, entries));
         closed.add(segment.ledger());
         bookies.forget(segment.ledger());
       } else {
@@ -369,6 +371,15 @@ public final class ExternalFleet implements Fleet {
       }
     }
     return done;
+  }
+
+  /**
+   * Puts a tombstone behind a closed ledger's end, where no reader looks. If the metadata goes back
+   * to when the segment was open, a takeover finds it, and knows that the log has gone on.
+   */
+  private void markContinued(Segment segment, long entries) {
+    LedgerEntry tombstone = LedgerEntry.tombstone(segment.ledger(), entries);
+    segment.members().forEach(node -> bookies.restore(node, tombstone));
   }
 
   /**
@@ -389,7 +400,7 @@ public final class ExternalFleet implements Fleet {
         return false;
       }
       next += read.size();
-      bytes = read.get(read.size() - 1).ledgerBytes();
+      bytes = read.stream().mapToLong(LedgerEntry::ledgerBytes).reduce(bytes, Math::max);
     }
     LedgerMetadata longer =
         LedgerMetadataBuilder.from(old.getValue())

@@ -48,6 +48,8 @@ final class Recovery {
   private final AtomicLong confirmed = new AtomicLong(-1);
   // The highest entry that a member has produced.
   private final AtomicLong newest = new AtomicLong(-1);
+  // Only closed segments have tombstones. If the manifest calls this one open, it is out of date.
+  private volatile boolean wasClosed;
   // By member, the answer to the question for its last entry.
   private final Map<String, CompletableFuture<Answer>> tails = new ConcurrentHashMap<>();
 
@@ -99,7 +101,8 @@ final class Recovery {
 
   private CompletableFuture<End> endAt(long entries) {
     if (entries > 0) {
-      return completedFuture(new End(segment.indexOf(entries), givenUp.containsKey(entries)));
+      return completedFuture(
+          new End(segment.indexOf(entries), wasClosed || givenUp.containsKey(entries)));
     }
     if (segment.members().stream().allMatch(this::isWrittenOff)) {
       return completedFuture(new End(segment.first(), true));
@@ -274,6 +277,9 @@ final class Recovery {
                 return answer.knows() == Knows.NO_ANSWER
                     ? completedFuture(answer)
                     : credibility.weigh(node, answer.knows()).thenApply(k -> new Answer(k, null));
+              }
+              if (answer.entry().isTombstone()) {
+                wasClosed = true;
               }
               confirmed.accumulateAndGet(answer.entry().lastConfirmed(), Math::max);
               newest.accumulateAndGet(answer.entry().id(), Math::max);
