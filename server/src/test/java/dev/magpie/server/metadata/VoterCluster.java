@@ -13,6 +13,7 @@ import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.metadata.voter.Voter;
 import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.net.NettyPeers;
+import dev.magpie.server.runtime.Peers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -26,6 +27,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.zookeeper.CreateMode;
@@ -47,13 +50,17 @@ final class VoterCluster implements AutoCloseable {
     private @Nullable Metadata metadata;
 
     private Node(NodeConfig config) throws IOException {
+      this(config, UnaryOperator.identity());
+    }
+
+    private Node(NodeConfig config, UnaryOperator<Peers> network) throws IOException {
       this.config = config;
       peers =
           new NettyPeers(
               loops,
               new InetSocketAddress(config.listen(), config.ports().peer()),
               config.self().peerAddress());
-      seatKeeper = new SeatKeeper(config, peers, new Seating(config));
+      seatKeeper = new SeatKeeper(config, network.apply(peers), new Seating(config));
     }
 
     Metadata join() throws Exception {
@@ -90,12 +97,27 @@ final class VoterCluster implements AutoCloseable {
     }
   }
 
+  /** Answers, but reaches nobody. */
+  private record OneWay(Peers real) implements Peers {
+    @Override
+    public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
+      return CompletableFuture.failedFuture(new IOException("cut off"));
+    }
+
+    @Override
+    public <R, Q extends Request<R>> void serve(
+        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+      real.serve(type, handler);
+    }
+  }
+
   private interface Visit {
     void with(ZooKeeper client) throws KeeperException, InterruptedException;
   }
 
   final Rig rig;
   private final Map<String, Endpoint> endpoints = new HashMap<>();
+  private final Map<String, String> folders = new HashMap<>();
   private final Map<String, Node> running = new TreeMap<>();
   private final List<String> committed = new ArrayList<>();
   private int attempts;
@@ -125,7 +147,12 @@ final class VoterCluster implements AutoCloseable {
   }
 
   Path dataDir(String id) {
-    return rig.config(endpoint(id)).dataDir();
+    return rig.dir.resolve(folders.getOrDefault(id, id));
+  }
+
+  private NodeConfig config(String id) {
+    List<Endpoint> founders = rig.voters.stream().map(founder -> endpoint(founder.id())).toList();
+    return NodeConfig.local(endpoint(id), dataDir(id), founders, 3, Rig.SETTINGS);
   }
 
   /** The note that a node makes beside its data folder when its seat passes on. */
@@ -136,9 +163,23 @@ final class VoterCluster implements AutoCloseable {
   void start(String... ids) throws IOException {
     for (String id : ids) {
       if (!running.containsKey(id)) {
-        running.put(id, new Node(rig.config(endpoint(id))));
+        running.put(id, new Node(config(id)));
       }
     }
+  }
+
+  /** Starts a voter that is proven and answers, but cannot catch up. */
+  void startCutOff(String id) throws Exception {
+    running.put(id, new Node(config(id), OneWay::new));
+    await("it is up", () -> Voter.hasDatabase(endpoint(id), node(id).peers).get());
+    overrule(id);
+  }
+
+  /** Gives the id to a new machine with an empty disk. The caller must close the old process. */
+  Node disown(String id) {
+    endpoints.put(id, Rig.endpoint(id));
+    folders.put(id, id + "-twin-" + ++copies);
+    return requireNonNull(running.remove(id));
   }
 
   /** Starts a node whose configuration lists these voters. */
@@ -247,6 +288,18 @@ final class VoterCluster implements AutoCloseable {
             committed.add(name);
           }
         });
+  }
+
+  /** Notes one more write as committed, if that process takes it. */
+  void tryToWrite(Node through) throws IOException, InterruptedException {
+    String name = "write-" + ++attempts;
+    String address = "127.0.0.1:" + through.config.ports().metadata();
+    try (ZooKeeper client = new ZooKeeper(address, 4000, event -> {})) {
+      client.create("/" + name, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+      committed.add(name);
+    } catch (KeeperException refused) {
+      // It may refuse.
+    }
   }
 
   /** Each of these must come to serve, and its own copy must then hold every committed write. */

@@ -24,9 +24,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Gives real voters a random past, and then harms the files of one in random ways. No committed
- * write may be lost, and all must serve again without an operator. {@code -Dseed} is the first
- * seed, and {@code -Dseeds} their number. A seed fixes the steps, but not the timing.
+ * Gives real voters a random past, and then harms the files of one in random ways, or changes who
+ * votes at a bad moment. No committed write may be lost, and all must serve again without an
+ * operator. {@code -Dseed} is the first seed, and {@code -Dseeds} their number. A seed fixes the
+ * steps, but not the timing.
  */
 @Timeout(600)
 @Tag("slow")
@@ -44,14 +45,49 @@ class VoterSearchTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void oneBadDiskLosesNoCommittedWrite(long seed, @TempDir Path dir) throws Exception {
+    tell(
+        seed,
+        dir,
+        story -> {
+          for (int round = 0; round < ROUNDS; round++) {
+            story.live();
+            story.live();
+            story.loseADisk();
+          }
+        });
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void noChangeOfAVoterLosesACommittedWrite(long seed, @TempDir Path dir) throws Exception {
+    tell(
+        seed,
+        dir,
+        story -> {
+          for (int round = 0; round < ROUNDS; round++) {
+            story.changeAVoter();
+          }
+        });
+  }
+
+  private interface Plot {
+    void unfold(Story story) throws Exception;
+  }
+
+  private enum HandoverStep {
+    ASKED,
+    SEATED,
+    NOTED_BY_THE_HEIR,
+    HEARD_BY_THE_LEAVER,
+    NOTED_BY_ANOTHER,
+    CAUGHT_UP
+  }
+
+  private static void tell(long seed, Path dir, Plot plot) throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3)) {
       Story story = new Story(cluster.found(), new Random(new SplittableRandom(seed).nextLong()));
       try {
-        for (int round = 0; round < ROUNDS; round++) {
-          story.live();
-          story.live();
-          story.loseADisk();
-        }
+        plot.unfold(story);
       } catch (AssertionError | Exception failure) {
         throw new AssertionError("seed " + seed + ": " + story.told + ": " + failure, failure);
       }
@@ -121,6 +157,97 @@ class VoterSearchTest {
       Thread.sleep(afterMs);
       cluster.stopAll();
       cluster.start(voters.toArray(String[]::new));
+    }
+
+    /** All serve before and after. */
+    void changeAVoter() throws Exception {
+      Collections.shuffle(voters, random);
+      switch (random.nextInt(4)) {
+        case 0 -> handOverBesideALaggard();
+        case 1 -> startATwin();
+        default -> interruptAHandover();
+      }
+      startAll();
+      write();
+    }
+
+    /** If the seat passes on, then the one current copy is on the disk that is lost next. */
+    private void handOverBesideALaggard() throws Exception {
+      String leaver = voters.get(0);
+      String lagging = voters.get(1);
+      String current = voters.get(2);
+      told.add(lagging + " is cut off, and " + spare + " is asked to replace " + leaver);
+      cluster.start(spare);
+      cluster.node(spare).join();
+      cluster.stop(lagging);
+      cluster.startCutOff(lagging);
+      write();
+      if (cluster.node(spare).askToReplace(leaver).handle((now, no) -> no == null).get()) {
+        told.add("it does");
+        cluster.awaitNoted(spare, spare);
+        cluster.awaitNoted(leaver, spare);
+        voters.set(0, spare);
+        spare = leaver;
+      }
+      told.add(current + " gets a new disk as all restart");
+      cluster.stopAll();
+      Rig.delete(cluster.dataDir(current));
+    }
+
+    /** The old process may then form a quorum with one voter, and its twin with the other. */
+    private void startATwin() throws Exception {
+      String id = voters.get(0);
+      Path disk = random.nextBoolean() ? cluster.backUp(id) : null;
+      told.add(id + " gets a live twin with " + (disk == null ? "no data" : "a copy of its disk"));
+      write();
+      try (VoterCluster.Node old = cluster.disown(id)) {
+        if (disk != null) {
+          Rig.copy(disk, cluster.dataDir(id));
+        }
+        cluster.start(id);
+        if (random.nextBoolean()) {
+          told.add("the twin serves");
+          cluster.awaitServing(id);
+        }
+        told.add(voters.get(1) + " stops, and both processes are offered a write");
+        cluster.stop(voters.get(1));
+        cluster.tryToWrite(old);
+        cluster.tryToWrite(cluster.node(id));
+        cluster.stop(voters.get(2));
+      }
+    }
+
+    private void interruptAHandover() throws Exception {
+      String leaver = voters.get(0);
+      String other = voters.get(1);
+      HandoverStep step = pick(List.of(HandoverStep.values()));
+      List<String> victims = new ArrayList<>(List.of(spare, leaver, other, voters.get(2)));
+      Collections.shuffle(victims, random);
+      victims = victims.subList(0, 1 + random.nextInt(victims.size()));
+      told.add(spare + " replaces " + leaver + ", and " + victims + " stop at the step " + step);
+
+      cluster.start(spare);
+      VoterCluster.Node heir = cluster.node(spare);
+      heir.join();
+      heir.askToReplace(leaver);
+      if (step != HandoverStep.ASKED) {
+        Rig.await(
+            "the heir has the seat",
+            () ->
+                heir.hasSeat() || heir.askToReplace(leaver).handle((now, no) -> no == null).get());
+      }
+      switch (step) {
+        case ASKED, SEATED -> {}
+        case NOTED_BY_THE_HEIR -> cluster.awaitNoted(spare, spare);
+        case HEARD_BY_THE_LEAVER -> Rig.await("it knows", () -> !cluster.node(leaver).hasSeat());
+        case NOTED_BY_ANOTHER -> cluster.awaitNoted(other, spare);
+        case CAUGHT_UP -> cluster.awaitServing(spare);
+      }
+      cluster.stop(victims.toArray(String[]::new));
+      cluster.start(voters.toArray(String[]::new));
+      cluster.handOver(leaver, spare);
+      voters.set(0, spare);
+      spare = leaver;
     }
 
     void loseADisk() throws Exception {
@@ -266,7 +393,7 @@ class VoterSearchTest {
       }
     }
 
-    private String pick(List<String> choices) {
+    private <T> T pick(List<T> choices) {
       return choices.get(random.nextInt(choices.size()));
     }
   }
