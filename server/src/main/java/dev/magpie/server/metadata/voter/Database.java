@@ -288,13 +288,23 @@ final class Database extends ZKDatabase {
     try (TxnIterator log = snapLog.readTxnLog(previous + 1)) {
       for (boolean more = log.getHeader() != null; more; more = log.next()) {
         long zxid = log.getHeader().getZxid();
-        if (zxid > previous && !chain.isNext(previous, zxid)) {
+        if (zxid > previous
+            && (!chain.isNext(previous, zxid) || hidesAHole(chain, previous, zxid))) {
           return true;
         }
         previous = Math.max(previous, zxid);
       }
     }
     return previous < chain.leastEnd();
+  }
+
+  /** Where the chain no longer tells, a damaged snapshot between two writes may have filled a gap. */
+  private boolean hidesAHole(History chain, long position, long write) {
+    return write != position + 1
+        && chain.hasForgotten(ZxidUtils.getEpochFromZxid(write))
+        && Stream.of(allFiles())
+            .filter(file -> file.getName().startsWith("damaged."))
+            .anyMatch(file -> zxidOf(file) > position && zxidOf(file) < write);
   }
 
   private File[] allFiles() {

@@ -105,10 +105,11 @@ record History(int seats, List<Epoch> epochs, long committed) {
     if (getCounterFromZxid(write) > 1) {
       return write == position + 1;
     }
-    return hasForgotten(getEpochFromZxid(position))
-        || hasForgotten(getEpochFromZxid(write))
+    boolean endUnknown =
+        getCounterFromZxid(position) == 0 && hasForgotten(getEpochFromZxid(position));
+    return hasForgotten(getEpochFromZxid(write))
         || find(getEpochFromZxid(write))
-            .filter(epoch -> epoch.after() == lastWriteAt(position))
+            .filter(epoch -> endUnknown ? epoch.after() < position : epoch.after() == lastWriteAt(position))
             .isPresent();
   }
 
@@ -144,7 +145,7 @@ record History(int seats, List<Epoch> epochs, long committed) {
   }
 
   /** A chain that was full and has lost its end shows its gap by the write that follows it. */
-  private boolean hasForgotten(long number) {
+  boolean hasForgotten(long number) {
     return epochs.size() > 1
         && number > epochs.get(0).number()
         && number < epochs.get(1).number()

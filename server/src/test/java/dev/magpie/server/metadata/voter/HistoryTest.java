@@ -65,6 +65,18 @@ class HistoryTest {
   }
 
   @Test
+  void aHoleThatBeginsInAForgottenEpochIsStillAHole() {
+    History late = AT_TEN;
+    for (long epoch = 2; epoch <= 300; epoch++) {
+      late = served(late, epoch, REAL, makeZxid(epoch - 1, 5));
+    }
+
+    assertThat(late.isNext(makeZxid(3, 5), makeZxid(300, 1))).isFalse();
+    assertThat(late.isNext(makeZxid(3, 0), makeZxid(300, 1))).isFalse();
+    assertThat(late.isNext(makeZxid(299, 5), makeZxid(300, 1))).isTrue();
+  }
+
+  @Test
   void anEpochsFirstWriteFollowsExactlyWhatItsLeaderHad() {
     History history = served(served(AT_TEN, 2, REAL, makeZxid(1, 12)), 3, REAL, makeZxid(2, 0));
 
