@@ -21,7 +21,7 @@ A handover takes one more write and at least 50 ms more, and a second more when 
 
 ## Test
 
-`FormerVotersTest.noSeatPassesWhileAnotherVoterIsProvenButLags` and `twoEmptyVotersDoNotReviveTheDiskOfTheThird`.
+`FormerVotersTest.noSeatPassesWhileAnotherVoterIsProvenButLags` and `twoEmptyVotersDoNotReviveTheDiskOfTheThird`. With the fix taken out, `VoterSearchTest.noChangeOfAVoterLosesACommittedWrite` finds it too.
 
 ## Review
 

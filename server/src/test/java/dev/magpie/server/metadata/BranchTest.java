@@ -152,6 +152,63 @@ class BranchTest {
     cluster.assertNothingLost("v0", "v1");
   }
 
+  /** v1 has been down since before the copy was made, so it conflicts with neither side. */
+  @Test
+  void aLaggingVoterDoesNotPassOnTheSeatsOfADrill() throws Exception {
+    cluster.found().stopAll();
+    List<Path> backups = new ArrayList<>();
+    for (String voter : ALL) {
+      backups.add(cluster.backUp(voter));
+    }
+    cluster.restart(ALL);
+    cluster.handOver("v0", "x");
+    cluster.awaitNoted("v2", "x");
+    cluster.stopAll();
+    Path drill = cluster.backUp("v2");
+    Rig.delete(cluster.retirement("v0"));
+    for (int voter = 0; voter < ALL.length; voter++) {
+      Rig.copy(backups.get(voter), cluster.dataDir(ALL[voter]));
+    }
+    cluster.start("v0", "v2");
+    cluster.overrule("v0", "v2");
+    cluster.write("v0", 20);
+    cluster.stop("v2");
+    Rig.copy(drill, cluster.dataDir("v2"));
+
+    cluster.start("v2", "v1");
+    cluster.awaitNoted("v1", "x");
+    Thread.sleep(SEARCH_MS);
+    assertThat(cluster.node("v0").hasSeat()).isTrue();
+  }
+
+  /** The copies list only each other, but their files of seats have the real heir's address. */
+  @Test
+  void aDrillAtOtherAddressesDoesNotTakeTheSeatsOfTheRunningCluster() throws Exception {
+    String[] seated = {"v1", "v2", "x"};
+    cluster.found().handOver("v0", "x");
+    for (String voter : seated) {
+      cluster.awaitNoted(voter, "x");
+    }
+    cluster.stopAll();
+    try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
+      for (String voter : seated) {
+        Rig.copy(cluster.dataDir(voter), drill.dataDir(voter));
+      }
+      cluster.restart(seated);
+      cluster.write("x", 20);
+
+      for (String voter : seated) {
+        drill.startListing(voter, seated);
+      }
+      drill.awaitServing(seated);
+      for (String voter : seated) {
+        assertThat(cluster.node(voter).seatKeeper.seating().holders())
+            .allMatch(holder -> holder.equals(cluster.endpoint(holder.id())));
+      }
+      cluster.assertNothingLost(seated);
+    }
+  }
+
   @Test
   void aVoterKeepsCommittedWritesThatTheOthersHaveGoneOnWithout() throws Exception {
     resumeV1FromASnapshotBesideTheLaggingV0();

@@ -66,6 +66,54 @@ class FormerVotersTest {
     }
   }
 
+  @Test
+  void aHandoverThatOnlyTheLeaverHasNotedIsFinishedAfterACrashOfAll() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.write("v0", 5);
+      cluster.handOver("v0", "x");
+      cluster.awaitNoted("v0", "x");
+      cluster.stopAll();
+      Rig.delete(cluster.dataDir("x").resolve("voter-1"));
+      for (String node : List.of("v1", "v2", "x")) {
+        Rig.delete(cluster.dataDir(node).resolve("voters"));
+      }
+
+      cluster.start("v0", "v1", "v2", "x");
+      cluster.assertNothingLost("v1", "v2", "x");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leaver stops voting before its heir has a copy of its database",
+      withExceptions = AssertionError.class)
+  void aHandoverOfWhichOnlyTheLeaverKnowsLeavesNoSeatEmpty() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      crashWhenOnlyV1AndTheLeaverV2HaveTheHandover(cluster);
+      cluster.start("v0", "v2", "x");
+      cluster.overrule("v0");
+
+      // Each node searches for the voters once a second.
+      Thread.sleep(3000);
+      assertThat(List.of(cluster.node("v2"), cluster.node("x")))
+          .anyMatch(VoterCluster.Node::hasSeat);
+      cluster.assertNothingLost("v0");
+    }
+  }
+
+  @Test
+  void theLeaverOfSuchAHandoverCanBeGivenItsSeatBack() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      crashWhenOnlyV1AndTheLeaverV2HaveTheHandover(cluster);
+      Rig.delete(cluster.dataDir("v2").resolve("voters"));
+      Rig.delete(cluster.retirement("v2"));
+      cluster.start("v0", "v2");
+      cluster.overrule("v0", "v2");
+
+      cluster.assertNothingLost("v0");
+    }
+  }
+
   /** For all that these three can tell, their seats have long passed to others. */
   @Test
   void twoEmptyVotersDoNotReviveTheDiskOfTheThird() throws Exception {
@@ -188,6 +236,19 @@ class FormerVotersTest {
       assertThat(theirs.readLatest("stray").get().exists()).isFalse();
       assertThat(member.evicted().get(1, SECONDS)).hasMessageContaining("belongs to cluster");
     }
+  }
+
+  private static void crashWhenOnlyV1AndTheLeaverV2HaveTheHandover(VoterCluster cluster)
+      throws Exception {
+    cluster.write("v2", 5);
+    cluster.stopAll();
+    Path lagging = cluster.backUp("v0");
+    cluster.restart(FOUNDERS);
+    cluster.handOver("v2", "x");
+    cluster.awaitNoted("v2", "x");
+    cluster.stopAll();
+    Rig.copy(lagging, cluster.dataDir("v0"));
+    Rig.delete(cluster.dataDir("x"));
   }
 
   private static void retireTheFounders(VoterCluster cluster) throws Exception {

@@ -205,7 +205,8 @@ class VoterSearchTest {
           Rig.copy(disk, cluster.dataDir(id));
         }
         cluster.start(id);
-        if (random.nextBoolean()) {
+        // A copy of a voter that answers is refused.
+        if (random.nextBoolean() && disk == null) {
           told.add("the twin serves");
           cluster.awaitServing(id);
         }

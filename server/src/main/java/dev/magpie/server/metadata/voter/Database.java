@@ -298,7 +298,9 @@ final class Database extends ZKDatabase {
     return previous < chain.leastEnd();
   }
 
-  /** Where the chain no longer tells, a damaged snapshot between two writes may have filled a gap. */
+  /**
+   * Where the chain no longer tells, a damaged snapshot between two writes may have filled a gap.
+   */
   private boolean hidesAHole(History chain, long position, long write) {
     return write != position + 1
         && chain.hasForgotten(ZxidUtils.getEpochFromZxid(write))

@@ -244,6 +244,7 @@ final class GuardedPeer extends QuorumPeer {
     return new Standing(
         getMyId(),
         otherVoters.seating().seats(),
+        otherVoters.seating().recordedHandover(),
         otherVoters.clusterId(),
         run,
         otherVoters.roster().runs(),

@@ -109,7 +109,9 @@ record History(int seats, List<Epoch> epochs, long committed) {
         getCounterFromZxid(position) == 0 && hasForgotten(getEpochFromZxid(position));
     return hasForgotten(getEpochFromZxid(write))
         || find(getEpochFromZxid(write))
-            .filter(epoch -> endUnknown ? epoch.after() < position : epoch.after() == lastWriteAt(position))
+            .filter(
+                epoch ->
+                    endUnknown ? epoch.after() < position : epoch.after() == lastWriteAt(position))
             .isPresent();
   }
 

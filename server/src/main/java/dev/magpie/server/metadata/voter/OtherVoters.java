@@ -2,6 +2,7 @@ package dev.magpie.server.metadata.voter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.protocol.Refusal;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.runtime.Peers;
 import java.util.Collection;
@@ -193,7 +194,7 @@ final class OtherVoters {
    */
   void askForHeirs(List<String> members) throws InterruptedException {
     List<String> seated = seating.holders().stream().map(Endpoint::peerAddress).toList();
-    Standing.Ask ask = new Standing.Ask(clusterId, List.of(), List.of(), history.get(), 0);
+    Standing.Ask ask = new Standing.Ask(clusterId, List.of(), 0, List.of(), history.get(), 0);
     Semaphore done = new Semaphore(0);
     List<String> others = members.stream().filter(member -> !seated.contains(member)).toList();
     for (String member : others) {
@@ -229,14 +230,30 @@ final class OtherVoters {
 
   /** Takes in what a node that asks us knows, unless it is of another history. */
   CompletableFuture<Boolean> learn(Standing.Ask ask) {
+    if (isFromACopy(ask)) {
+      return CompletableFuture.failedFuture(
+          Refusal.conflict("the voter whose disk that node has is running elsewhere"));
+    }
     if (ask.number() > 0) {
       witness.askedBy(ask.number());
     }
     return isOurs(ask.clusterId(), ask.history())
         ? learnRoster(
-            seating.learnFrom(ask.history(), !ask.roster().isEmpty(), ask.seats(), false),
+            seating.learnFrom(
+                ask.history(), ask.recordedHandover(), !ask.roster().isEmpty(), ask.seats(), false),
             ask.roster())
         : CompletableFuture.completedFuture(false);
+  }
+
+  /**
+   * Whether the asker has a voter's data and claims its seat, while that voter answers where we
+   * know it. The first moments of a restore drill look so, and its history conflicts with nothing
+   * yet.
+   */
+  private boolean isFromACopy(Standing.Ask ask) {
+    return ask.history().hasServed()
+        && seating.isClaimedElsewhere(ask.number(), ask.seats())
+        && (ask.number() == number || witness.isInTouchWith(ask.number()));
   }
 
   private CompletableFuture<Boolean> learn(String voter, Standing its) {
@@ -265,7 +282,13 @@ final class OtherVoters {
     return peers
         .ask(
             voter.peerAddress(),
-            new Standing.Ask(clusterId, seating.seats(), roster.runs(), history.get(), number),
+            new Standing.Ask(
+                clusterId,
+                seating.seats(),
+                seating.recordedHandover(),
+                roster.runs(),
+                history.get(),
+                number),
             ASK_MS)
         .thenCompose(its -> learn(voter.id(), its).thenApply(ours -> ours ? its : null))
         .thenAccept(

@@ -244,8 +244,13 @@ public final class SeatKeeper implements AutoCloseable {
   private CompletableFuture<Optional<Standing>> ask(String address) {
     Voter now = voter;
     History ours = now == null ? History.EMPTY : now.history();
+    List<Seat> seats = seating.seats();
+    long number = Seating.indexOf(config.id(), seats) + 1L;
     return peers
-        .ask(address, new Standing.Ask(clusterId, seating.seats(), List.of(), ours, 0), ASK_MS)
+        .ask(
+            address,
+            new Standing.Ask(clusterId, seats, seating.recordedHandover(), List.of(), ours, number),
+            ASK_MS)
         .thenApply(Optional::of)
         .exceptionally(silence -> Optional.empty())
         .thenApply(
@@ -254,7 +259,7 @@ public final class SeatKeeper implements AutoCloseable {
                     its ->
                         !OtherVoters.isStranger(clusterId, its.clusterId())
                             && !ours.conflictsWith(its.history())
-                            && (!its.proven() || seating.learn(its.seats(), true))));
+                            && (!its.proven() || seating.learnFrom(its))));
   }
 
   /** May be repeated. A handover is one compare-and-set, and all else follows from that. */

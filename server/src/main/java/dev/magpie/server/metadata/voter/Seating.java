@@ -102,22 +102,51 @@ public final class Seating {
     this.recorded = recorded;
   }
 
+  long recordedHandover() {
+    return lastHandover(recorded.get());
+  }
+
   /**
-   * Like {@link #learn}, for what a node with that history says. One that has never served may have
-   * its seats from a copy of the cluster, and nothing shows that. So a voter that has served
-   * listens to such a node only if it votes, and only if it tells of no handover that is unknown to
-   * the voter's own database.
+   * Like {@link #learn}, for what a node with that history says. Its seats may be from a copy of
+   * the cluster, and its history speaks only for the handovers in its database. So a new handover
+   * needs that database, or ours. A node that has never served moves the seats of a voter that has
+   * only if it votes.
    */
-  synchronized boolean learnFrom(History teller, boolean votes, List<Seat> heard, boolean inForce) {
+  synchronized boolean learnFrom(
+      History teller, long itsRecorded, boolean votes, List<Seat> heard, boolean inForce) {
+    if (!hasHandoversOf(heard, seats) && hasHandoversOf(heard, recorded.get())) {
+      // Our log may end with a handover that was never committed, but nobody has heard of that.
+      learn(recorded.get(), true);
+    }
+    boolean known = hasHandoversOf(heard, seats);
     boolean credible =
-        fixedCount == 0
-            || teller.hasServed()
-            || (votes && (hasHandoversOf(heard, seats) || hasHandoversOf(heard, recorded.get())));
+        teller.hasServed()
+            ? known || itsRecorded >= lastHandover(heard)
+            : fixedCount == 0 || (votes && known);
     return credible ? learn(heard, inForce) : agree(seats, heard);
   }
 
   boolean learnFrom(Standing voter) {
-    return learnFrom(voter.history(), voter.run() != null, voter.seats(), voter.proven());
+    return learnFrom(
+        voter.history(),
+        voter.recordedHandover(),
+        voter.run() != null,
+        voter.seats(),
+        voter.proven());
+  }
+
+  /** Whether that list has the seat's holder at another address, and is not older than ours. */
+  boolean isClaimedElsewhere(long number, List<Seat> heard) {
+    List<Seat> now = seats;
+    if (number < 1 || number > Math.min(now.size(), heard.size())) {
+      return false;
+    }
+    Seat ours = now.get((int) number - 1);
+    Seat theirs = heard.get((int) number - 1);
+    return theirs.node().equals(ours.node())
+        && theirs.handover() == ours.handover()
+        && theirs.moves() >= ours.moves()
+        && !Endpoint.of(theirs).peerAddress().equals(Endpoint.of(ours).peerAddress());
   }
 
   /** Takes a leader's seats if it has refused a handover of ours, and says whether it has. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number that of its seat
  * @param seats the voters, as it knows them
+ * @param recordedHandover the last that its database holds; of later ones it has only heard
  * @param clusterId that of its data directory, if it has joined one
  * @param run null until it has heard enough others to choose one
  * @param roster the latest runs that it knows
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 record Standing(
     long number,
     List<Seat> seats,
+    long recordedHandover,
     @Nullable String clusterId,
     @Nullable VoterRun run,
     List<VoterRun> roster,
@@ -60,6 +62,7 @@ record Standing(
   record Ask(
       @Nullable String clusterId,
       List<Seat> seats,
+      long recordedHandover,
       List<VoterRun> roster,
       History history,
       long number)

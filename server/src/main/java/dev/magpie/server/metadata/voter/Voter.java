@@ -181,7 +181,7 @@ public final class Voter implements AutoCloseable {
     return peers
         .ask(
             voter.peerAddress(),
-            new Standing.Ask(null, List.of(), List.of(), History.EMPTY, 0),
+            new Standing.Ask(null, List.of(), 0, List.of(), History.EMPTY, 0),
             OtherVoters.ASK_MS)
         .handle((its, silent) -> its != null && its.loaded());
   }
@@ -303,6 +303,7 @@ public final class Voter implements AutoCloseable {
         ? new Standing(
             place.number(),
             otherVoters.seating().seats(),
+            0,
             otherVoters.clusterId(),
             null,
             otherVoters.roster().runs(),

@@ -102,6 +102,11 @@ final class Witness {
         .ifPresent(withAQuorumMs -> inTouchMs = Math.max(inTouchMs, withAQuorumMs));
   }
 
+  synchronized boolean isInTouchWith(long other) {
+    Answer last = answers.get(other);
+    return last != null && elapsedMs.getAsLong() - last.askedMs() <= OUT_OF_TOUCH_MS;
+  }
+
   synchronized long committed() {
     return committed;
   }

@@ -99,10 +99,10 @@ class GuardTest {
     List<Seat> real = voters.seating().seats();
     List<Seat> moved = Seating.with(real, 1, new Seat("v2", "drill", real.get(1).ports(), 0, 1));
 
-    voters.learn(new Standing.Ask(null, moved, List.of(), History.EMPTY, 0)).get();
+    voters.learn(new Standing.Ask(null, moved, 0, List.of(), History.EMPTY, 0)).get();
     assertThat(voters.seating().seats()).isEqualTo(real);
 
-    voters.learn(new Standing.Ask(null, moved, List.of(run(2)), History.EMPTY, 0)).get();
+    voters.learn(new Standing.Ask(null, moved, 0, List.of(run(2)), History.EMPTY, 0)).get();
     assertThat(voters.seating().seats()).isEqualTo(moved);
   }
 
@@ -136,6 +136,7 @@ class GuardTest {
                 ? new Standing(
                     2,
                     List.of(),
+                    0,
                     null,
                     run(2),
                     List.of(run(2)),
@@ -167,6 +168,7 @@ class GuardTest {
             new Standing(
                 3,
                 List.of(),
+                0,
                 null,
                 run(3),
                 List.of(run(3)),
@@ -205,7 +207,7 @@ class GuardTest {
         2,
         () ->
             new Standing(
-                2, List.of(), null, run(2), roster, true, SERVED, true, 7, OURS, NOTHING,
+                2, List.of(), 0, null, run(2), roster, true, SERVED, true, 7, OURS, NOTHING,
                 List.of()));
     assertThatIOException()
         .isThrownBy(() -> guard.awaitBackers(OURS))
@@ -259,6 +261,7 @@ class GuardTest {
     return new Standing(
         run.voter(),
         List.of(),
+        0,
         null,
         run,
         List.of(run),
