@@ -1,6 +1,6 @@
 # One disk from a drill won, if the cluster had stood still meanwhile
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -16,7 +16,13 @@ The copy's history went on from the cluster's, so the two did not conflict. The 
 Each voter notes the last epoch in which it has seen each of the others, and tells them. A voter that lacks such an epoch does not merely lag: its disk has gone back. The copy's disk says that of both real voters.
 A quorum plus one allows for one bad disk, so all three wait, and `magpie status` names the two. Once the wrong disk is erased, they go on by themselves.
 
-A copy that ran for under a second, or with only two of its three voters, leaves too little to notice.
+One case is left that could be fixed, and was not tried. If the drill passed a seat on, the real voters take its seats before they find that they must wait. The leaver then stays out after the wrong disk
+is erased, and `give-up` would go on without its writes. First delete the file `voters` on every node, and the leaver's `.retired` note. A voter that is said to have gone back should believe a handover only from two tellers.
+
+## Why no fix is possible
+
+If the copy ran with only two of its three voters, or for under a second, the voters cannot notice. Compare a run without any copy, in which the same two voters ran on the real machines, and then one of them got an old disk.
+The three disks are the same in both runs. In the second, the voter that is ahead has the only copy of committed writes, and one bad disk must heal without an operator. So it leads in the first run too.
 
 ## Cost
 
@@ -24,4 +30,4 @@ One more small file, written once in each epoch. Two voters that really were res
 
 ## Test
 
-`BranchTest.theDiskOfADrillBesideAStoppedClusterIsNotFollowed`.
+`BranchTest.theDiskOfADrillBesideAStoppedClusterIsNotFollowed`. `norAreItsSeatsTaken` and `norIsThatOfADrillWithTwoVoters` show what is left, and are expected to fail.

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,18 +77,13 @@ class BranchTest {
     assertKeptOut(diskFromADrill(withAHandover));
   }
 
-  /** The drill's history continues the cluster's, so the two do not conflict. */
   @Test
-  void theDiskOfADrillBesideAStoppedClusterIsNotFollowed() throws Exception {
-    cluster.found().write("v0", 5);
-    cluster.stopAll();
-    Path first = cluster.backUp("v0");
-    Path second = cluster.backUp("v1");
-    cluster.restart(ALL);
-    cluster.awaitAttendance("v2");
-    cluster.stopAll();
-    Rig.copy(first, cluster.dataDir("v0"));
-    Rig.copy(second, cluster.dataDir("v1"));
+  void theDiskOfADrillBesideAStoppedClusterIsNotFollowed() throws Throwable {
+    giveV2TheDiskOfADrillBesideAStoppedCluster(
+        () -> {
+          cluster.restart(ALL);
+          cluster.awaitAttendance("v2");
+        });
 
     cluster.start(ALL);
     for (String voter : ALL) {
@@ -98,6 +94,44 @@ class BranchTest {
     Rig.delete(cluster.dataDir("v2"));
     cluster.start("v2");
     cluster.assertNothingLost(ALL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The real voters then look like one old disk and one that lags",
+      withExceptions = AssertionError.class)
+  void norIsThatOfADrillWithTwoVoters() throws Throwable {
+    giveV2TheDiskOfADrillBesideAStoppedCluster(
+        () -> {
+          cluster.start("v1", "v2");
+          cluster.overrule("v1", "v2");
+          cluster.awaitServing("v1", "v2");
+        });
+
+    cluster.start(ALL);
+    cluster.awaitWaiting("v2", "went back in time");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The real voters take the drill's seats before they find that they must wait",
+      withExceptions = AssertionError.class)
+  void norAreItsSeatsTaken() throws Throwable {
+    giveV2TheDiskOfADrillBesideAStoppedCluster(
+        () -> {
+          cluster.restart(ALL);
+          cluster.awaitAttendance("v2");
+          cluster.handOver("v0", "x");
+          cluster.write("v2", 1);
+          cluster.awaitNoted("v2", "x");
+        });
+
+    cluster.start(ALL);
+    await(
+        "v2 has its database",
+        () -> Voter.hasDatabase(cluster.endpoint("v2"), cluster.node("v2").peers).get());
+    Thread.sleep(2 * SEARCH_MS);
+    assertThat(cluster.node("v0").hasSeat()).isTrue();
   }
 
   @Test
@@ -267,6 +301,19 @@ class BranchTest {
     resumeV1FromASnapshotBesideTheLaggingV0();
 
     cluster.assertNothingLost("v0", "v1");
+  }
+
+  /** The drill's history continues the cluster's, so the two do not conflict. */
+  private void giveV2TheDiskOfADrillBesideAStoppedCluster(Executable drill) throws Throwable {
+    cluster.found().write("v0", 5);
+    cluster.stopAll();
+    Path first = cluster.backUp("v0");
+    Path second = cluster.backUp("v1");
+    drill.execute();
+    cluster.stopAll();
+    Rig.copy(first, cluster.dataDir("v0"));
+    Rig.copy(second, cluster.dataDir("v1"));
+    Rig.delete(cluster.retirement("v0"));
   }
 
   /** That of v2. The real cluster serves when this returns, and has gone on from the backups. */
