@@ -351,8 +351,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private CompletableFuture<@Nullable LogWriter> succeed(Takeover takeover, Manifest old) {
     String log = takeover.log();
     long epoch = takeover.epoch();
-    Segment open = old.open();
-    CompletableFuture<End> end = open == null ? completedFuture(End.at(0)) : fleet.recover(open);
+    CompletableFuture<End> end = fleet.recover(log, old, manifests);
     BiPredicate<Manifest, List<String>> admission = fleet.admission();
     // Opening beside the recovery saves time. But a recovery that keeps failing would leave a
     // ledger behind at each try.
@@ -385,7 +384,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
       return null;
     }
     fleet.changed(log, manifest);
-    return new SegmentWriter(shared, log, old.openLedger(), segment, ledger);
+    return new SegmentWriter(shared, log, old, manifest, segment, ledger);
   }
 
   private CompletableFuture<List<byte[]>> read(String log, Manifest manifest, long from, long to) {

@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * two ledgers a successor would read. So it writes to both, and an entry counts when it is durable
  * in both. Nothing waits for the metadata store.
  *
+ * <p>No entry counts in a new segment alone until its members have synced the manifest's tail, so
+ * that the segment can be found even if the metadata goes back in time.
+ *
  * <p>All state is confined to the store's loop.
  */
 final class SegmentWriter implements LogWriter {
@@ -65,6 +68,7 @@ final class SegmentWriter implements LogWriter {
   private Open current;
   // Its successor, while the manifest may or may not list that.
   private @Nullable Open next;
+  private CompletableFuture<Void> tailDelivered;
   private boolean rolling;
   private volatile long unansweredMs;
   private int ticksSinceRoll;
@@ -79,10 +83,10 @@ final class SegmentWriter implements LogWriter {
   private volatile boolean awaitsTrial;
   private volatile DurableMark mark;
 
-  SegmentWriter(Shared shared, String log, long takenLedger, Segment segment, LedgerWriter ledger) {
+  SegmentWriter(Shared shared, String log, Manifest taken, Manifest continued, Segment segment, LedgerWriter ledger) {
     this.shared = shared;
     this.log = log;
-    this.takenLedger = takenLedger;
+    this.takenLedger = taken.openLedger();
     this.start = segment.first();
     this.reported = start;
     this.maxAge = shared.settings().segmentAge().apply(log);
@@ -92,6 +96,7 @@ final class SegmentWriter implements LogWriter {
     this.spent = ledger.isSpent();
     this.fittingBytes = ledger.fittingBytes();
     this.copies = ledger.reachedMembers();
+    this.tailDelivered = deliverTail(continued, taken.open());
     ledger.onChange(this::report);
     shared.writers().add(this);
   }
@@ -192,6 +197,9 @@ final class SegmentWriter implements LogWriter {
       return;
     }
     long end = Math.min(current.durableEnd(), next == null ? Long.MAX_VALUE : next.durableEnd());
+    if (!tailDelivered.isDone()) {
+      end = reported;
+    }
     shared.manifests().settle(log, end);
     for (; reported < end; reported++) {
       pending.remove().durable().complete(null);
@@ -284,6 +292,8 @@ final class SegmentWriter implements LogWriter {
 
   private void recorded(Manifest manifest, Open successor) {
     if (manifest.openLedger() == successor.segment().ledger()) {
+      tailDelivered.cancel(false);
+      tailDelivered = deliverTail(manifest, current.segment());
       current = successor;
       shared.fleet().changed(log, manifest);
     } else if (manifest.openLedger() != current.segment().ledger()) {
@@ -296,13 +306,21 @@ final class SegmentWriter implements LogWriter {
     report();
   }
 
+  private CompletableFuture<Void> deliverTail(Manifest manifest, @Nullable Segment former) {
+    CompletableFuture<Void> delivered = shared.fleet().deliverTail(log, manifest, former);
+    if (!delivered.isDone()) {
+      shared.loop().after(delivered, done -> report(), cancelled -> {});
+    }
+    return delivered;
+  }
+
   private void fail(String what) {
     if (failure != null) {
       return;
     }
     LogException problem = new LogException("the writer of log " + log + " " + what);
     failure = problem;
-
+    tailDelivered.cancel(false);
     shared.writers().remove(this);
     while (!pending.isEmpty()) {
       pending.remove().durable().completeExceptionally(problem);

@@ -21,6 +21,11 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import dev.magpie.server.storage.fleet.Fleet;
+import dev.magpie.server.log.LogStore;
+import dev.magpie.server.runtime.ThreadLoop;
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationHandler;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The metadata goes back in time or is replaced by a copy's, whatever the voters did about it. */
@@ -207,9 +212,6 @@ class OldMetadataTest extends StorageFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a step back of the metadata that undoes no mark is not noticed",
-      withExceptions = AssertionError.class)
   void aStepBackThatIsShorterThanTheLastMarkIsNoticedToo() throws Exception {
     cluster.start(ALL);
     write(1);
@@ -227,9 +229,6 @@ class OldMetadataTest extends StorageFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no disk has a manifest that lists the segment",
-      withExceptions = AssertionError.class)
   void aSegmentOfWhichNoStorageNodeHasHeardIsRestoredToo() throws Exception {
     cluster.start(ALL);
     write(1);
@@ -245,6 +244,124 @@ class OldMetadataTest extends StorageFixture {
     signalRestore(ALL);
     cluster.start(ALL);
     assertNothingIsLost();
+  }
+
+  /** The members of the last listed segment were away when the log moved to other machines. */
+  @Test
+  void segmentsOnOtherMachinesAreListedAgainToo() throws Exception {
+    cluster.add("a", "b", "c", "d", "e");
+    cluster.start(ALL);
+    Document before;
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      client.documents.out = true;
+      before = metadata.read("logs/" + LOG).join();
+      cluster.stop(ALL);
+      cluster.start("d", "e");
+      List.of("d", "e").forEach(node -> cluster.node(node).documents().out = true);
+      client.documents.out = false;
+      written.append(writer, 10);
+    }
+    cluster.stop("d", "e");
+    putManifestBack(before);
+
+    cluster.start("a", "b", "c", "d", "e");
+    assertNothingIsLost();
+  }
+
+  /** It might be from a copy of the cluster, so it takes an operator to believe it. */
+  @Test
+  void aSegmentThatOneDiskAloneKnowsStopsItsLogUntilItIsRestored() throws Exception {
+    cluster.start(ALL);
+    write(1);
+    Document before = metadata.read("logs/" + LOG).join();
+    try (Client client = cluster.client()) {
+      cluster.stop("c");
+      written.append(client.takeOver(LOG, 2), 10);
+    }
+    cluster.stop(ALL);
+    cluster.node("b").wipe();
+    putManifestBack(before);
+
+    cluster.start(ALL);
+    assertThatThrownBy(cluster.client().store.takeOver(LOG, 3)::join)
+        .hasMessageContaining("lacks a segment that is known to a;");
+    cluster.stop(ALL);
+    signalRestore("a");
+    cluster.start(ALL);
+    assertNothingIsLost();
+  }
+
+  @Test
+  void nothingIsAcknowledgedBeforeTheMembersKnowThatTheSegmentIsListed() throws Exception {
+    cluster.start(ALL);
+    Client client = cluster.client();
+    Fleet fleet = client.store.fleet();
+    CompletableFuture<Void> delivered = new CompletableFuture<>();
+    InvocationHandler slowWithTails =
+        (proxy, method, arguments) ->
+            method.getName().equals("deliverTail") ? delivered : method.invoke(fleet, arguments);
+    Fleet held =
+        (Fleet)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Fleet.class}, slowWithTails);
+    try (ThreadLoop loop = new ThreadLoop("held", ThreadLoop.HALT)) {
+      LogStore store =
+          new LedgerLogStore(
+              held, client.store.health(), metadata, cluster.settings, loop, () -> {});
+      LogWriter writer = StorageCluster.takeOver(store, LOG, 1);
+      CompletableFuture<Void> first = written.append(writer);
+      // An entry carries the writer's word that its ledger holds the one before it durably.
+      long ledger = writer.mark().segment();
+      await(
+          () -> {
+            written.append(writer);
+            return fleet.bookies().read("a", ledger, 1, 10_000).join().stream()
+                .anyMatch(entry -> entry.lastConfirmed() >= 1);
+          });
+
+      assertThat(first).isNotDone();
+      delivered.complete(null);
+      first.join();
+    }
+  }
+
+  /** The nodes read a copy's manifest, and stop before they have found out whose it is. */
+  @Test
+  void aManifestIsNotCopiedToDiskUnchecked() throws Exception {
+    Map<String, Document> drill = new HashMap<>(runADrillBesideTheCluster());
+    drill.computeIfPresent("logs/" + LOG, (name, old) -> new Document(old.bytes(), 1000));
+    cluster.start(ALL);
+    awaitMarks(ALL);
+    for (String node : ALL) {
+      CompletableFuture<Void> held = new CompletableFuture<>();
+      cluster.node(node).documents().readDelays =
+          name ->
+              name.startsWith("storage/history-")
+                      && Thread.currentThread().getName().startsWith("storage-marks")
+                  ? held.completeAsync(() -> null).thenCompose(now -> new CompletableFuture<>())
+                  : CompletableFuture.completedFuture(null);
+      held.join();
+    }
+    metadata.putBack(drill);
+    for (String node : ALL) {
+      cluster.node(node).store().manifests().readLatest(LOG).join();
+    }
+    cluster.stop(ALL);
+
+    launch(ALL);
+    awaitObjection("different copies", ALL);
+    cluster.stop(ALL);
+    signalRestore(ALL);
+    cluster.start(ALL);
+    assertNothingIsLost();
+  }
+
+  private void putManifestBack(Document manifest) {
+    Map<String, Document> documents = new HashMap<>(metadata.backUp());
+    documents.put("logs/" + LOG, manifest);
+    metadata.putBack(documents);
   }
 
   /** Copies the stopped cluster, and runs first the copy and then the cluster itself. */

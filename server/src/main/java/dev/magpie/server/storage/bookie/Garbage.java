@@ -5,6 +5,8 @@ import dev.magpie.server.storage.manifest.Manifest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import dev.magpie.server.storage.manifest.ManifestTail;
+import java.util.ArrayList;
 import java.util.function.LongPredicate;
 
 /** The one place that decides which ledgers a node deletes, whether its store runs or not. */
@@ -19,11 +21,20 @@ final class Garbage {
   /**
    * Gives them in rising order. It may block.
    *
+   * @param ledgers with those that hold tails. A log whose manifest is behind its tail loses none.
    * @param manifests by the numbers of their logs
    */
   static List<Long> among(Set<Long> ledgers, List<Manifest> manifests, MetadataCheck check)
       throws IOException {
-    List<LongPredicate> byLog = manifests.stream().map(Manifest::garbage).toList();
+    List<LongPredicate> byLog = new ArrayList<>(manifests.stream().map(Manifest::garbage).toList());
+    for (long id : ledgers) {
+      int log = LedgerIds.logNumberOf(id);
+      if (ManifestTail.isStoredAs(id)
+          && log < byLog.size()
+          && ManifestTail.openLedgerOf(id) > manifests.get(log).openLedger()) {
+        byLog.set(log, ledger -> false);
+      }
+    }
     List<Long> garbage =
         ledgers.stream()
             .filter(

@@ -27,6 +27,8 @@ import org.apache.bookkeeper.bookie.StateManager;
 import org.apache.bookkeeper.common.util.Watcher;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
+import dev.magpie.server.storage.manifest.ManifestTail;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,7 @@ final class GuardedBookie implements Bookie, LocalStore {
   private final LedgerStore store;
   private final Disk disk;
   private final Addressee self;
+  private final TailStore tails;
   private final BookieGuard guard = new BookieGuard();
   private volatile @Nullable MetadataGuard metadata;
 
@@ -47,11 +50,16 @@ final class GuardedBookie implements Bookie, LocalStore {
     this.store = store;
     this.disk = disk;
     this.self = self;
+    this.tails = new TailStore(store);
   }
 
   /** Called before the bookie listens. */
   void heed(MetadataGuard metadataGuard) {
     metadata = metadataGuard;
+  }
+
+  TailStore tails() {
+    return tails;
   }
 
   BookieGuard guard() {
@@ -64,6 +72,10 @@ final class GuardedBookie implements Bookie, LocalStore {
       throws IOException, BookieException, InterruptedException {
     try {
       admit(entry, to);
+      if (ManifestTail.isStoredAs(LedgerEntry.ledgerOf(entry))) {
+        tails.add(entry, context, answerTo(entry, callback, context));
+        return;
+      }
       BookieGuard.Verdict verdict =
           guard.append(
               LedgerEntry.ledgerOf(entry),
@@ -115,9 +127,15 @@ final class GuardedBookie implements Bookie, LocalStore {
       MetadataGuard heeded = metadata;
       Mark mark = heeded == null ? null : heeded.mark();
       byte[] report =
-          Json.toBytes(
-              new Report(
-                  guard.trustedFrom(), disk.hasRoom(), disk.isSpent(), disk.fittingBytes(), mark));
+          entryId != 0
+              ? tails.bytesOf(entryId)
+              : Json.toBytes(
+                  new Report(
+                      guard.trustedFrom(),
+                      disk.hasRoom(),
+                      disk.isSpent(),
+                      disk.fittingBytes(),
+                      mark));
       return LedgerEntry.of(ledger, entryId, -1, 0, report).writeTo(Unpooled.buffer());
     }
     if (guard.neverHad(ledger, entryId)) {
@@ -160,7 +178,14 @@ final class GuardedBookie implements Bookie, LocalStore {
 
   @Override
   public Set<Long> ledgers() {
-    return store.ledgers();
+    return store.ledgers().stream()
+        .filter(id -> !ManifestTail.isStoredAs(id))
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public Set<Long> tailIds() {
+    return tails.ids();
   }
 
   long newestLedger() {

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import dev.magpie.server.storage.manifest.ManifestTail;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,7 +128,7 @@ record LedgerFiles(Path folder, long ledger) {
     try (Stream<Path> files = Files.list(folder)) {
       return files
           .map(file -> file.getFileName().toString())
-          .filter(name -> name.matches("\\d{1,18}\\.(entries|index)"))
+          .filter(name -> name.matches("\\d{1,18}\\.(entries|index)(\\.tail)?"))
           .map(name -> Long.parseLong(name.substring(0, name.indexOf('.'))))
           .collect(Collectors.toSet());
     }
@@ -336,10 +337,14 @@ record LedgerFiles(Path folder, long ledger) {
   }
 
   private Path entriesFile() {
-    return folder.resolve(ledger + ".entries");
+    return fileEndingIn(".entries");
   }
 
   private Path indexFile() {
-    return folder.resolve(ledger + ".index");
+    return fileEndingIn(".index");
+  }
+
+  private Path fileEndingIn(String ending) {
+    return folder.resolve(ledger + ending + (ManifestTail.isStoredAs(ledger) ? ".tail" : ""));
   }
 }

@@ -10,6 +10,11 @@ public interface LocalStore {
 
   Set<Long> ledgers() throws IOException;
 
+  /** The ids under which it holds the logs' tails. Those are not among its ledgers. */
+  default Set<Long> tailIds() {
+    return Set.of();
+  }
+
   /** The size of the entry on this disk, {@link #TOMBSTONE}, or -1 if it is missing or damaged. */
   int check(long ledger, long entryId) throws IOException;
 

@@ -23,6 +23,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import dev.magpie.server.storage.manifest.ManifestTail;
+import dev.magpie.server.storage.manifest.LedgerIds;
+import java.util.ArrayList;
+import java.util.Comparator;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -74,9 +78,9 @@ final class MetadataGuard {
   }
 
   /** Comes before the bookie listens, and before anything else is written to the metadata. */
-  void beginRun() throws IOException {
+  void beginRun(List<ManifestTail> tails) throws IOException {
     if (restoreWanted) {
-      restore();
+      restore(tails);
       Files.deleteIfExists(restoreSignal);
       restoreWanted = false;
     }
@@ -98,7 +102,7 @@ final class MetadataGuard {
     }
   }
 
-  /** Raises this run's mark, and brings the copy on the disk up to date. */
+  /** Raises this run's mark, and copies what was seen before the metadata was found to fit. */
   void advance() {
     List<String> logs = fleet.ids().knownLogs();
     Map<String, Manifest> seen = knownManifests(logs);
@@ -110,20 +114,11 @@ final class MetadataGuard {
       }
       mark = recorded;
       commit(read, recorded.next());
+      save(logs, seen);
     } catch (IOException e) {
       failure = e;
-      return;
     } catch (CompletionException e) {
       LOG.debug("Could not leave a mark in the metadata", e);
-    }
-    save(logs, seen);
-  }
-
-  /** Comes after the last {@link #advance}. A stopping cluster begins segments until its end. */
-  void endRun() {
-    if (failure == null) {
-      List<String> logs = fleet.ids().knownLogs();
-      save(logs, knownManifests(logs));
     }
   }
 
@@ -207,9 +202,10 @@ final class MetadataGuard {
    * The operator's overrule: puts what this disk knows back into the metadata. Manifests of another
    * branch cannot be compared with ours, so one node replaces them before the others add theirs.
    */
-  private void restore() throws IOException {
+  private void restore(List<ManifestTail> tails) throws IOException {
     Versioned read = histories.read(fleet.self(), true).join();
     if (read.history().continues(history)) {
+      restoreTails(tails);
       return;
     }
     boolean foreign = object(read.history()) == Objection.OTHER_BRANCH;
@@ -229,6 +225,7 @@ final class MetadataGuard {
           manifests.readLatest(log).join();
           manifests.update(log, now -> now.restoredFrom(saved, foreign)).join();
         });
+    restoreTails(tails);
     histories
         .amendObjections(all -> all.replaceAll((node, old) -> Objection.YET_TO_RESTORE))
         .join();
@@ -236,5 +233,21 @@ final class MetadataGuard {
       throw new IOException("another process has started under this node's id");
     }
     LOG.warn("Restored the manifests of {} logs from this node's disk", copies.size());
+  }
+
+  /** Adds the segments that are too new for the copies of the manifests. */
+  private void restoreTails(List<ManifestTail> tails) {
+    List<String> logs = new ArrayList<>(fleet.ids().read(true).join().logs());
+    for (ManifestTail tail : tails.stream().sorted(Comparator.comparingInt(t -> LedgerIds.logNumberOf(t.id()))).toList()) {
+      int number = LedgerIds.logNumberOf(tail.id());
+      if (number == logs.size() && !logs.contains(tail.log())) {
+        logs.add(tail.log());
+      }
+      if (logs.indexOf(tail.log()) == number) {
+        fleet.ids().restore(logs, tail.open().ledger()).join();
+        manifests.readLatest(tail.log()).join();
+        manifests.update(tail.log(), tail::completing).join();
+      }
+    }
   }
 }

@@ -329,6 +329,7 @@ public final class Repair {
   private void collectGarbage(List<Manifest> manifests) throws IOException {
     Set<Long> ledgers = new TreeSet<>(disk.ledgers());
     ledgers.addAll(guard.ledgers());
+    ledgers.addAll(disk.tailIds());
     for (long ledger : Garbage.among(ledgers, manifests, disk::checkMetadata)) {
       if (ledger < manifests.get(LedgerIds.logNumberOf(ledger)).openLedger()) {
         guard.forget(ledger);

@@ -172,7 +172,8 @@ public final class StorageNode implements AutoCloseable {
       tendBallast();
     }
     try (BookieRun run = new BookieRun(settings, disk, fleet.addresseeOf(fleet.self()))) {
-      metadata.beginRun();
+      run.bookie().tails().load();
+      metadata.beginRun(run.bookie().tails().all());
       run.bookie().heed(metadata);
       // An earlier run, dead or alive, is sent no ledger above this boundary.
       run.bookie()
@@ -200,7 +201,6 @@ public final class StorageNode implements AutoCloseable {
       repair = null;
       marker.shutdownNow();
       marker.awaitTermination(Long.MAX_VALUE, MILLISECONDS);
-      metadata.endRun();
       // They are not interrupted, which would close the files that they are reading.
       workers.shutdown();
       workers.awaitTermination(Long.MAX_VALUE, MILLISECONDS);
@@ -226,6 +226,7 @@ public final class StorageNode implements AutoCloseable {
       }
       if (round % 10 == 0) {
         tendBallast();
+        run.bookie().tails().deleteSuperseded();
       }
     }
   }

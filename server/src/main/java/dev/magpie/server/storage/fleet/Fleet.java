@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import dev.magpie.server.storage.manifest.Manifests;
 import org.jspecify.annotations.Nullable;
 
 /** The bookies that hold the logs: the cluster's own, or an external BookKeeper's. Thread-safe. */
@@ -96,6 +97,23 @@ public interface Fleet extends AutoCloseable {
    * is durable, and the writer will never be told that of an entry from it on.
    */
   CompletableFuture<End> recover(Segment open);
+
+  /** The same for a takeover, which fails if the bookies know of later segments. */
+  default CompletableFuture<End> recover(String log, Manifest manifest, Manifests manifests) {
+    Segment open = manifest.open();
+    return open == null ? CompletableFuture.completedFuture(End.at(0)) : recover(open);
+  }
+
+  /**
+   * Completes once the open segment's members durably know that it is listed. It never fails, and
+   * may be cancelled.
+   *
+   * @param former the manifest's open segment before this one
+   */
+  default CompletableFuture<Void> deliverTail(
+      String log, Manifest manifest, @Nullable Segment former) {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /** Tells it how far a writer on another node has called its log durable. */
   default void hear(DurableMark mark) {}

@@ -60,6 +60,11 @@ public record LedgerEntry(
     return bytes.getLong(bytes.readerIndex() + Long.BYTES);
   }
 
+  public static byte[] payloadOf(ByteBuf bytes) {
+    return ByteBufUtil.getBytes(
+        bytes, bytes.readerIndex() + PAYLOAD_OFFSET, bytes.readableBytes() - PAYLOAD_OFFSET);
+  }
+
   /** A copy of the entry, or null if it is damaged. */
   static @Nullable LedgerEntry parse(ByteBuf bytes) {
     if (!isIntact(bytes)) {

@@ -28,11 +28,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import dev.magpie.server.storage.manifest.Manifests;
+import dev.magpie.server.storage.manifest.ManifestTail;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's storage nodes. They read the manifests themselves, to repair and to delete. */
 public final class OwnFleet implements Fleet {
-  /** Not a ledger: reading it gives the bookie's {@link Report}. */
+  /** Not a ledger: its entry 0 is the bookie's {@link Report}, and others are {@link ManifestTail}s. */
   public static final long REPORT_LEDGER = 0;
 
   private static final int TOMBSTONES_AT_ONCE = 64;
@@ -67,7 +70,7 @@ public final class OwnFleet implements Fleet {
     this.writeOffs = new WriteOffs(documents);
   }
 
-  /** Has takeovers heed the bookies' histories, which bookies on simulated disks do not keep. */
+  /** Has takeovers heed the bookies' histories and tails, which bookies on simulated disks do not keep. */
   public OwnFleet heeding(Histories histories) {
     witnesses = new Witnesses(this, histories);
     return this;
@@ -171,10 +174,39 @@ public final class OwnFleet implements Fleet {
 
   @Override
   public CompletableFuture<End> recover(Segment open) {
+    return recover(open, node -> completedFuture(true));
+  }
+
+  @Override
+  public CompletableFuture<End> recover(String log, Manifest manifest, Manifests manifests) {
+    if (witnesses == null) {
+      return Fleet.super.recover(log, manifest, manifests);
+    }
+    Segment open = manifest.open();
+    TailSurvey tails = new TailSurvey(this, manifests, loop, log, manifest);
+    CompletableFuture<End> end =
+        open == null ? completedFuture(End.at(0)) : recover(open, tails::ask);
+    // Also after a failure: the ledger of a segment that stayed empty may be deleted by now.
+    return end.handle((found, failure) -> tails.checkManifest())
+        .thenCompose(checked -> checked.thenCompose(current -> end));
+  }
+
+  /** A member's word that it lacks an entry counts only if it has shown its tail. */
+  private CompletableFuture<End> recover(
+      Segment open, Function<String, CompletableFuture<Boolean>> showsTail) {
     Witnesses heeded = witnesses;
     return ids.learnRunsBefore(open.ledger())
-        .thenCompose(unused -> findEnd(open))
+        .thenCompose(unused -> findEnd(open, showsTail))
         .thenApply(end -> heeded == null ? end : end.atLeast(heeded.heardEndOf(open)));
+  }
+
+  @Override
+  public CompletableFuture<Void> deliverTail(
+      String log, Manifest manifest, @Nullable Segment former) {
+    return witnesses == null
+        ? completedFuture(null)
+        : new TailDelivery(bookies, loop, ManifestTail.of(log, manifest))
+            .start(former == null ? List.of() : former.members());
   }
 
   @Override
@@ -240,24 +272,24 @@ public final class OwnFleet implements Fleet {
     bookies.close();
   }
 
-  private CompletableFuture<End> findEnd(Segment open) {
+  private CompletableFuture<End> findEnd(Segment open, Function<String, CompletableFuture<Boolean>> showsTail) {
     // The write-offs cost a read, and matter only if somebody does not answer.
-    return findEnd(open, WriteOffs.Listing.NONE)
+    return findEnd(open, showsTail, WriteOffs.Listing.NONE)
         .exceptionallyCompose(
             failure ->
                 notAwaited()
                     .thenCompose(
                         listing ->
                             open.members().stream().anyMatch(m -> listing.covers(m, open.ledger()))
-                                ? findEnd(open, listing)
+                                ? findEnd(open, showsTail, listing)
                                 : failedFuture(failure)));
   }
 
-  private CompletableFuture<End> findEnd(Segment open, WriteOffs.Listing notAwaited) {
+  private CompletableFuture<End> findEnd(Segment open, Function<String, CompletableFuture<Boolean>> showsTail, WriteOffs.Listing notAwaited) {
     Witnesses heeded = witnesses;
     Map<String, CompletableFuture<Boolean>> inStep = new HashMap<>();
     for (String node : open.members()) {
-      inStep.put(node, heeded == null ? completedFuture(true) : heeded.isInStep(node));
+      inStep.put(node, heeded == null ? completedFuture(true) : heeded.isInStep(node).thenCombine(showsTail.apply(node), Boolean::logicalAnd));
     }
     Recovery.Credibility credibility =
         (node, knows) ->

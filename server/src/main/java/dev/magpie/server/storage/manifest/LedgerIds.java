@@ -177,7 +177,8 @@ public final class LedgerIds {
     List<String> logs = new ArrayList<>(old.logs());
     Map<String, Long> runs = new TreeMap<>(old.runs());
     Map<String, Long> rollOvers = new TreeMap<>(old.rollOvers());
-    long next = old.next();
+    // No id that is known here is handed out again, even if the counter has gone back.
+    long next = Math.max(old.next(), newest.next());
     long[] ids = new long[requests.size()];
     for (int i = 0; i < ids.length; i++) {
       String log = requests.get(i).log();

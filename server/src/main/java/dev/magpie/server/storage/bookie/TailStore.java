@@ -1,0 +1,86 @@
+package dev.magpie.server.storage.bookie;
+
+import dev.magpie.server.storage.bookie.LedgerFiles.DamagedException;
+import dev.magpie.server.storage.fleet.LedgerEntry;
+import dev.magpie.server.storage.manifest.LedgerIds;
+import dev.magpie.server.storage.manifest.ManifestTail;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** The newest {@link ManifestTail} of each log that this bookie has synced. Thread-safe. */
+final class TailStore {
+  private final LedgerStore store;
+  private final Map<Long, ManifestTail> byKey = new ConcurrentHashMap<>();
+
+  TailStore(LedgerStore store) {
+    this.store = store;
+  }
+
+  /** Reads those of earlier runs. One that is damaged counts as none, like that of an old disk. */
+  void load() throws IOException {
+    for (long id : storedIds()) {
+      try {
+        ByteBuf entry = store.read(id, 0);
+        if (entry != null) {
+          keep(ManifestTail.parse(LedgerEntry.payloadOf(entry)));
+          entry.release();
+        }
+      } catch (DamagedException e) {
+        store.delete(id);
+      }
+    }
+  }
+
+  /** A tail is true whatever has happened since, so no fence stops it. Never blocks. */
+  void add(ByteBuf entry, Object context, Consumer<Boolean> whenDone)
+      throws IOException, InterruptedException {
+    ManifestTail tail = ManifestTail.parse(LedgerEntry.payloadOf(entry));
+    store.add(
+        entry,
+        true,
+        context,
+        synced -> {
+          if (synced) {
+            keep(tail);
+          }
+          whenDone.accept(synced);
+        });
+  }
+
+  /** The tail of the log with this key, or no bytes. */
+  byte[] bytesOf(long key) {
+    ManifestTail tail = byKey.get(key);
+    return tail == null ? new byte[0] : tail.toBytes();
+  }
+
+  List<ManifestTail> all() {
+    return List.copyOf(byKey.values());
+  }
+
+  Set<Long> ids() {
+    return byKey.values().stream().map(ManifestTail::id).collect(Collectors.toSet());
+  }
+
+  void deleteSuperseded() {
+    Map<Integer, Long> newest = new HashMap<>();
+    ids().forEach(id -> newest.merge(LedgerIds.logNumberOf(id), id, Math::max));
+    storedIds().stream()
+        .filter(id -> id < newest.getOrDefault(LedgerIds.logNumberOf(id), 0L))
+        .forEach(store::delete);
+  }
+
+  private List<Long> storedIds() {
+    return store.ledgers().stream().filter(ManifestTail::isStoredAs).toList();
+  }
+
+  private void keep(ManifestTail tail) {
+    byKey.merge(ManifestTail.keyOf(tail.log()), tail, (a, b) -> a.id() >= b.id() ? a : b);
+  }
+}

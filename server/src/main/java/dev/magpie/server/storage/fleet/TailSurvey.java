@@ -1,0 +1,171 @@
+package dev.magpie.server.storage.fleet;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.server.cluster.Crowd;
+import dev.magpie.server.log.LogException;
+import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.storage.fleet.Fleet.Site;
+import dev.magpie.server.storage.manifest.LedgerIds;
+import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.storage.manifest.ManifestTail;
+import dev.magpie.server.storage.manifest.Manifests;
+import dev.magpie.server.storage.manifest.Segment;
+import dev.magpie.server.storage.manifest.WriteOffs;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks the bookies, for one takeover, whether the log has segments that its manifest lacks. If it
+ * has, the metadata has gone back, and they are listed again. Thread-safe.
+ */
+final class TailSurvey {
+  private static final Logger LOG = LoggerFactory.getLogger(TailSurvey.class);
+  // For several silent machines. The recovery itself waits for those that are members.
+  private static final long PATIENCE_MS = 100;
+  private static final long CONFIRMATION_MS = 1000;
+
+  private final OwnFleet fleet;
+  private final Manifests manifests;
+  private final Loop loop;
+  private final String log;
+  private final Manifest manifest;
+  private final Map<String, CompletableFuture<Boolean>> answered = new ConcurrentHashMap<>();
+  private final Map<String, ManifestTail> ahead = new ConcurrentHashMap<>();
+  private final CompletableFuture<Void> heardEnough;
+
+  /** Begins at once. In a crowd it asks only the open segment's members. */
+  TailSurvey(OwnFleet fleet, Manifests manifests, Loop loop, String log, Manifest manifest) {
+    this.fleet = fleet;
+    this.manifests = manifests;
+    this.loop = loop;
+    this.log = log;
+    this.manifest = manifest;
+    Segment open = manifest.open();
+    if (open != null) {
+      open.members().forEach(this::ask);
+    }
+    List<Site> sites = fleet.sites();
+    heardEnough =
+        sites.size() > Crowd.SMALL
+            ? completedFuture(null)
+            : Futures.doneOrAfter(askAllButOneMachine(sites), loop, PATIENCE_MS);
+  }
+
+  /** Tells whether the node has answered. It is asked only once. */
+  CompletableFuture<Boolean> ask(String node) {
+    return answered.computeIfAbsent(
+        node,
+        unused ->
+            fleet
+                .bookies()
+                .fenceAndRead(node, OwnFleet.REPORT_LEDGER, ManifestTail.keyOf(log))
+                .thenApply(
+                    answer -> {
+                      LedgerEntry entry = answer.entry();
+                      if (entry != null && entry.payload().length > 0) {
+                        note(node, ManifestTail.parse(entry.payload()));
+                      }
+                      return entry != null;
+                    }));
+  }
+
+  /** Fails if the manifest is behind, so that the takeover begins again with a later one. */
+  CompletableFuture<Void> checkManifest() {
+    return heardEnough.thenCompose(
+        heard ->
+            ahead.isEmpty()
+                ? completedFuture(null)
+                : manifests
+                    .readLatest(log)
+                    .thenCompose(
+                        now ->
+                            now.manifest().openLedger() == manifest.openLedger()
+                                ? confirm().thenCompose(this::catchUp)
+                                : LogException.failed("its writer has begun another segment")));
+  }
+
+  private void note(String node, ManifestTail tail) {
+    if (tail.log().equals(log) && tail.isAheadOf(manifest)) {
+      ahead.put(node, tail);
+    }
+  }
+
+  /** A tail that matters is on two machines. */
+  private CompletableFuture<Void> askAllButOneMachine(List<Site> sites) {
+    Map<String, CompletableFuture<?>> byMachine = new HashMap<>();
+    sites.forEach(
+        site -> byMachine.merge(site.machine(), ask(site.node()), CompletableFuture::allOf));
+    CompletableFuture<Void> enough = new CompletableFuture<>();
+    for (CompletableFuture<?> machine : byMachine.values()) {
+      machine.thenRun(
+          () -> {
+            if (byMachine.values().stream().filter(other -> !other.isDone()).count() <= 1) {
+              enough.complete(null);
+            }
+          });
+    }
+    return enough;
+  }
+
+  private CompletableFuture<WriteOffs.Listing> confirm() {
+    List<CompletableFuture<Boolean>> asked =
+        List.copyOf(ahead.values()).stream()
+            .flatMap(tail -> tail.open().members().stream())
+            .map(this::ask)
+            .toList();
+    return Futures.doneOrAfter(Futures.all(asked), loop, CONFIRMATION_MS)
+        .thenCompose(due -> fleet.writeOffs().read());
+  }
+
+  /** One disk alone may be from a copy of the cluster, and its tail would cut this log short. */
+  private CompletableFuture<Void> catchUp(WriteOffs.Listing writeOffs) {
+    Map<String, ManifestTail> tails = new TreeMap<>(ahead);
+    Optional<ManifestTail> confirmed =
+        tails.values().stream()
+            .filter(
+                tail ->
+                    tails.values().stream().filter(other -> other.confirms(tail)).count()
+                        >= Segment.quorumOf(tail.open().members().size()))
+            .filter(tail -> !tail.isAheadOf(tail.completing(manifest)))
+            .max(Comparator.comparingLong(ManifestTail::id));
+    if (confirmed.isPresent()) {
+      return listAgain(confirmed.get());
+    }
+    tails.keySet().removeIf(writeOffs::isGone);
+    return tails.isEmpty() ? completedFuture(null) : refuse(String.join(" and ", tails.keySet()));
+  }
+
+  private CompletableFuture<Void> listAgain(ManifestTail tail) {
+    long ledger = tail.open().ledger();
+    return fleet
+        .ids()
+        .restore(List.of(), ledger)
+        .thenCompose(lifted -> fleet.ids().read(true))
+        .thenCompose(
+            counter ->
+                counter.logs().indexOf(log) == LedgerIds.logNumberOf(ledger)
+                    ? manifests.update(log, tail::completing)
+                    : refuse(String.join(" and ", tail.open().members())))
+        .thenCompose(
+            listed -> {
+              LOG.error("The metadata had lost segments of log {}; they are listed again", log);
+              return LogException.failed("the metadata had lost its last segment");
+            });
+  }
+
+  private static <T> CompletableFuture<T> refuse(String nodes) {
+    return LogException.failed(
+        "the metadata lacks a segment that is known to %s;".formatted(nodes)
+            + " see \"When the metadata does not fit a disk\" in docs/operations.md");
+  }
+}
