@@ -83,7 +83,13 @@ final class SegmentWriter implements LogWriter {
   private volatile boolean awaitsTrial;
   private volatile DurableMark mark;
 
-  SegmentWriter(Shared shared, String log, Manifest taken, Manifest continued, Segment segment, LedgerWriter ledger) {
+  SegmentWriter(
+      Shared shared,
+      String log,
+      Manifest taken,
+      Manifest continued,
+      Segment segment,
+      LedgerWriter ledger) {
     this.shared = shared;
     this.log = log;
     this.takenLedger = taken.openLedger();

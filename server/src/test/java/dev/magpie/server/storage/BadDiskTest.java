@@ -13,6 +13,7 @@ import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.StorageCluster.Node;
 import dev.magpie.server.storage.bookie.Disk;
 import dev.magpie.server.storage.fleet.LedgerEntry;
+import dev.magpie.server.storage.manifest.Histories;
 import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
 import java.io.IOException;
@@ -192,22 +193,87 @@ class BadDiskTest extends StorageFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "two old disks look as if the last entries had never been written",
-      withExceptions = AssertionError.class)
   void twoDisksThatGoBackTogetherLoseNothingWithoutASign() throws Exception {
-    loseTheLastEntriesToTwoOldDisks();
+    loseTheLastEntriesToTwoOldDisks(true);
+    Client next = cluster.client();
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(written.end());
+    assertThatThrownBy(next.store.read(LOG, 19, 20)::join).hasMessageContaining("entry 19");
+  }
+
+  /** The third has all that the two had recorded, so only their own loss shows the danger. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLogWaitsForTwoDisksThatAreWipedInACrash(boolean restored) throws Exception {
+    cluster.start("a", "b", "c");
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      Histories histories = new Histories(client.documents);
+      for (String node : List.of("a", "b", "c")) {
+        await(
+            () ->
+                histories.read(node, true).join().history().progress().values().stream()
+                    .anyMatch(progress -> progress.entries() == 11));
+        cluster.node(node).documents().out = true;
+      }
+      client.documents.out = true;
+      cluster.stop("c");
+      written.append(writer, 10);
+    }
+    cluster.stop("a", "b");
+    cluster.node("a").snapshot();
+    cluster.node("a").wipe();
+    cluster.node("b").wipe();
+    cluster.start("a", "b", "c");
+
+    Client next = cluster.client();
+    assertThatThrownBy(next.store.takeOver(LOG, 2)::join)
+        .hasMessageContaining("from 10 on may have been acknowledged, but the disks of a, b");
+    if (restored) {
+      cluster.stop("a");
+      cluster.node("a").rollBack();
+      cluster.start("a");
+      assertThat(next.takeOver(LOG, 2).start()).isEqualTo(20);
+      written.check(next.store, 0);
+    } else {
+      next.store.declareLost("a").join();
+      next.store.declareLost("b").join();
+      assertThat(next.takeOver(LOG, 2).start()).isEqualTo(11);
+      awaitLoss(next, 10);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing that outlasts the fault has heard of the entries",
+      withExceptions = AssertionError.class)
+  void twoDisksThatLoseOnlyWhatCameAfterTheirLastMarksLeaveASignToo() throws Exception {
+    loseTheLastEntriesToTwoOldDisks(false);
     assertThat(cluster.client().takeOver(LOG, 2).start()).isEqualTo(written.end());
   }
 
   @Test
   void aStandbyThatHeardOfTheEntriesReportsTheirLossToTwoOldDisks() throws Exception {
-    DurableMark last = loseTheLastEntriesToTwoOldDisks();
+    DurableMark last = loseTheLastEntriesToTwoOldDisks(true);
     Client standby = cluster.client();
     standby.store.expectReads(LOG, last);
 
     assertThat(standby.takeOver(LOG, 2).start()).isEqualTo(written.end());
     assertThatThrownBy(standby.store.read(LOG, 19, 20)::join).hasMessageContaining("entry 19");
+  }
+
+  @Test
+  void aStandbyStopsTheLogIfTheTwoDisksHadRecordedNothing() throws Exception {
+    DurableMark last = loseTheLastEntriesToTwoOldDisks(false);
+    Client standby = cluster.client();
+    standby.store.expectReads(LOG, last);
+
+    assertThatThrownBy(standby.store.takeOver(LOG, 2)::join)
+        .hasMessageContaining("from 10 on may have been acknowledged");
+    standby.store.declareLost("a").join();
+    standby.store.declareLost("b").join();
+    assertThat(standby.takeOver(LOG, 2).start()).isEqualTo(written.end() + 1);
+    awaitLoss(standby, 19);
   }
 
   @Test
@@ -344,7 +410,7 @@ class BadDiskTest extends StorageFixture {
   }
 
   /** Gives the writer's last word. */
-  private DurableMark loseTheLastEntriesToTwoOldDisks() throws Exception {
+  private DurableMark loseTheLastEntriesToTwoOldDisks(boolean leavingMarks) throws Exception {
     cluster.start("a", "b", "c");
     DurableMark last;
     try (Client client = cluster.client()) {
@@ -354,6 +420,8 @@ class BadDiskTest extends StorageFixture {
       cluster.stop("c");
       cluster.node("a").snapshot();
       cluster.node("b").snapshot();
+      cluster.node("a").documents().out = !leavingMarks;
+      cluster.node("b").documents().out = !leavingMarks;
       written.append(writer, 10);
       await(() -> writer.mark().end() == written.end());
       last = writer.mark();

@@ -7,11 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.Folders;
 import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.StorageCluster.Node;
+import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.manifest.History;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -21,12 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import dev.magpie.server.storage.fleet.Fleet;
-import dev.magpie.server.log.LogStore;
-import dev.magpie.server.runtime.ThreadLoop;
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The metadata goes back in time or is replaced by a copy's, whatever the voters did about it. */
 @Tag("slow")

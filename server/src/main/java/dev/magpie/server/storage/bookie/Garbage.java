@@ -2,11 +2,11 @@ package dev.magpie.server.storage.bookie;
 
 import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.storage.manifest.ManifestTail;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import dev.magpie.server.storage.manifest.ManifestTail;
-import java.util.ArrayList;
 import java.util.function.LongPredicate;
 
 /** The one place that decides which ledgers a node deletes, whether its store runs or not. */

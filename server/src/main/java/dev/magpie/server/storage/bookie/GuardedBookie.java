@@ -11,6 +11,8 @@ import dev.magpie.server.storage.fleet.Fleet.Report;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.fleet.OwnFleet;
 import dev.magpie.server.storage.manifest.History.Mark;
+import dev.magpie.server.storage.manifest.ManifestTail;
+import dev.magpie.server.storage.manifest.Progress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.ExitCode;
@@ -27,8 +30,6 @@ import org.apache.bookkeeper.bookie.StateManager;
 import org.apache.bookkeeper.common.util.Watcher;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
-import dev.magpie.server.storage.manifest.ManifestTail;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class GuardedBookie implements Bookie, LocalStore {
   private final Disk disk;
   private final Addressee self;
   private final TailStore tails;
+  private final SyncedAppends synced = new SyncedAppends();
   private final BookieGuard guard = new BookieGuard();
   private volatile @Nullable MetadataGuard metadata;
 
@@ -62,6 +64,23 @@ final class GuardedBookie implements Bookie, LocalStore {
     return tails;
   }
 
+  SyncedAppends synced() {
+    return synced;
+  }
+
+  /**
+   * Whether the disk still has the entries that an earlier run recorded. Once some were missing,
+   * the last is not enough, since a takeover may have written that back.
+   */
+  boolean stillHas(long ledger, Progress recorded) throws IOException {
+    for (long id = 0; recorded.lost() && id < recorded.entries(); id++) {
+      if (check(ledger, id) < 0) {
+        return false;
+      }
+    }
+    return store.lastId(ledger) + 1 >= recorded.entries();
+  }
+
   BookieGuard guard() {
     return guard;
   }
@@ -76,11 +95,12 @@ final class GuardedBookie implements Bookie, LocalStore {
         tails.add(entry, context, answerTo(entry, callback, context));
         return;
       }
+      long ledger = LedgerEntry.ledgerOf(entry);
+      long id = LedgerEntry.idOf(entry);
+      Consumer<Boolean> answer = answerTo(entry, callback, context);
+      Consumer<Boolean> noteAndAnswer = ok -> answer.accept(ok && synced.add(ledger, id));
       BookieGuard.Verdict verdict =
-          guard.append(
-              LedgerEntry.ledgerOf(entry),
-              LedgerEntry.idOf(entry),
-              () -> store.add(entry, false, context, answerTo(entry, callback, context)));
+          guard.append(ledger, id, () -> store.add(entry, false, context, noteAndAnswer));
       if (verdict != BookieGuard.Verdict.TAKEN) {
         throw BookieException.create(
             verdict == BookieGuard.Verdict.FENCED

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.magpie.server.storage.fleet.BookieConnections;
 import dev.magpie.server.storage.fleet.LedgerEntry;
+import dev.magpie.server.storage.manifest.ManifestTail;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.io.Closeable;
@@ -22,7 +23,6 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import dev.magpie.server.storage.manifest.ManifestTail;
 import org.jspecify.annotations.Nullable;
 
 /**

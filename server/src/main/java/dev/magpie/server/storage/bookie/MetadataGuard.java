@@ -1,6 +1,8 @@
 package dev.magpie.server.storage.bookie;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.server.storage.fleet.OwnFleet;
 import dev.magpie.server.storage.fleet.Witnesses;
@@ -9,12 +11,17 @@ import dev.magpie.server.storage.manifest.Histories.Objection;
 import dev.magpie.server.storage.manifest.Histories.Versioned;
 import dev.magpie.server.storage.manifest.History;
 import dev.magpie.server.storage.manifest.History.Mark;
+import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.storage.manifest.ManifestTail;
 import dev.magpie.server.storage.manifest.Manifests;
+import dev.magpie.server.storage.manifest.Progress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +30,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import dev.magpie.server.storage.manifest.ManifestTail;
-import dev.magpie.server.storage.manifest.LedgerIds;
-import java.util.ArrayList;
-import java.util.Comparator;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -37,6 +40,7 @@ import org.slf4j.LoggerFactory;
  */
 final class MetadataGuard {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataGuard.class);
+  private static final long LAST_RECORD_MS = 500;
 
   private final OwnFleet fleet;
   private final Witnesses witnesses;
@@ -78,9 +82,9 @@ final class MetadataGuard {
   }
 
   /** Comes before the bookie listens, and before anything else is written to the metadata. */
-  void beginRun(List<ManifestTail> tails) throws IOException {
+  void beginRun(GuardedBookie bookie) throws IOException {
     if (restoreWanted) {
-      restore(tails);
+      restore(bookie.tails().all());
       Files.deleteIfExists(restoreSignal);
       restoreWanted = false;
     }
@@ -89,7 +93,7 @@ final class MetadataGuard {
     Versioned read;
     do {
       read = readFitting();
-    } while (!commit(read, read.history().nextRun(token)));
+    } while (!commit(read, read.history().nextRun(token), checkedAgainst(bookie, read.history())));
     histories.amendObjections(objections -> objections.remove(fleet.self())).join();
     save(List.of(), Map.of());
   }
@@ -103,7 +107,7 @@ final class MetadataGuard {
   }
 
   /** Raises this run's mark, and copies what was seen before the metadata was found to fit. */
-  void advance() {
+  void advance(SyncedAppends synced) {
     List<String> logs = fleet.ids().knownLogs();
     Map<String, Manifest> seen = knownManifests(logs);
     try {
@@ -113,7 +117,7 @@ final class MetadataGuard {
         throw new IOException("its machine has been put back to an earlier state while it ran");
       }
       mark = recorded;
-      commit(read, recorded.next());
+      commit(read, recorded.next(), progressOf(read.history(), synced));
       save(logs, seen);
     } catch (IOException e) {
       failure = e;
@@ -122,14 +126,83 @@ final class MetadataGuard {
     }
   }
 
+  /**
+   * Ends the run's appends, and records how far they came. It comes after the last {@link
+   * #advance}, and gives up soon, since the voters may have stopped first.
+   */
+  void endRun(SyncedAppends synced) {
+    synced.stop();
+    if (failure != null) {
+      return;
+    }
+    CompletableFuture<Boolean> recorded =
+        recordLastProgress(synced)
+            .thenCompose(written -> written ? completedFuture(true) : recordLastProgress(synced));
+    try {
+      await(recorded.orTimeout(LAST_RECORD_MS, MILLISECONDS));
+    } catch (CompletionException e) {
+      LOG.debug("Could not record how far this run has come", e);
+    }
+  }
+
+  private CompletableFuture<Boolean> recordLastProgress(SyncedAppends synced) {
+    Mark last = requireNonNull(mark);
+    long highest = attempted;
+    return histories
+        .read(fleet.self(), false)
+        .thenCompose(
+            read -> {
+              History old = read.history();
+              Mark recorded = old.latestOf(last);
+              return recorded == null
+                      || recorded.count() < last.count()
+                      || recorded.count() > highest
+                  ? completedFuture(false)
+                  : histories.replace(
+                      fleet.self(), read, old.withProgress(progressOf(old, synced)));
+            });
+  }
+
+  /** What earlier runs have recorded, with a note on whatever this disk no longer has. */
+  private Map<Long, Progress> checkedAgainst(GuardedBookie bookie, History recorded)
+      throws IOException {
+    Map<Long, Progress> checked = new HashMap<>();
+    for (Map.Entry<Long, Progress> ledger : recorded.progress().entrySet()) {
+      Progress old = ledger.getValue();
+      boolean lost = !bookie.stillHas(ledger.getKey(), old);
+      checked.put(ledger.getKey(), new Progress(old.entries(), old.stopped(), lost));
+    }
+    return checked;
+  }
+
+  /** Leaves out the ledgers that are closed, or will never be listed. */
+  private Map<Long, Progress> progressOf(History recorded, SyncedAppends synced) {
+    Map<Long, Progress> progress = new HashMap<>(recorded.progress());
+    synced
+        .progress()
+        .forEach(
+            (ledger, now) ->
+                progress.merge(ledger, now, (a, b) -> a.entries() > b.entries() ? a : b));
+    List<String> logs = fleet.ids().knownLogs();
+    for (long ledger : List.copyOf(progress.keySet())) {
+      int log = LedgerIds.logNumberOf(ledger);
+      Manifest known = log < logs.size() ? manifests.known(logs.get(log)) : null;
+      if (known != null && ledger != known.openLedger() && !known.mayYetList(ledger)) {
+        progress.remove(ledger);
+        synced.forget(ledger);
+      }
+    }
+    return progress;
+  }
+
   private Map<String, Manifest> knownManifests(List<String> logs) {
     Map<String, Manifest> known = new HashMap<>();
     logs.forEach(log -> known.put(log, manifests.known(log)));
     return known;
   }
 
-  private boolean commit(Versioned old, Mark next) {
-    History raised = old.history().with(next);
+  private boolean commit(Versioned old, Mark next, Map<Long, Progress> progress) {
+    History raised = old.history().with(next).withProgress(progress);
     attempted = next.count();
     boolean written = await(histories.replace(fleet.self(), old, raised));
     if (written) {
@@ -238,7 +311,10 @@ final class MetadataGuard {
   /** Adds the segments that are too new for the copies of the manifests. */
   private void restoreTails(List<ManifestTail> tails) {
     List<String> logs = new ArrayList<>(fleet.ids().read(true).join().logs());
-    for (ManifestTail tail : tails.stream().sorted(Comparator.comparingInt(t -> LedgerIds.logNumberOf(t.id()))).toList()) {
+    for (ManifestTail tail :
+        tails.stream()
+            .sorted(Comparator.comparingInt(t -> LedgerIds.logNumberOf(t.id())))
+            .toList()) {
       int number = LedgerIds.logNumberOf(tail.id());
       if (number == logs.size() && !logs.contains(tail.log())) {
         logs.add(tail.log());

@@ -173,7 +173,7 @@ public final class StorageNode implements AutoCloseable {
     }
     try (BookieRun run = new BookieRun(settings, disk, fleet.addresseeOf(fleet.self()))) {
       run.bookie().tails().load();
-      metadata.beginRun(run.bookie().tails().all());
+      metadata.beginRun(run.bookie());
       run.bookie().heed(metadata);
       // An earlier run, dead or alive, is sent no ledger above this boundary.
       run.bookie()
@@ -195,12 +195,13 @@ public final class StorageNode implements AutoCloseable {
     try (ThreadLoop loop = new ThreadLoop("storage-repair", ThreadLoop.HALT)) {
       repair =
           new Repair(store, fleet, bookie.guard(), bookie, settings.replaceAfter(), loop, workers);
-      marker.scheduleWithFixedDelay(this::mark, MARK_MS, MARK_MS, MILLISECONDS);
+      marker.scheduleWithFixedDelay(() -> mark(bookie), MARK_MS, MARK_MS, MILLISECONDS);
       watch(run);
     } finally {
       repair = null;
       marker.shutdownNow();
       marker.awaitTermination(Long.MAX_VALUE, MILLISECONDS);
+      metadata.endRun(bookie.synced());
       // They are not interrupted, which would close the files that they are reading.
       workers.shutdown();
       workers.awaitTermination(Long.MAX_VALUE, MILLISECONDS);
@@ -208,9 +209,9 @@ public final class StorageNode implements AutoCloseable {
   }
 
   /** Each mark costs a vote, so they are rarer in a crowd. */
-  private void mark() {
+  private void mark(GuardedBookie bookie) {
     if (++marksDue % (1 + fleet.sites().size() / Crowd.SMALL) == 0) {
-      metadata.advance();
+      metadata.advance(bookie.synced());
     }
   }
 

@@ -3,13 +3,13 @@ package dev.magpie.server.storage.fleet;
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.storage.manifest.History.Mark;
 import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
-import dev.magpie.server.storage.manifest.Manifests;
 import org.jspecify.annotations.Nullable;
 
 /** The bookies that hold the logs: the cluster's own, or an external BookKeeper's. Thread-safe. */

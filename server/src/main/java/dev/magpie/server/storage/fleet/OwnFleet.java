@@ -16,6 +16,8 @@ import dev.magpie.server.storage.fleet.Bookies.Knows;
 import dev.magpie.server.storage.manifest.Histories;
 import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.storage.manifest.ManifestTail;
+import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
 import java.util.ArrayList;
@@ -26,16 +28,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import dev.magpie.server.storage.manifest.Manifests;
-import dev.magpie.server.storage.manifest.ManifestTail;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's storage nodes. They read the manifests themselves, to repair and to delete. */
 public final class OwnFleet implements Fleet {
-  /** Not a ledger: its entry 0 is the bookie's {@link Report}, and others are {@link ManifestTail}s. */
+  /**
+   * Not a ledger: its entry 0 is the bookie's {@link Report}, and others are {@link ManifestTail}s.
+   */
   public static final long REPORT_LEDGER = 0;
 
   private static final int TOMBSTONES_AT_ONCE = 64;
@@ -70,7 +72,10 @@ public final class OwnFleet implements Fleet {
     this.writeOffs = new WriteOffs(documents);
   }
 
-  /** Has takeovers heed the bookies' histories and tails, which bookies on simulated disks do not keep. */
+  /**
+   * Has takeovers heed the bookies' histories and tails, which bookies on simulated disks do not
+   * keep.
+   */
   public OwnFleet heeding(Histories histories) {
     witnesses = new Witnesses(this, histories);
     return this;
@@ -197,7 +202,7 @@ public final class OwnFleet implements Fleet {
     Witnesses heeded = witnesses;
     return ids.learnRunsBefore(open.ledger())
         .thenCompose(unused -> findEnd(open, showsTail))
-        .thenApply(end -> heeded == null ? end : end.atLeast(heeded.heardEndOf(open)));
+        .thenCompose(end -> heeded == null ? completedFuture(end) : heeded.review(open, end));
   }
 
   @Override
@@ -272,7 +277,8 @@ public final class OwnFleet implements Fleet {
     bookies.close();
   }
 
-  private CompletableFuture<End> findEnd(Segment open, Function<String, CompletableFuture<Boolean>> showsTail) {
+  private CompletableFuture<End> findEnd(
+      Segment open, Function<String, CompletableFuture<Boolean>> showsTail) {
     // The write-offs cost a read, and matter only if somebody does not answer.
     return findEnd(open, showsTail, WriteOffs.Listing.NONE)
         .exceptionallyCompose(
@@ -285,11 +291,18 @@ public final class OwnFleet implements Fleet {
                                 : failedFuture(failure)));
   }
 
-  private CompletableFuture<End> findEnd(Segment open, Function<String, CompletableFuture<Boolean>> showsTail, WriteOffs.Listing notAwaited) {
+  private CompletableFuture<End> findEnd(
+      Segment open,
+      Function<String, CompletableFuture<Boolean>> showsTail,
+      WriteOffs.Listing notAwaited) {
     Witnesses heeded = witnesses;
     Map<String, CompletableFuture<Boolean>> inStep = new HashMap<>();
     for (String node : open.members()) {
-      inStep.put(node, heeded == null ? completedFuture(true) : heeded.isInStep(node).thenCombine(showsTail.apply(node), Boolean::logicalAnd));
+      inStep.put(
+          node,
+          heeded == null
+              ? completedFuture(true)
+              : heeded.isInStep(node).thenCombine(showsTail.apply(node), Boolean::logicalAnd));
     }
     Recovery.Credibility credibility =
         (node, knows) ->

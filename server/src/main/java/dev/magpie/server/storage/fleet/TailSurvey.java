@@ -2,7 +2,6 @@ package dev.magpie.server.storage.fleet;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
@@ -54,11 +53,10 @@ final class TailSurvey {
     if (open != null) {
       open.members().forEach(this::ask);
     }
-    List<Site> sites = fleet.sites();
     heardEnough =
-        sites.size() > Crowd.SMALL
+        fleet.presentInCrowd().isPresent()
             ? completedFuture(null)
-            : Futures.doneOrAfter(askAllButOneMachine(sites), loop, PATIENCE_MS);
+            : Futures.doneOrAfter(askAllButOneMachine(fleet.sites()), loop, PATIENCE_MS);
   }
 
   /** Tells whether the node has answered. It is asked only once. */

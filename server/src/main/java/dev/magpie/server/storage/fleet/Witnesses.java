@@ -4,17 +4,23 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogException;
+import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.storage.fleet.Fleet.End;
 import dev.magpie.server.storage.fleet.Fleet.Site;
 import dev.magpie.server.storage.manifest.Histories;
 import dev.magpie.server.storage.manifest.Histories.Objection;
 import dev.magpie.server.storage.manifest.History.Mark;
 import dev.magpie.server.storage.manifest.LedgerIds;
+import dev.magpie.server.storage.manifest.Progress;
 import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * What other nodes say of the metadata and the disks on which a takeover is about to act. It
@@ -64,10 +70,71 @@ public final class Witnesses {
   }
 
   /**
-   * How far this node has heard the segment to be durable. Two old disks look as if their last
-   * entries had never come; those must keep their places, so that readers report the loss.
+   * Checks the end that a recovery has found against what is known apart from the disks. Two old
+   * disks look as if their last entries had never come. Those must keep their places, so that
+   * readers report the loss. If nothing says how many there were, it waits for an operator.
    */
-  long heardEndOf(Segment open) {
+  CompletableFuture<End> review(Segment open, End found) {
+    if (found.mayHaveGoneOn()) {
+      return completedFuture(found.atLeast(heardEndOf(open)));
+    }
+    List<String> members = open.members();
+    return Futures.valuesOf(members.stream().map(node -> histories.read(node, false)).toList())
+        .thenCompose(
+            read -> {
+              Map<String, Progress> progress = new TreeMap<>();
+              for (int i = 0; i < members.size(); i++) {
+                Map<Long, Progress> ledgers = read.get(i).history().progress();
+                progress.put(members.get(i), ledgers.getOrDefault(open.ledger(), Progress.NONE));
+              }
+              return review(open, found, progress);
+            });
+  }
+
+  private CompletableFuture<End> review(Segment open, End found, Map<String, Progress> progress) {
+    long synced = reachedByQuorum(open, progress.values().stream().map(Progress::entries));
+    End known = found.atLeast(Math.max(heardEndOf(open), open.indexOf(synced)));
+    if (known.equals(found) && progress.values().stream().noneMatch(Progress::lost)) {
+      return completedFuture(found);
+    }
+    return fleet
+        .writeOffs()
+        .read()
+        .thenCompose(
+            given -> {
+              Map<String, Progress> bad = new TreeMap<>(progress);
+              bad.entrySet().removeIf(m -> !m.getValue().lost() && !given.isGone(m.getKey()));
+              int quorum = Segment.quorumOf(progress.size());
+              // Machines that were put back with their memory have not checked their disks.
+              Map<String, Progress> suspects =
+                  bad.size() < quorum && !known.equals(found) ? progress : bad;
+              long limit = reachedByQuorum(open, suspects.values().stream().map(Progress::limit));
+              if (limit <= open.entryOf(known.index())) {
+                return completedFuture(known);
+              }
+              if (suspects.keySet().stream().filter(n -> given.covers(n, open.ledger())).count()
+                  >= quorum) {
+                return completedFuture(new End(known.index(), true));
+              }
+              return LogException.failed(
+                  ("entries from %d on may have been acknowledged, but the disks of %s have lost"
+                          + " what they held; restore one of those disks, or accept the loss with"
+                          + " `magpie give-up` for each")
+                      .formatted(found.index(), String.join(", ", suspects.keySet())));
+            });
+  }
+
+  /** The highest that a quorum of these numbers reaches, or 0. */
+  private static long reachedByQuorum(Segment open, Stream<Long> numbers) {
+    return numbers
+        .sorted(Comparator.reverseOrder())
+        .skip(Segment.quorumOf(open.members().size()) - 1L)
+        .findFirst()
+        .orElse(0L);
+  }
+
+  /** How far this node has heard the segment to be durable. */
+  private long heardEndOf(Segment open) {
     DurableMark mark = heard.get(LedgerIds.logNumberOf(open.ledger()));
     return mark != null && mark.segment() == open.ledger() ? mark.end() : open.first();
   }

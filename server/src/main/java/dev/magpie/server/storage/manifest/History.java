@@ -2,6 +2,7 @@ package dev.magpie.server.storage.manifest;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forgotten how many runs came before those that are listed
  * @param runs the last mark of each run of the node's bookie, oldest first
+ * @param progress by ledger, for those that may still be open
  */
-public record History(long forgotten, List<Mark> runs) {
-  public static final History NONE = new History(0, List.of());
+public record History(long forgotten, List<Mark> runs, Map<Long, Progress> progress) {
+  public static final History NONE = new History(0, List.of(), Map.of());
 
   private static final int RUNS_KEPT = 64;
 
@@ -32,6 +34,11 @@ public record History(long forgotten, List<Mark> runs) {
 
   public History {
     runs = List.copyOf(runs);
+    progress = Map.copyOf(progress);
+  }
+
+  public History withProgress(Map<Long, Progress> now) {
+    return new History(forgotten, runs, now);
   }
 
   /** The first mark of a run that would follow those that are listed. */
@@ -62,11 +69,12 @@ public record History(long forgotten, List<Mark> runs) {
     }
     list.replaceAll(run -> run.token() == mark.token() ? mark : run);
     int dropped = Math.max(0, list.size() - RUNS_KEPT);
-    return new History(forgotten + dropped, list.subList(dropped, list.size()));
+    return new History(forgotten + dropped, list.subList(dropped, list.size()), progress);
   }
 
   /** Without the runs that came after this mark's, which belong to another process. */
   public History upTo(Mark mark) {
-    return new History(forgotten, runs.stream().filter(run -> run.run() <= mark.run()).toList());
+    return new History(
+        forgotten, runs.stream().filter(run -> run.run() <= mark.run()).toList(), progress);
   }
 }
