@@ -203,7 +203,8 @@ public final class Metadata implements AutoCloseable {
   }
 
   private void enter() throws JoinRefused, InterruptedException {
-    if (stamped) {
+    // Metadata that has gone back may not know the node, whose disk is then needed to restore it.
+    if (stamped && persist(presence::hasEverStarted)) {
       persist(this::ownEntry);
     }
     persist(presence::hold);

@@ -124,6 +124,11 @@ final class Presence {
     }
   }
 
+  /** Whether the metadata knows of an earlier run. That outlasts the node's removal. */
+  boolean hasEverStarted() throws ExecutionException, InterruptedException {
+    return store.readLatest(recordPath()).get().exists();
+  }
+
   private boolean hasHeld() {
     return signed != Documents.ABSENT;
   }

@@ -3,6 +3,7 @@ package dev.magpie.server.metadata;
 import static dev.magpie.server.metadata.Rig.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.cluster.Documents;
@@ -217,6 +218,22 @@ class FormerVotersTest {
       cluster.start(HEIRS);
       cluster.assertNothingLost(HEIRS);
       assertThat(cluster.node(HEIRS[0]).join().clusterId()).isEqualTo(clusterId);
+    }
+  }
+
+  /** Its disk may hold the only copies of what the metadata has forgotten. */
+  @Test
+  void aNodeThatOlderMetadataHasNeverSeenIsNotTakenForRemoved() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
+      cluster.stopAll();
+      Path backup = cluster.backUp("v0");
+      cluster.start("v0", "n");
+      cluster.node("n").join();
+      cluster.stop("n", "v0");
+      Rig.copy(backup, cluster.dataDir("v0"));
+      cluster.start("v0", "n");
+
+      assertThatCode(cluster.node("n")::join).doesNotThrowAnyException();
     }
   }
 

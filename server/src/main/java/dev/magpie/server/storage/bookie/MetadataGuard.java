@@ -20,8 +20,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +117,9 @@ final class MetadataGuard {
       mark = recorded;
       commit(read, recorded.next(), progressOf(read.history(), synced));
       save(logs, seen);
+      if (await(histories.objections(false)).get(fleet.self()) == Objection.MISSED_RESTORE) {
+        await(histories.amendObjections(all -> all.remove(fleet.self(), Objection.MISSED_RESTORE)));
+      }
     } catch (IOException e) {
       failure = e;
     } catch (CompletionException e) {
@@ -235,7 +236,8 @@ final class MetadataGuard {
         switch (objection) {
           case METADATA_IS_OLDER -> "the metadata is older than its disk";
           case OTHER_BRANCH -> "its disk and the metadata are from different copies of the cluster";
-          case YET_TO_RESTORE -> "the metadata has yet to be restored from its disk";
+          case YET_TO_RESTORE, MISSED_RESTORE ->
+              "the metadata has yet to be restored from its disk";
         };
     throw new IOException(
         finding
@@ -254,7 +256,10 @@ final class MetadataGuard {
                     all.merge(
                         fleet.self(),
                         found,
-                        (old, now) -> old == Objection.YET_TO_RESTORE ? old : now))
+                        (old, now) ->
+                            old == Objection.YET_TO_RESTORE || old == Objection.MISSED_RESTORE
+                                ? old
+                                : now))
             .thenApply(all -> all.getOrDefault(fleet.self(), found))
             .exceptionally(unheard -> found));
   }
@@ -277,53 +282,46 @@ final class MetadataGuard {
    */
   private void restore(List<ManifestTail> tails) throws IOException {
     Versioned read = histories.read(fleet.self(), true).join();
+    Restore restore = new Restore(fleet, manifests, tails);
     if (read.history().continues(history)) {
-      restoreTails(tails);
+      restore.prepare(List.of(), Map.of(), false);
+      restore.apply();
       return;
     }
-    boolean foreign = object(read.history()) == Objection.OTHER_BRANCH;
+    Objection objection = object(read.history());
+    boolean foreign = objection == Objection.OTHER_BRANCH;
     if (foreign && !witnesses.isFirstOfSeveralObjectors().join()) {
       throw new IOException(
           "its disk and the metadata are from different copies of the cluster. The metadata is"
               + " restored only if two machines object to it, and from the first of them first");
     }
-    disk.keepLedgers();
+    List<String> first = witnesses.objectorsToTheBranch().join();
+    if (!foreign && !first.isEmpty()) {
+      throw new IOException(
+          "it restores the metadata only after %s, whose disk is from a different copy of the cluster"
+              .formatted(first.get(0)));
+    }
     MetadataCopy.Head head = copy.head();
     Map<String, Manifest> copies = new HashMap<>();
     head.logs().forEach(log -> copy.manifest(log).ifPresent(saved -> copies.put(log, saved)));
-    long newest = copies.values().stream().mapToLong(Manifest::openLedger).max().orElse(0);
-    fleet.ids().restore(head.logs(), newest).join();
-    copies.forEach(
-        (log, saved) -> {
-          manifests.readLatest(log).join();
-          manifests.update(log, now -> now.restoredFrom(saved, foreign)).join();
-        });
-    restoreTails(tails);
+    restore.prepare(head.logs(), copies, foreign);
+    disk.keepLedgers();
+    restore.apply();
     histories
-        .amendObjections(all -> all.replaceAll((node, old) -> Objection.YET_TO_RESTORE))
+        .amendObjections(
+            all -> {
+              all.replaceAll(
+                  (node, old) -> old == Objection.MISSED_RESTORE ? old : Objection.YET_TO_RESTORE);
+              if (foreign) {
+                fleet
+                    .sites()
+                    .forEach(site -> all.putIfAbsent(site.node(), Objection.MISSED_RESTORE));
+              }
+            })
         .join();
     if (!histories.replace(fleet.self(), read, history).join()) {
       throw new IOException("another process has started under this node's id");
     }
     LOG.warn("Restored the manifests of {} logs from this node's disk", copies.size());
-  }
-
-  /** Adds the segments that are too new for the copies of the manifests. */
-  private void restoreTails(List<ManifestTail> tails) {
-    List<String> logs = new ArrayList<>(fleet.ids().read(true).join().logs());
-    for (ManifestTail tail :
-        tails.stream()
-            .sorted(Comparator.comparingInt(t -> LedgerIds.logNumberOf(t.id())))
-            .toList()) {
-      int number = LedgerIds.logNumberOf(tail.id());
-      if (number == logs.size() && !logs.contains(tail.log())) {
-        logs.add(tail.log());
-      }
-      if (logs.indexOf(tail.log()) == number) {
-        fleet.ids().restore(logs, tail.open().ledger()).join();
-        manifests.readLatest(tail.log()).join();
-        manifests.update(tail.log(), tail::completing).join();
-      }
-    }
   }
 }

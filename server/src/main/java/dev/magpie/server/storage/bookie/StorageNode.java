@@ -41,6 +41,7 @@ public final class StorageNode implements AutoCloseable {
   private volatile @Nullable Repair repair;
   private volatile String problem = "is starting";
   private long marksDue;
+  private boolean hasRun;
 
   private StorageNode(LedgerLogStore store, OwnFleet fleet, StorageSettings settings)
       throws IOException {
@@ -175,10 +176,11 @@ public final class StorageNode implements AutoCloseable {
       run.bookie().tails().load();
       metadata.beginRun(run.bookie());
       run.bookie().heed(metadata);
+      long above =
+          Math.max(run.bookie().newestLedger(), hasRun ? 0 : fleet.ids().randomIdAhead().join());
       // An earlier run, dead or alive, is sent no ledger above this boundary.
-      run.bookie()
-          .guard()
-          .begin(fleet.ids().beginRun(fleet.self(), run.bookie().newestLedger()).join());
+      run.bookie().guard().begin(fleet.ids().beginRun(fleet.self(), above).join());
+      hasRun = true;
       run.listen();
       problem = "is stopping";
       repairWhileRunning(run);

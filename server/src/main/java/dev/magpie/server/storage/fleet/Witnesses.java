@@ -65,6 +65,27 @@ public final class Witnesses {
                     && dispute.nodesWith(Objection.OTHER_BRANCH).indexOf(fleet.self()) == 0);
   }
 
+  /** The nodes that must replace another branch's manifests before any others are added. */
+  public CompletableFuture<List<String>> objectorsToTheBranch() {
+    return dispute(true).thenApply(dispute -> dispute.nodesWith(Objection.OTHER_BRANCH));
+  }
+
+  /** Whether more speaks against the metadata than one wrong disk could. */
+  public CompletableFuture<Boolean> isDiscredited() {
+    boolean oneMachine = fleet.sites().stream().map(Site::machine).distinct().count() <= 1;
+    return dispute(true)
+        .thenApply(
+            dispute ->
+                oneMachine
+                    || dispute.spansMachines()
+                    || !dispute.nodesWith(Objection.YET_TO_RESTORE).isEmpty());
+  }
+
+  /** The index below which a quorum of the members has recorded the segment as synced. */
+  public CompletableFuture<Long> recordedEndOf(Segment open) {
+    return progressIn(open).thenApply(progress -> recordedEndOf(open, progress));
+  }
+
   void hear(DurableMark mark) {
     heard.put(LedgerIds.logNumberOf(mark.segment()), mark);
   }
@@ -78,22 +99,30 @@ public final class Witnesses {
     if (found.mayHaveGoneOn()) {
       return completedFuture(found.atLeast(heardEndOf(open)));
     }
+    return progressIn(open).thenCompose(progress -> review(open, found, progress));
+  }
+
+  private CompletableFuture<Map<String, Progress>> progressIn(Segment open) {
     List<String> members = open.members();
     return Futures.valuesOf(members.stream().map(node -> histories.read(node, false)).toList())
-        .thenCompose(
+        .thenApply(
             read -> {
               Map<String, Progress> progress = new TreeMap<>();
               for (int i = 0; i < members.size(); i++) {
                 Map<Long, Progress> ledgers = read.get(i).history().progress();
                 progress.put(members.get(i), ledgers.getOrDefault(open.ledger(), Progress.NONE));
               }
-              return review(open, found, progress);
+              return progress;
             });
   }
 
-  private CompletableFuture<End> review(Segment open, End found, Map<String, Progress> progress) {
+  private static long recordedEndOf(Segment open, Map<String, Progress> progress) {
     long synced = reachedByQuorum(open, progress.values().stream().map(Progress::entries));
-    End known = found.atLeast(Math.max(heardEndOf(open), open.indexOf(synced)));
+    return Math.max(open.first(), open.indexOf(synced));
+  }
+
+  private CompletableFuture<End> review(Segment open, End found, Map<String, Progress> progress) {
+    End known = found.atLeast(Math.max(heardEndOf(open), recordedEndOf(open, progress)));
     if (known.equals(found) && progress.values().stream().noneMatch(Progress::lost)) {
       return completedFuture(found);
     }
@@ -214,6 +243,7 @@ public final class Witnesses {
     return new Dispute(
         fleet.sites().stream()
             .filter(site -> objections.containsKey(site.node()) && !writeOffs.isGone(site.node()))
+            .filter(site -> objections.get(site.node()) != Objection.MISSED_RESTORE)
             .toList(),
         objections);
   }

@@ -21,7 +21,12 @@ public final class Histories {
     /** Each has marks that the other lacks, so the node has run here with another disk. */
     OTHER_BRANCH,
     /** The metadata is being restored from the disks, and this one may know more than the rest. */
-    YET_TO_RESTORE
+    YET_TO_RESTORE,
+    /**
+     * The node was away when another branch's manifests were replaced. Its marks in the metadata
+     * may still be that branch's, and so say nothing against the manifests. It disputes nothing.
+     */
+    MISSED_RESTORE
   }
 
   public record Versioned(History history, int version) {}

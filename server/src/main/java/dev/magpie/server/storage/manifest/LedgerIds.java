@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerIds {
   private static final String NAME = "storage/ledger-ids";
   private static final int MAX_LOGS = 100_000;
+  private static final int MAX_JUMP = 1 << 24;
+  // After half a million jumps. As many ids again are left for ledgers.
+  private static final long JUMPS_END = 4_500_000_000_000L;
   private static final int BACK_OFF_GROWTH = 2;
   private static final int MAX_BACK_OFF_MS = 1000;
 
@@ -87,6 +90,19 @@ public final class LedgerIds {
    */
   public CompletableFuture<Long> beginRun(String node, long known) {
     return ask(null, false, node, known);
+  }
+
+  /**
+   * An id some random way ahead of the counter. A cluster and its copy that each jump so do not
+   * give their ledgers the same ids, and neither takes the other's for its own.
+   */
+  public CompletableFuture<Long> randomIdAhead() {
+    return read(false)
+        .thenApply(
+            counter ->
+                counter.next() > JUMPS_END
+                    ? 0
+                    : (counter.next() + random.nextInt(MAX_JUMP)) * MAX_LOGS);
   }
 
   /** The logs that are known here, in the order of their numbers. */

@@ -1,7 +1,9 @@
 package dev.magpie.server.storage.manifest;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -123,6 +125,29 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
             || copy.openLedger() > openLedger()
             || (copy.openLedger() == openLedger() && copy.firstIndex() >= firstIndex());
     return copyWins ? new Manifest(epoch, copy.segments, drainsHeeded, copy.ledgersFrom) : this;
+  }
+
+  /**
+   * Whether this one has every entry of an earlier manifest in the same ledger, unless it has
+   * trimmed a closed segment.
+   *
+   * @param durableEnd how far the earlier one's open segment is known to be durable
+   */
+  public boolean keeps(Manifest earlier, long durableEnd) {
+    Map<Long, Long> ends = new HashMap<>();
+    for (int place = 0; place < segments.size(); place++) {
+      ends.put(segments.get(place).ledger(), endOf(place));
+    }
+    for (int place = 0; place < earlier.segments.size(); place++) {
+      Segment segment = earlier.segments.get(place);
+      boolean open = place == earlier.segments.size() - 1;
+      long end = open ? durableEnd : earlier.endOf(place);
+      boolean kept = ends.getOrDefault(segment.ledger(), segment.first()) >= end;
+      if (open ? !kept || firstIndex() > segment.first() : !kept && end > firstIndex()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public int segmentsOn(String node) {

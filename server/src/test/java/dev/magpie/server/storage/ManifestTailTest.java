@@ -1,0 +1,103 @@
+package dev.magpie.server.storage;
+
+import static dev.magpie.server.storage.StorageCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.log.LogStore;
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.runtime.ThreadLoop;
+import dev.magpie.server.storage.StorageCluster.Client;
+import dev.magpie.server.storage.fleet.Fleet;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A manifest loses its last segments, and no mark shows it. */
+@Tag("slow")
+class ManifestTailTest extends OldMetadataFixture {
+  /** The members of the last listed segment were away when the log moved to other machines. */
+  @Test
+  void segmentsOnOtherMachinesAreListedAgainToo() throws Exception {
+    cluster.add("a", "b", "c", "d", "e");
+    cluster.start(ALL);
+    Document before;
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      client.documents.out = true;
+      before = metadata.read("logs/" + LOG).join();
+      cluster.stop(ALL);
+      cluster.start("d", "e");
+      List.of("d", "e").forEach(node -> cluster.node(node).documents().out = true);
+      client.documents.out = false;
+      written.append(writer, 10);
+    }
+    cluster.stop("d", "e");
+    putManifestBack(before);
+
+    cluster.start("a", "b", "c", "d", "e");
+    assertNothingIsLost();
+  }
+
+  /** It might be from a copy of the cluster, so it takes an operator to believe it. */
+  @Test
+  void aSegmentThatOneDiskAloneKnowsStopsItsLogUntilItIsRestored() throws Exception {
+    cluster.start(ALL);
+    write(1);
+    Document before = metadata.read("logs/" + LOG).join();
+    try (Client client = cluster.client()) {
+      cluster.stop("c");
+      written.append(client.takeOver(LOG, 2), 10);
+    }
+    cluster.stop(ALL);
+    cluster.node("b").wipe();
+    putManifestBack(before);
+
+    cluster.start(ALL);
+    assertThatThrownBy(cluster.client().store.takeOver(LOG, 3)::join)
+        .hasMessageContaining("lacks a segment that is known to a;");
+    cluster.stop(ALL);
+    signalRestore("a");
+    cluster.start(ALL);
+    assertNothingIsLost();
+  }
+
+  @Test
+  void nothingIsAcknowledgedBeforeTheMembersKnowThatTheSegmentIsListed() throws Exception {
+    cluster.start(ALL);
+    Client client = cluster.client();
+    Fleet fleet = client.store.fleet();
+    CompletableFuture<Void> delivered = new CompletableFuture<>();
+    InvocationHandler slowWithTails =
+        (proxy, method, arguments) ->
+            method.getName().equals("deliverTail") ? delivered : method.invoke(fleet, arguments);
+    Fleet held =
+        (Fleet)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Fleet.class}, slowWithTails);
+    try (ThreadLoop loop = new ThreadLoop("held", ThreadLoop.HALT)) {
+      LogStore store =
+          new LedgerLogStore(
+              held, client.store.health(), metadata, cluster.settings, loop, () -> {});
+      LogWriter writer = StorageCluster.takeOver(store, LOG, 1);
+      CompletableFuture<Void> first = written.append(writer);
+      // An entry carries the writer's word that its ledger holds the one before it durably.
+      long ledger = writer.mark().segment();
+      await(
+          () -> {
+            written.append(writer);
+            return fleet.bookies().read("a", ledger, 1, 10_000).join().stream()
+                .anyMatch(entry -> entry.lastConfirmed() >= 1);
+          });
+
+      assertThat(first).isNotDone();
+      delivered.complete(null);
+      first.join();
+    }
+  }
+}
