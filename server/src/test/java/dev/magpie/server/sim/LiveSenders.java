@@ -68,8 +68,10 @@ final class LiveSenders {
     }
   }
 
-  boolean someMarkIsBehind(long timeMs) {
+  /** A session that was last heard before the window {@code liveFrom} holds up nothing. */
+  boolean someMarkIsBehind(long timeMs, long liveFrom) {
     return sessions.values().stream()
+        .filter(session -> session.heardWindow >= liveFrom)
         .anyMatch(
             session -> session.markMs() != Batch.NO_WATERMARK && !session.isDoneBefore(timeMs));
   }

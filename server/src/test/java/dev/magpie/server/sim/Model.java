@@ -127,12 +127,14 @@ final class Model {
 
   /** A new owner may wait for 4.5 s, but only for senders whose watermarks show them behind. */
   boolean aNewOwnerMayHold(long window) {
+    long liveWindows = 1 + settings.graceMs() / layout.windowMs();
     return groups.stream()
         .anyMatch(
             group ->
                 group.sealedBelow <= window
                     && scheduler.nowMs() - group.takenOverMs <= 4500
-                    && group.senders.someMarkIsBehind(layout.endOf(window)));
+                    && group.senders.someMarkIsBehind(
+                        layout.endOf(window), group.sealedBelow - liveWindows));
   }
 
   /** The cluster had to trust clocks that were fast by so much. That excuses no early expiry. */

@@ -9,6 +9,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +39,23 @@ final class WatchedLogStore implements LogStore {
 
   @Override
   public CompletableFuture<LogWriter> takeOver(String log, long epoch) {
+    return watch(log, epoch, () -> store.takeOver(log, epoch));
+  }
+
+  @Override
+  public CompletableFuture<LogWriter> takeOver(String log, long epoch, LongUnaryOperator pastLoss) {
+    return watch(log, epoch, () -> store.takeOver(log, epoch, pastLoss));
+  }
+
+  private CompletableFuture<LogWriter> watch(
+      String log, long epoch, Supplier<CompletableFuture<LogWriter>> takeover) {
     Manifest before = checker.manifestOf(log);
     long committedBefore = checker.committedIn(log);
     if (epoch < before.epoch()) {
       scheduler.reach(Rare.TAKEOVER_BY_A_LOSER);
     }
-    return store
-        .takeOver(log, epoch)
+    return takeover
+        .get()
         .thenApply(
             writer -> {
               scheduler.note(life.host + " writes " + log + " from " + writer.start());
