@@ -1,6 +1,6 @@
 # A restore of the metadata can lack the newest segment
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -8,17 +8,17 @@ Ten entries were acknowledged in a new segment, of which no storage node had rea
 
 ## Cause
 
-A storage node reads the manifests once a second and copies them once a second. A segment of the last two seconds may be in no copy. Its ledger is on the disks, but does not say at which index it begins.
+A storage node reads the manifests once a second and copies them once a second. A segment of the last two seconds could be in no copy. Its ledger was on the disks, but did not say at which index it begins.
 
 ## Fix
 
-A node now also copies the manifests when it stops, which covers a clean stop if the log's writer is a storage node. A crash is not covered. The ledger's bytes stay in the folder `kept`.
-If each ledger held its first index before any entry in it is acknowledged, the restore could list it again. That was not tried.
+A first attempt copied the manifests once more when a node stopped, which did not cover a crash. Now no entry counts in a segment until two members have synced
+[the manifest's tail](../docs/storage.md#segments-that-the-metadata-has-lost), and the restore adds the segments of those tails to the copied manifests.
 
 ## Cost
 
-None.
+That of [the tails](bug-second-line.md).
 
 ## Test
 
-`OldMetadataTest.aSegmentOfWhichNoStorageNodeHasHeardIsRestoredToo` is expected to fail.
+`OldMetadataTest.aSegmentOfWhichNoStorageNodeHasHeardIsRestoredToo`.

@@ -15,8 +15,16 @@ The bookie's guard assumes that a disk goes back only while its process is down.
 The bookie [leaves a mark](../docs/storage.md#storage-does-not-trust-the-metadata) in the metadata every second. A takeover does not believe a bookie whose mark is behind the recorded one,
 and a bookie that finds such a mark begins a new run.
 
-A machine that is put back by under two marks is not noticed, and neither is one whose marks went back together with the metadata. Until its next mark, it may also take appends for a ledger whose fence it has forgotten.
-A machine's own state cannot show that it was put back, and the only complete defence would be an outside record of every single acknowledgement.
+A takeover also compares the end that it finds with [what the members have recorded](../docs/storage.md#disks-that-have-gone-back), and with what its node has heard as a standby. If entries are missing, it asks again,
+believes nobody who says "never had it", and waits for the member that has them.
+
+A machine that is put back by under two marks is still not noticed if neither of those sources knows of the entries. Until its next mark, it may also take appends for a ledger whose fence it has forgotten.
+
+## Why no fix is possible
+
+Take two runs in which the writer has died and member b is silent. In the first, a and b have acknowledged an entry that c never got, and a is put back with its memory to just before it, with no mark in between. In the second,
+only b got the entry, and it was never acknowledged. The members a and c, the metadata and the node that takes over are in the same state in both runs. To go on loses the entry in the first run. To wait for b stops the log in the
+second, in which only b's machine has failed, with the writer on it, and receipts must go on. Only an outside record of every acknowledgement could tell them apart, and with one of three machines down nothing is left to hold it.
 
 ## Cost
 
@@ -24,8 +32,5 @@ None beyond [the marks](bug-second-line.md).
 
 ## Test
 
-`OldMetadataTest.aBookieThatIsBehindItsOwnMarksIsNotBelievedAndStartsAfresh` moves the recorded mark ahead, which is what such a machine sees. No machine was really put back.
-
-## Review
-
-Someone who did not write the fix read it and its tests, and found no further fault. No new attack was run.
+`OldMetadataTest.aBookieThatIsBehindItsOwnMarksIsNotBelievedAndStartsAfresh` moves the recorded mark ahead, which is what such a machine sees. `BadDiskTest.aStandbyWaitsForTheMemberWhoseEntryARevertedMachineDenies` builds the state
+after a shorter step back. `BadDiskTest.aMachineThatIsPutBackBetweenTwoMarksLosesNothingEither` shows what remains, and is expected to fail. No machine is really put back in these tests.

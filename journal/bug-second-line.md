@@ -1,6 +1,6 @@
 # Storage believed metadata that had gone back in time
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -20,23 +20,24 @@ can have them [restored](../docs/operations.md#when-the-metadata-does-not-fit-a-
 Comparing the counter with the newest ledger would not do, because other nodes raise the counter. A plain count for each node would not tell a copy's disk from a later
 state of the true one, so each run has a random token. That is what lets the cluster go on without a node that was given a drill's disk: the metadata shows that the node has run here with another disk.
 
-Three cases remain:
+At first that was all, and a step back that undid no mark still lost a segment of the last second. The fault was to learn of segments by a timer. Now the writer has two members sync
+[the manifest's tail](../docs/storage.md#segments-that-the-metadata-has-lost) before an entry counts in a new segment, and a takeover asks for those tails and lists the lost segments again.
+The members could have waited for a mark instead, but appends would then wait for the voters, and a member that is cut off from them could take nothing.
 
-- A step back that undoes no mark is not noticed. Marks are a second apart. To close the gap, a writer would have to wait for its members' marks before it
-  acknowledges anything in a new segment, which makes appends wait for the metadata store. That was not tried. For the same reason a restored manifest can lack a segment of the last second; its ledger is kept, but not listed.
+Two cases remain, in which the nodes that answer hold no evidence:
+
 - If a node has not run since its disk was copied, the copy's later state is exactly what its own disk would hold had the metadata gone back. No rule can tell them apart, so logs wait for it as for a node that is down.
-- While all nodes that know more are down, the others have no evidence.
+- While all nodes that know more are down, the others are just as they would be had nothing more happened. To wait for every absent node would stop the cluster at each single failure.
+  Above 32 nodes a takeover asks only the last listed members for tails, since it may not connect to every node.
 
 ## Cost
 
 One write to the metadata store and two syncs a second for each storage node, and a sync for each manifest that has changed. A takeover makes one more read, and a probe and a read
 for each member beside its fences. None of this was measured. The metadata, the disk and the bookie's report have new fields.
 
+Each new segment costs its members one more small entry and two short-lived files, and its first receipts may wait for that sync. A takeover sends one small read to each storage node,
+and waits up to 100 ms if two machines are silent. That was not measured either.
+
 ## Test
 
-`OldMetadataTest` puts the metadata back directly, with the nodes stopped and with them running. `aStepBackThatIsShorterThanTheLastMarkIsNoticedToo` shows the first remaining case, and is expected to fail.
-
-## Review
-
-Someone who did not write the fix followed the restore after a clean stop, and it lost the entries of a segment from the last second, which is just when a stopping cluster hands its logs over. A node now copies its manifests
-once more as it stops (`OldMetadataTest.aSegmentFromJustBeforeACleanStopIsRestoredToo`); a segment of which no storage node had heard is [still lost](bug-restore-lacks-last-segment.md). A crash at each step of a mark and a replaced node under the same id were only reasoned through, and gave no false alarm.
+`OldMetadataTest` puts the metadata back directly, with the nodes stopped and with them running. `aStepBackThatIsShorterThanTheLastMarkIsNoticedToo` and `ManifestTailTest` put it back by less than a mark.

@@ -12,24 +12,26 @@ A receipt follows two syncs, so two disks are all that knows of an entry.
 
 ## Fix
 
-The entries cannot be saved: after the fault, every disk holds exactly what it would hold had they never been sent. For the same reason no sign can be certain, unless a third machine syncs something before each receipt. That
-would stop all writes whenever one of three machines is down.
+The entries cannot be saved, but their loss can be reported. Each storage node [records in the metadata](../docs/storage.md#disks-that-have-gone-back) how far it has synced each open ledger, with every mark and when it stops.
+A takeover never ends a log below what two members have recorded, or what its node has heard as a standby. The missing entries keep their places, and `status` says that every copy of them is lost.
 
-A standby does hear from the writer how far the log is durable. A takeover on such a node now never ends the log below that point. The missing entries keep their places, `status` says that every
-copy of them is lost, and the log waits until they are [given up](../docs/storage.md#entries-that-are-given-up). With three machines, two old disks are also two old voters, and the third node's
-[marks](bug-second-line.md) then show the step back.
+After a crash the records lack the last second. So a node also notes at its start whether its disk has lost what it recorded. If two members have, nothing says where the log ended, even if the third has all that was recorded.
+The log then waits until one of the disks is restored, or both are given up. In that case a gap marks the loss, and the affected shards are listed as missing.
 
-There is still no sign if the node that takes over has not heard of the entries, as after a restart of all. Each bookie could record with its mark how far it has synced each open ledger, which would
-show losses of over a second. That was not built.
+There is still no sign if both disks lose only what came after their last marks, their nodes could not record it as they stopped, and the node that takes over has not heard of the entries.
+
+## Why no fix is possible
+
+Take two runs in which member c is down. In the first, a and b acknowledge an entry, all nodes lose power before the next mark, and both disks are put back to just before that entry. In the second, the power fails
+just before the entry is sent. Afterwards every disk holds the same bytes in both runs. To go on loses the entry without a sign in the first run. To report a loss or to wait does so in the second too, which is a plain
+power cut, after which Magpie must resume by itself with complete results. Only a third machine that syncs something before each receipt could tell the runs apart, and with one of three machines down there is none.
 
 ## Cost
 
-None.
+About 60 bytes in each mark for each open ledger, and one more write to the metadata at a stop, which is awaited for half a second at most. A takeover reads its members' histories once more.
+A log now waits for an operator in some cases of two bad disks in which it used to go on. That includes one wiped disk together with a member that is given up. None of this was measured.
 
 ## Test
 
-`BadDiskTest.aStandbyThatHeardOfTheEntriesReportsTheirLossToTwoOldDisks`. `twoDisksThatGoBackTogetherLoseNothingWithoutASign` shows what remains, and is expected to fail.
-
-## Review
-
-Someone who did not write the fix read it and its tests, and found no further fault. No new attack was run.
+In `BadDiskTest`: `twoDisksThatGoBackTogetherLoseNothingWithoutASign`, `aLogWaitsForTwoDisksThatAreWipedInACrash` and `aStandbyStopsTheLogIfTheTwoDisksHadRecordedNothing`.
+`twoDisksThatLoseOnlyWhatCameAfterTheirLastMarksLeaveASignToo` shows what remains, and is expected to fail.

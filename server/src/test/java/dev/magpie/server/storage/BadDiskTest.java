@@ -277,6 +277,32 @@ class BadDiskTest extends StorageFixture {
   }
 
   @Test
+  void aStandbyWaitsForTheMemberWhoseEntryARevertedMachineDenies() throws Exception {
+    DurableMark last = leaveAnEntryOnBThatTheOthersDeny();
+    Client standby = cluster.client();
+    standby.store.expectReads(LOG, last);
+    standby.to("b").pause();
+    assertThatThrownBy(standby.store.takeOver(LOG, 2)::join)
+        .hasMessageContaining("waiting for storage node b");
+
+    standby.to("b").resume();
+    assertThat(standby.takeOver(LOG, 2).start()).isEqualTo(11);
+    assertThat(standby.store.read(LOG, 10, 11).join()).containsExactly(new byte[7]);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "the two members that answer are as they would be had the entry never been acknowledged",
+      withExceptions = AssertionError.class)
+  void aMachineThatIsPutBackBetweenTwoMarksLosesNothingEither() throws Exception {
+    leaveAnEntryOnBThatTheOthersDeny();
+    Client next = cluster.client();
+    next.to("b").pause();
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(11);
+  }
+
+  @Test
   void givingUpOnANodeLosesNothingThatTheOthersHave() throws Exception {
     cluster.start("a", "b", "c");
     Client first = cluster.client();
@@ -407,6 +433,22 @@ class BadDiskTest extends StorageFixture {
     Path foreign = Files.createDirectories(cluster.node("a").disk.resolve("cluster-other"));
     assertThatThrownBy(cluster.node("a")::start).hasMessageContaining("another cluster");
     assertThat(foreign).exists();
+  }
+
+  /**
+   * Leaves all as it is when a and b have acknowledged entry 10, and a is then put back by a moment
+   * with its memory. Gives the writer's last word.
+   */
+  private DurableMark leaveAnEntryOnBThatTheOthersDeny() throws Exception {
+    cluster.start("a", "b", "c");
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      long ledger = client.manifest(LOG).openLedger();
+      LedgerEntry entry = LedgerEntry.of(ledger, 11, 10, 0, new byte[7]);
+      client.store.fleet().bookies().append("b", entry).join();
+      return new DurableMark(ledger, 11, ledger);
+    }
   }
 
   /** Gives the writer's last word. */

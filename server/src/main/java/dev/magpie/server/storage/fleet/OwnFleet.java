@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -179,7 +178,7 @@ public final class OwnFleet implements Fleet {
 
   @Override
   public CompletableFuture<End> recover(Segment open) {
-    return recover(open, node -> completedFuture(true));
+    return recover(open, (node, knows) -> completedFuture(knows));
   }
 
   @Override
@@ -190,19 +189,30 @@ public final class OwnFleet implements Fleet {
     Segment open = manifest.open();
     TailSurvey tails = new TailSurvey(this, manifests, loop, log, manifest);
     CompletableFuture<End> end =
-        open == null ? completedFuture(End.at(0)) : recover(open, tails::ask);
+        open == null ? completedFuture(End.at(0)) : recover(open, tails::weigh);
     // Also after a failure: the ledger of a segment that stayed empty may be deleted by now.
     return end.handle((found, failure) -> tails.checkManifest())
         .thenCompose(checked -> checked.thenCompose(current -> end));
   }
 
-  /** A member's word that it lacks an entry counts only if it has shown its tail. */
-  private CompletableFuture<End> recover(
-      Segment open, Function<String, CompletableFuture<Boolean>> showsTail) {
+  private CompletableFuture<End> recover(Segment open, Recovery.Credibility credibility) {
     Witnesses heeded = witnesses;
-    return ids.learnRunsBefore(open.ledger())
-        .thenCompose(unused -> findEnd(open, showsTail))
-        .thenCompose(end -> heeded == null ? completedFuture(end) : heeded.review(open, end));
+    CompletableFuture<End> found =
+        ids.learnRunsBefore(open.ledger()).thenCompose(unused -> findEnd(open, credibility));
+    if (heeded == null) {
+      return found;
+    }
+    // If entries are missing, a machine that was put back with its memory may have denied them.
+    Recovery.Credibility wary =
+        (node, knows) ->
+            credibility.weigh(node, knows == Knows.NEVER_HAD_IT ? Knows.MAY_HAVE_LOST_IT : knows);
+    return found.thenCompose(
+        end ->
+            heeded
+                .review(open, end)
+                .exceptionallyCompose(
+                    failure ->
+                        findEnd(open, wary).thenCompose(again -> heeded.review(open, again))));
   }
 
   @Override
@@ -277,37 +287,32 @@ public final class OwnFleet implements Fleet {
     bookies.close();
   }
 
-  private CompletableFuture<End> findEnd(
-      Segment open, Function<String, CompletableFuture<Boolean>> showsTail) {
+  private CompletableFuture<End> findEnd(Segment open, Recovery.Credibility credibility) {
     // The write-offs cost a read, and matter only if somebody does not answer.
-    return findEnd(open, showsTail, WriteOffs.Listing.NONE)
+    return findEnd(open, credibility, WriteOffs.Listing.NONE)
         .exceptionallyCompose(
             failure ->
                 notAwaited()
                     .thenCompose(
                         listing ->
                             open.members().stream().anyMatch(m -> listing.covers(m, open.ledger()))
-                                ? findEnd(open, showsTail, listing)
+                                ? findEnd(open, credibility, listing)
                                 : failedFuture(failure)));
   }
 
   private CompletableFuture<End> findEnd(
-      Segment open,
-      Function<String, CompletableFuture<Boolean>> showsTail,
-      WriteOffs.Listing notAwaited) {
+      Segment open, Recovery.Credibility credibility, WriteOffs.Listing notAwaited) {
     Witnesses heeded = witnesses;
     Map<String, CompletableFuture<Boolean>> inStep = new HashMap<>();
     for (String node : open.members()) {
-      inStep.put(
-          node,
-          heeded == null
-              ? completedFuture(true)
-              : heeded.isInStep(node).thenCombine(showsTail.apply(node), Boolean::logicalAnd));
+      inStep.put(node, heeded == null ? completedFuture(true) : heeded.isInStep(node));
     }
-    Recovery.Credibility credibility =
+    Recovery.Credibility ifInStep =
         (node, knows) ->
-            requireNonNull(inStep.get(node)).thenApply(yes -> yes ? knows : Knows.NO_ANSWER);
-    return new Recovery(bookies, loop, open, notAwaited, credibility).run();
+            requireNonNull(inStep.get(node))
+                .thenCompose(
+                    yes -> yes ? credibility.weigh(node, knows) : completedFuture(Knows.NO_ANSWER));
+    return new Recovery(bookies, loop, open, notAwaited, ifInStep).run();
   }
 
   private CompletableFuture<WriteOffs.Listing> notAwaited() {

@@ -1,10 +1,12 @@
 package dev.magpie.server.storage.fleet;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.storage.fleet.Bookies.Knows;
 import dev.magpie.server.storage.fleet.Fleet.Site;
 import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
@@ -59,8 +61,13 @@ final class TailSurvey {
             : Futures.doneOrAfter(askAllButOneMachine(fleet.sites()), loop, PATIENCE_MS);
   }
 
+  /** A member's word that it lacks an entry counts only if it has shown its tail. */
+  CompletableFuture<Knows> weigh(String node, Knows claim) {
+    return ask(node).thenApply(shown -> shown ? claim : Knows.NO_ANSWER);
+  }
+
   /** Tells whether the node has answered. It is asked only once. */
-  CompletableFuture<Boolean> ask(String node) {
+  private CompletableFuture<Boolean> ask(String node) {
     return answered.computeIfAbsent(
         node,
         unused ->
@@ -140,7 +147,28 @@ final class TailSurvey {
       return listAgain(confirmed.get());
     }
     tails.keySet().removeIf(writeOffs::isGone);
-    return tails.isEmpty() ? completedFuture(null) : refuse(String.join(" and ", tails.keySet()));
+    return withoutOtherBranches(tails)
+        .thenCompose(
+            left ->
+                left.isEmpty()
+                    ? completedFuture(null)
+                    : refuse(String.join(" and ", left.keySet())));
+  }
+
+  /** A true tail drops the open segment only if that has stayed empty. */
+  private CompletableFuture<Map<String, ManifestTail>> withoutOtherBranches(
+      Map<String, ManifestTail> tails) {
+    Segment open = manifest.open();
+    if (open == null) {
+      return completedFuture(tails);
+    }
+    return requireNonNull(fleet.witnesses())
+        .recordedEndOf(open)
+        .thenApply(
+            end -> {
+              tails.values().removeIf(tail -> end > open.first() && tail.displaces(open));
+              return tails;
+            });
   }
 
   private CompletableFuture<Void> listAgain(ManifestTail tail) {

@@ -73,6 +73,12 @@ public record ManifestTail(String log, List<Segment> segments, boolean whole) {
     return segments.stream().anyMatch(segment -> isSame(segment, other.open()));
   }
 
+  /** Whether it has another segment in the place of this one's first entry. */
+  public boolean displaces(Segment other) {
+    return segments.get(0).first() <= other.first()
+        && segments.stream().noneMatch(segment -> isSame(segment, other));
+  }
+
   /** The manifest with the segments that it has lost, or unchanged if they do not join on. */
   public Manifest completing(Manifest manifest) {
     Segment open = manifest.open();
