@@ -144,7 +144,7 @@ public final class StorageCluster implements AutoCloseable {
   /** A storage node. */
   final class Node {
     final String id;
-    final int port = freePort();
+    int port = freePort();
     final String machine;
     Path disk;
     long maxStoredBytes = Long.MAX_VALUE;

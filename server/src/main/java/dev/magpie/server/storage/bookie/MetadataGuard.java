@@ -117,8 +117,9 @@ final class MetadataGuard {
       mark = recorded;
       commit(read, recorded.next(), progressOf(read.history(), synced));
       save(logs, seen);
-      if (await(histories.objections(false)).get(fleet.self()) == Objection.MISSED_RESTORE) {
-        await(histories.amendObjections(all -> all.remove(fleet.self(), Objection.MISSED_RESTORE)));
+      // It may be a twin's, or from a restore during this run. This disk fits, and must be awaited.
+      if (await(histories.objections(false)).containsKey(fleet.self())) {
+        await(histories.amendObjections(all -> all.remove(fleet.self())));
       }
     } catch (IOException e) {
       failure = e;

@@ -10,10 +10,12 @@ import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.log.DurableMark;
+import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
 import dev.magpie.server.storage.manifest.Histories;
+import dev.magpie.server.storage.manifest.History.Mark;
 import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.ManifestTail;
@@ -53,6 +55,7 @@ public final class OwnFleet implements Fleet {
   // They are asked for ten times a second, and a crowd is long to go through.
   private volatile @Nullable Sites lastSites;
   private volatile @Nullable Witnesses witnesses;
+  private volatile @Nullable Strangers strangers;
 
   public OwnFleet(
       String self,
@@ -77,6 +80,7 @@ public final class OwnFleet implements Fleet {
    */
   public OwnFleet heeding(Histories histories) {
     witnesses = new Witnesses(this, histories);
+    strangers = new Strangers(histories, loop);
     return this;
   }
 
@@ -162,7 +166,21 @@ public final class OwnFleet implements Fleet {
 
   @Override
   public CompletableFuture<Report> probe(String node) {
-    return bookies.probe(node);
+    Strangers heeded = strangers;
+    CompletableFuture<Report> answer = bookies.probe(node);
+    if (heeded == null) {
+      return answer;
+    }
+    return answer.thenCompose(
+        report -> {
+          Mark mark = report.mark();
+          return (mark == null ? completedFuture(false) : heeded.admit(node, mark))
+              .thenCompose(
+                  ours ->
+                      ours
+                          ? answer
+                          : LogException.failed(node + " has marks that the metadata lacks"));
+        });
   }
 
   @Override
@@ -218,9 +236,10 @@ public final class OwnFleet implements Fleet {
   @Override
   public CompletableFuture<Void> deliverTail(
       String log, Manifest manifest, @Nullable Segment former) {
-    return witnesses == null
+    Strangers heeded = strangers;
+    return heeded == null
         ? completedFuture(null)
-        : new TailDelivery(bookies, loop, ManifestTail.of(log, manifest))
+        : new TailDelivery(bookies, heeded, loop, ManifestTail.of(log, manifest))
             .start(former == null ? List.of() : former.members());
   }
 

@@ -1,5 +1,7 @@
 package dev.magpie.server.storage.fleet;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.manifest.ManifestTail;
@@ -14,14 +16,16 @@ final class TailDelivery {
   private static final long RETRY_MS = 50;
 
   private final Bookies bookies;
+  private final Strangers strangers;
   private final Loop loop;
   private final ManifestTail tail;
   private final LedgerEntry entry;
   private final AtomicInteger lacking;
   private final CompletableFuture<Void> durable = new CompletableFuture<>();
 
-  TailDelivery(Bookies bookies, Loop loop, ManifestTail tail) {
+  TailDelivery(Bookies bookies, Strangers strangers, Loop loop, ManifestTail tail) {
     this.bookies = bookies;
+    this.strangers = strangers;
     this.loop = loop;
     this.tail = tail;
     byte[] bytes = tail.toBytes();
@@ -42,13 +46,12 @@ final class TailDelivery {
     Stream.concat(formerMembers.stream(), lastClosed.members().stream())
         .distinct()
         .filter(node -> !members.contains(node))
-        .forEach(node -> bookies.append(node, entry));
+        .forEach(this::append);
     return durable;
   }
 
   private void send(String node) {
-    bookies
-        .append(node, entry)
+    append(node)
         .thenAccept(
             added -> {
               if (added != Added.SYNCED) {
@@ -57,6 +60,10 @@ final class TailDelivery {
                 durable.complete(null);
               }
             });
+  }
+
+  private CompletableFuture<Added> append(String node) {
+    return strangers.hasPassed(node) ? bookies.append(node, entry) : completedFuture(Added.FAILED);
   }
 
   private void sendAgain(String node) {
