@@ -36,7 +36,7 @@ One write to the metadata store and two syncs a second for each storage node, an
 for each member beside its fences. None of this was measured. The metadata, the disk and the bookie's report have new fields.
 
 Each new segment costs its members one more small entry and two short-lived files, and its first receipts may wait for that sync. A takeover sends one small read to each storage node,
-and waits up to 100 ms if two machines are silent. That was not measured either.
+and waits up to a second if two machines have just fallen silent. That was not measured either.
 
 ## Test
 

@@ -351,7 +351,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private CompletableFuture<@Nullable LogWriter> succeed(Takeover takeover, Manifest old) {
     String log = takeover.log();
     long epoch = takeover.epoch();
-    CompletableFuture<End> end = fleet.recover(log, old, manifests);
+    CompletableFuture<End> end = fleet.recover(log, old, manifests, health);
     BiPredicate<Manifest, List<String>> admission = fleet.admission();
     // Opening beside the recovery saves time. But a recovery that keeps failing would leave a
     // ledger behind at each try.

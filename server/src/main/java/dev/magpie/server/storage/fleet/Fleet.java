@@ -99,7 +99,8 @@ public interface Fleet extends AutoCloseable {
   CompletableFuture<End> recover(Segment open);
 
   /** The same for a takeover, which fails if the bookies know of later segments. */
-  default CompletableFuture<End> recover(String log, Manifest manifest, Manifests manifests) {
+  default CompletableFuture<End> recover(
+      String log, Manifest manifest, Manifests manifests, Health health) {
     Segment open = manifest.open();
     return open == null ? CompletableFuture.completedFuture(End.at(0)) : recover(open);
   }

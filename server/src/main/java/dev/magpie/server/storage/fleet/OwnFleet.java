@@ -200,12 +200,13 @@ public final class OwnFleet implements Fleet {
   }
 
   @Override
-  public CompletableFuture<End> recover(String log, Manifest manifest, Manifests manifests) {
+  public CompletableFuture<End> recover(
+      String log, Manifest manifest, Manifests manifests, Health health) {
     if (witnesses == null) {
-      return Fleet.super.recover(log, manifest, manifests);
+      return Fleet.super.recover(log, manifest, manifests, health);
     }
     Segment open = manifest.open();
-    TailSurvey tails = new TailSurvey(this, manifests, loop, log, manifest);
+    TailSurvey tails = new TailSurvey(this, manifests, health, loop, log, manifest);
     CompletableFuture<End> end =
         open == null ? completedFuture(End.at(0)) : recover(open, tails::weigh);
     // Also after a failure: the ledger of a segment that stayed empty may be deleted by now.
@@ -239,7 +240,7 @@ public final class OwnFleet implements Fleet {
     Strangers heeded = strangers;
     return heeded == null
         ? completedFuture(null)
-        : new TailDelivery(bookies, heeded, loop, ManifestTail.of(log, manifest))
+        : new TailDelivery(this, heeded, loop, ManifestTail.of(log, manifest))
             .start(former == null ? List.of() : former.members());
   }
 

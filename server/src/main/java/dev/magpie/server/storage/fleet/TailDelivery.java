@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 final class TailDelivery {
   private static final long RETRY_MS = 50;
 
-  private final Bookies bookies;
+  private final OwnFleet fleet;
   private final Strangers strangers;
   private final Loop loop;
   private final ManifestTail tail;
@@ -23,8 +23,8 @@ final class TailDelivery {
   private final AtomicInteger lacking;
   private final CompletableFuture<Void> durable = new CompletableFuture<>();
 
-  TailDelivery(Bookies bookies, Strangers strangers, Loop loop, ManifestTail tail) {
-    this.bookies = bookies;
+  TailDelivery(OwnFleet fleet, Strangers strangers, Loop loop, ManifestTail tail) {
+    this.fleet = fleet;
     this.strangers = strangers;
     this.loop = loop;
     this.tail = tail;
@@ -63,7 +63,9 @@ final class TailDelivery {
   }
 
   private CompletableFuture<Added> append(String node) {
-    return strangers.hasPassed(node) ? bookies.append(node, entry) : completedFuture(Added.FAILED);
+    CompletableFuture<?> ours = strangers.hasPassed(node) ? completedFuture(null) : fleet.probe(node);
+    return ours.thenCompose(passed -> fleet.bookies().append(node, entry))
+        .exceptionally(failure -> Added.FAILED);
   }
 
   private void sendAgain(String node) {

@@ -14,6 +14,7 @@ import dev.magpie.server.storage.manifest.ManifestTail;
 import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -31,9 +32,8 @@ import org.slf4j.LoggerFactory;
  */
 final class TailSurvey {
   private static final Logger LOG = LoggerFactory.getLogger(TailSurvey.class);
-  // For several silent machines. The recovery itself waits for those that are members.
-  private static final long PATIENCE_MS = 100;
-  private static final long CONFIRMATION_MS = 1000;
+  // For several machines that have just fallen silent. The recovery itself waits for members.
+  private static final long PATIENCE_MS = 1000;
 
   private final OwnFleet fleet;
   private final Manifests manifests;
@@ -45,7 +45,13 @@ final class TailSurvey {
   private final CompletableFuture<Void> heardEnough;
 
   /** Begins at once. In a crowd it asks only the open segment's members. */
-  TailSurvey(OwnFleet fleet, Manifests manifests, Loop loop, String log, Manifest manifest) {
+  TailSurvey(
+      OwnFleet fleet,
+      Manifests manifests,
+      Health health,
+      Loop loop,
+      String log,
+      Manifest manifest) {
     this.fleet = fleet;
     this.manifests = manifests;
     this.loop = loop;
@@ -58,7 +64,7 @@ final class TailSurvey {
     heardEnough =
         fleet.presentInCrowd().isPresent()
             ? completedFuture(null)
-            : Futures.doneOrAfter(askAllButOneMachine(fleet.sites()), loop, PATIENCE_MS);
+            : Futures.doneOrAfter(askAllButOneMachine(health), loop, PATIENCE_MS);
   }
 
   /** A member's word that it lacks an entry counts only if it has shown its tail. */
@@ -106,10 +112,17 @@ final class TailSurvey {
   }
 
   /** A tail that matters is on two machines. */
-  private CompletableFuture<Void> askAllButOneMachine(List<Site> sites) {
+  private CompletableFuture<Void> askAllButOneMachine(Health health) {
     Map<String, CompletableFuture<?>> byMachine = new HashMap<>();
-    sites.forEach(
-        site -> byMachine.merge(site.machine(), ask(site.node()), CompletableFuture::allOf));
+    for (Site site : fleet.sites()) {
+      CompletableFuture<Boolean> answer = ask(site.node());
+      if (!health.of(site.node()).isAwayFor(Duration.ofMillis(PATIENCE_MS))) {
+        byMachine.merge(site.machine(), answer, CompletableFuture::allOf);
+      }
+    }
+    if (byMachine.isEmpty()) {
+      return completedFuture(null);
+    }
     CompletableFuture<Void> enough = new CompletableFuture<>();
     for (CompletableFuture<?> machine : byMachine.values()) {
       machine.thenRun(
@@ -128,7 +141,7 @@ final class TailSurvey {
             .flatMap(tail -> tail.open().members().stream())
             .map(this::ask)
             .toList();
-    return Futures.doneOrAfter(Futures.all(asked), loop, CONFIRMATION_MS)
+    return Futures.doneOrAfter(Futures.all(asked), loop, PATIENCE_MS)
         .thenCompose(due -> fleet.writeOffs().read());
   }
 
