@@ -38,6 +38,10 @@ final class Strangers {
       this.firstCheck = Futures.after(loop, PATIENCE_MS);
     }
 
+    void judge(boolean recorded) {
+      verdict = recorded ? Verdict.OURS : Verdict.STRANGER;
+    }
+
     boolean passes() {
       return firstCheck.isDone() && verdict != Verdict.STRANGER;
     }
@@ -62,7 +66,7 @@ final class Strangers {
     if (run.verdict != Verdict.OURS && run.checking.compareAndSet(false, true)) {
       isRecorded(node, mark, false)
           .thenCompose(yes -> yes ? completedFuture(true) : isRecorded(node, mark, true))
-          .thenAccept(yes -> run.verdict = yes ? Verdict.OURS : Verdict.STRANGER)
+          .thenAccept(run::judge)
           .whenComplete(
               (judged, unreachable) -> {
                 run.firstCheck.complete(null);

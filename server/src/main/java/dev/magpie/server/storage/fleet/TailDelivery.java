@@ -63,7 +63,8 @@ final class TailDelivery {
   }
 
   private CompletableFuture<Added> append(String node) {
-    CompletableFuture<?> ours = strangers.hasPassed(node) ? completedFuture(null) : fleet.probe(node);
+    CompletableFuture<?> ours =
+        strangers.hasPassed(node) ? completedFuture(null) : fleet.probe(node);
     return ours.thenCompose(passed -> fleet.bookies().append(node, entry))
         .exceptionally(failure -> Added.FAILED);
   }
