@@ -62,6 +62,7 @@ public final class Batch implements BatchHead {
   private final long latestMs;
   private final BatchLabel label;
   private final TokenLimits limits;
+  private final SpanIds spans;
 
   /** What one pass over the events finds. */
   private record Survey(long earliestMs, long latestMs, int digest) {}
@@ -70,6 +71,7 @@ public final class Batch implements BatchHead {
   private Batch(byte[] bytes, @Nullable BatchLabel given, TokenLimits limits) {
     this.bytes = bytes;
     this.limits = limits;
+    this.spans = SpanIds.NONE;
     ByteSource in = new ByteSource(bytes);
     long version = in.unsigned();
     if (version < VERSION || version > WATERMARKED_VERSION) {
@@ -105,7 +107,7 @@ public final class Batch implements BatchHead {
     label = given != null ? given : labelOf(id, stampMs, watermarkMs, survey);
   }
 
-  private Batch(Batch same, BatchLabel label, TokenLimits limits) {
+  private Batch(Batch same, BatchLabel label, TokenLimits limits, SpanIds spans) {
     this.bytes = same.bytes;
     this.id = same.id;
     this.settledBelow = same.settledBelow;
@@ -116,6 +118,7 @@ public final class Batch implements BatchHead {
     this.latestMs = same.latestMs;
     this.label = label;
     this.limits = limits;
+    this.spans = spans;
   }
 
   /** A piece of another batch. */
@@ -126,7 +129,8 @@ public final class Batch implements BatchHead {
       int size,
       int eventsOffset,
       long earliestMs,
-      long latestMs) {
+      long latestMs,
+      SpanIds spans) {
     this.bytes = bytes;
     this.id = whole.id;
     this.settledBelow = whole.settledBelow;
@@ -137,6 +141,7 @@ public final class Batch implements BatchHead {
     this.latestMs = latestMs;
     this.label = whole.label;
     this.limits = whole.limits;
+    this.spans = spans;
   }
 
   private static BatchLabel labelOf(BatchId id, long stampMs, long watermarkMs, Survey survey) {
@@ -209,23 +214,32 @@ public final class Batch implements BatchHead {
 
   /** The same batch, as sent by a holder of this token. */
   public Batch sentWith(String token, TokenLimits tokenLimits) {
-    return new Batch(this, label.withToken(token), tokenLimits);
+    return new Batch(this, label.withToken(token), tokenLimits, spans);
   }
 
   /** The same batch, from a sender whose tries under one number need not have the same events. */
   public Batch allowedToDiffer() {
-    return new Batch(this, label.allowedToDiffer(size == 0 ? 0 : latestMs - earliestMs), limits);
+    return new Batch(
+        this, label.allowedToDiffer(size == 0 ? 0 : latestMs - earliestMs), limits, spans);
   }
 
   /** The same batch, with a digest that takes its regions' names by this hash. */
   public Batch digestedWith(ToLongFunction<String> regionHash) {
     Survey survey = checkEvents(regions.stream().mapToLong(regionHash).toArray());
-    return new Batch(this, label.withDigest(survey.digest), limits);
+    return new Batch(this, label.withDigest(survey.digest), limits, spans);
   }
 
   /** The same batch, from a sender that gave its watermark beside the events. */
   public Batch withWatermark(long timeMs) {
-    return new Batch(this, label.withWatermark(timeMs), limits);
+    return new Batch(this, label.withWatermark(timeMs), limits, spans);
+  }
+
+  /** The same batch, whose events are these spans. */
+  public Batch withSpans(SpanIds ids) {
+    if (ids.size() != size) {
+      throw new IllegalArgumentException(ids.size() + " spans for " + size + " events");
+    }
+    return new Batch(this, label, limits, ids);
   }
 
   public static Refusal tooLarge() {
@@ -304,9 +318,14 @@ public final class Batch implements BatchHead {
     return bytes;
   }
 
+  /** What it takes on its way to its group: the encoded form, and the ids of any spans. */
+  public int wireBytes() {
+    return bytes.length + spans.bytes().length;
+  }
+
   /** An upper bound on what this holds on the heap. A name may take twice its bytes as a string. */
   public int heapBytes() {
-    return headHeapBytes() + bytes.length - eventsOffset;
+    return headHeapBytes() + wireBytes() - eventsOffset;
   }
 
   /** The part of {@link #heapBytes} that it would take without its events. */
@@ -327,6 +346,11 @@ public final class Batch implements BatchHead {
   @Override
   public BatchLabel label() {
     return label;
+  }
+
+  @Override
+  public SpanIds spans() {
+    return spans;
   }
 
   /** Those of the token that the label names. */

@@ -9,6 +9,8 @@ public interface BatchHead {
 
   BatchLabel label();
 
+  SpanIds spans();
+
   int size();
 
   long earliestMs();

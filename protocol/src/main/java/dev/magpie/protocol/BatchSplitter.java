@@ -105,6 +105,24 @@ public final class BatchSplitter {
       placeOf[listed[place]] = 0;
     }
     return new Batch(
-        batch, out.toBytes(), List.of(names), size, eventsOffset, earliestMs, latestMs);
+        batch,
+        out.toBytes(),
+        List.of(names),
+        size,
+        eventsOffset,
+        earliestMs,
+        latestMs,
+        spansOf(piece, size));
+  }
+
+  private SpanIds spansOf(int piece, int size) {
+    if (batch.spans().size() == 0) {
+      return SpanIds.NONE;
+    }
+    ByteSink ids = new ByteSink(size * SpanIds.BYTES_EACH);
+    for (int i = firstOf[piece]; i != NONE; i = nextOf[i]) {
+      batch.spans().copy(i, ids);
+    }
+    return new SpanIds(ids.toBytes());
   }
 }

@@ -2,14 +2,14 @@ package dev.magpie.protocol;
 
 import java.util.HexFormat;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Names a batch by its content, for senders that do not number their batches. It travels as a
- * session's name of a form that only nodes may use.
+ * Names an OpenTelemetry span by its content, since exporters number nothing. A batch of spans has
+ * a session's name of a form that only nodes may use. That name only tells that the batch has
+ * {@link SpanIds}, by which its retries are known.
  *
- * <p>A new batch is mistaken for a retry only if its 80 bits equal those of one of the at most 2^20
- * that its group remembers: a chance of 2^-60.
+ * <p>A new span is mistaken for a retry only if its 80 bits equal those of one of the at most 2^24
+ * that its group remembers: a chance of 2^-56.
  */
 public final class Fingerprint {
   public static final int BYTES = 10;
@@ -19,22 +19,24 @@ public final class Fingerprint {
 
   private Fingerprint() {}
 
+  /** The batch of at least one span, which is named after the first. */
+  public static Batch batchOf(String source, BatchBuilder events, SpanIds spans) {
+    return Batch.parse(events.toBytes(toId(source, spans.fingerprint(0)), 0)).withSpans(spans);
+  }
+
   /** Takes the first {@link #BYTES} of a cryptographic digest. */
   public static BatchId toId(String source, byte[] digest) {
     return new BatchId(source, PREFIX + HexFormat.of().formatHex(digest, 0, BYTES), 0);
   }
 
-  /** Null for a batch of an ordinary session. */
-  public static byte @Nullable [] of(BatchId id) {
-    String session = id.session();
-    return session.startsWith(PREFIX) && FORM.matcher(session).matches()
-        ? HexFormat.of().parseHex(session, PREFIX.length(), session.length())
-        : null;
+  /** False for a batch of an ordinary session. */
+  public static boolean namesSpans(BatchId id) {
+    return id.session().startsWith(PREFIX) && FORM.matcher(id.session()).matches();
   }
 
   /** Returns a client's batch, unless its session has the reserved form. */
   public static Batch checkAbsent(Batch batch) {
-    if (of(batch.id()) != null) {
+    if (namesSpans(batch.id())) {
       throw Refusal.invalid("session", "has a form that is reserved for OpenTelemetry exports");
     }
     return batch;

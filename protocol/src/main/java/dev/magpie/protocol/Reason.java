@@ -20,13 +20,13 @@ public enum Reason {
   SEQUENCE_REUSED,
   /** The group's memory for sessions is full. */
   SESSIONS_FULL,
-  /** The group's memory for recognising OpenTelemetry exports is full. */
+  /** The group's memory for recognising OpenTelemetry spans is full. */
   EXPORTS_FULL,
   /** The group's allowance of memory is full, or this source's part of it. */
   MEMORY_FULL,
   /** The cluster's list of regions is full or fixed. */
   REGIONS_FULL,
-  /** The source holds all the sessions that one source may. */
+  /** The source holds all the sessions, or all the memory for spans, that one source may. */
   SOURCE_LIMIT,
   /** The token has reached one of its limits, or its share of a group's memory. */
   TOKEN_LIMIT,

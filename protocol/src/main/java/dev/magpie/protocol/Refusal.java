@@ -21,17 +21,24 @@ public final class Refusal extends RuntimeException {
   private final int status;
   private final @Nullable String field;
   private final Reason reason;
+  private final int savedEvents;
 
   public Refusal(int status, @Nullable String field, String detail) {
     this(status, field, detail, Reason.of(status));
   }
 
   public Refusal(int status, @Nullable String field, String detail, Reason reason) {
+    this(status, field, detail, reason, 0);
+  }
+
+  private Refusal(
+      int status, @Nullable String field, String detail, Reason reason, int savedEvents) {
     // Refusals come by the thousand under overload, when a stack trace is least affordable.
     super(detail, null, false, false);
     this.status = status;
     this.field = field;
     this.reason = reason;
+    this.savedEvents = savedEvents;
   }
 
   public static Refusal invalid(String field, String fault) {
@@ -53,7 +60,17 @@ public final class Refusal extends RuntimeException {
 
   /** The same refusal, to be counted under a reason that says more than its status. */
   public Refusal because(Reason closer) {
-    return new Refusal(status, field, detail(), closer);
+    return new Refusal(status, field, detail(), closer, savedEvents);
+  }
+
+  /** The same refusal, for a batch of spans of which this many are saved all the same. */
+  public Refusal exceptFor(int saved) {
+    return new Refusal(status, field, detail(), reason, saved);
+  }
+
+  /** See {@link #exceptFor}. */
+  public int savedEvents() {
+    return savedEvents;
   }
 
   public Reason reason() {

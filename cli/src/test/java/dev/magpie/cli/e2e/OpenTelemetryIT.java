@@ -27,9 +27,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +84,63 @@ class OpenTelemetryIT {
       assertThat(rig.replaySince(first))
           .map(Row::event)
           .containsExactlyInAnyOrderElementsOf(events);
+    }
+  }
+
+  /** As a Collector may do it. Between the tries one node is killed, and then all are. */
+  @Test
+  void spansThatAreCutUpAndRegroupedCountOnce() throws Exception {
+    try (Rig rig = new Rig(3, 4)) {
+      start(rig);
+      long first = rig.now() - 1;
+      Random random = new Random(2);
+      List<Event> events = events(random);
+      List<Integer> ids = new ArrayList<>(IntStream.range(0, events.size()).boxed().toList());
+
+      exportInParts(rig.node(1), events, ids.subList(0, 30), 30);
+      rig.node(1).kill();
+      exportInParts(rig.node(2), events, ids.subList(10, 45), 12);
+      rig.node(2).kill();
+      rig.node(3).kill();
+      rig.cluster.start();
+      Collections.shuffle(ids, random);
+      exportInParts(rig.node(3), events, ids, 40);
+
+      assertThat(rig.replaySince(first))
+          .map(Row::event)
+          .containsExactlyInAnyOrderElementsOf(events);
+    }
+  }
+
+  /** Every other span has no source. */
+  private static void exportInParts(LocalNode node, List<Event> events, List<Integer> ids, int size)
+      throws Exception {
+    String entry =
+        """
+        {"resource": {"attributes": [{"key": "service.instance.id", "value": {"stringValue": "%s"}}]},
+         "scopeSpans": [{"spans": [{"spanId": "%016x", "kind": 2, "startTimeUnixNano": %d, "endTimeUnixNano": %d,
+           "attributes": [{"key": "payment.account", "value": {"stringValue": "%s"}},
+                          {"key": "cloud.region", "value": {"stringValue": "%s"}}]}]}]}""";
+    for (int from = 0; from < ids.size(); from += size) {
+      StringJoiner json = new StringJoiner(",", "{\"resourceSpans\": [", "]}");
+      for (int id : ids.subList(from, Math.min(ids.size(), from + size))) {
+        Event event = events.get(id);
+        long endNanos = event.timeMs() * 1_000_000;
+        json.add(
+            entry.formatted(
+                id % 2 == 0 ? "api" : "",
+                id + 1,
+                endNanos - event.latencyUs() * 1000,
+                endNanos,
+                event.merchant(),
+                event.region()));
+      }
+      byte[] body = json.toString().getBytes(UTF_8);
+      eventually(
+          () ->
+              assertThat(node.api().send("POST", "/v1/traces", body))
+                  .asString(UTF_8)
+                  .isEqualTo("{}"));
     }
   }
 

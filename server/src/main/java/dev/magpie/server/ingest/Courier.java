@@ -101,7 +101,7 @@ final class Courier {
     for (int bytes = 0; bytes < MESSAGE_BYTES && !waiting.isEmpty(); ) {
       Parcel parcel = waiting.remove();
       parcels.add(parcel);
-      bytes += parcel.batch().bytes().length;
+      bytes += parcel.batch().wireBytes();
     }
     return parcels;
   }

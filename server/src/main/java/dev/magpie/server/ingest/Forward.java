@@ -4,8 +4,10 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
@@ -19,7 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks a group's owner to save some pieces. Their labels and limits are end to end, in order. */
+/**
+ * Asks a group's owner to save some pieces. Their labels, their limits and the ids of any spans are
+ * end to end, in order.
+ */
 record Forward(int group, List<byte[]> pieces, byte[] labels)
     implements Peers.BulkyRequest<Forward.Outcomes> {
   /** Every piece is saved in its own windows, unless its position is listed. */
@@ -30,6 +35,9 @@ record Forward(int group, List<byte[]> pieces, byte[] labels)
     for (Batch piece : pieces) {
       piece.label().writeTo(labels, 0);
       piece.limits().writeTo(labels);
+      if (Fingerprint.namesSpans(piece.id())) {
+        labels.sized(piece.spans().bytes());
+      }
     }
     return new Forward(group, pieces.stream().map(Batch::bytes).toList(), labels.toBytes());
   }
@@ -40,7 +48,11 @@ record Forward(int group, List<byte[]> pieces, byte[] labels)
     ByteSource in = new ByteSource(labels);
     for (byte[] piece : pieces) {
       BatchLabel label = BatchLabel.readFrom(in, 0);
-      saves.add(groups.save(group, Batch.parsePiece(piece, label, TokenLimits.readFrom(in))));
+      Batch batch = Batch.parsePiece(piece, label, TokenLimits.readFrom(in));
+      if (Fingerprint.namesSpans(batch.id())) {
+        batch = batch.withSpans(new SpanIds(in.sized()));
+      }
+      saves.add(groups.save(group, batch));
     }
     return Futures.all(saves).handle((done, failure) -> outcomesOf(saves));
   }

@@ -23,7 +23,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -142,7 +144,7 @@ public final class Ingest {
    */
   private CompletableFuture<Receipt> refuseAsTooLarge(Batch batch, List<Piece> pieces, String why) {
     sizes.forgetLimits();
-    if (Fingerprint.of(batch.id()) != null) {
+    if (Fingerprint.namesSpans(batch.id())) {
       // An export cannot be withdrawn, so its exporter must not be asked to send anything again.
       throw Refusal.conflict(why).because(Reason.TOO_LARGE);
     }
@@ -184,7 +186,7 @@ public final class Ingest {
     // Each piece has a head of its own, and the first group gets one even without events.
     long pieces = Math.min(groups, batch.size() + 1);
     return (long) batch.heapBytes()
-        + batch.bytes().length
+        + batch.wireBytes()
         + pieces * (batch.headHeapBytes() + PIECE_OVERHEAD_BYTES);
   }
 
@@ -261,12 +263,24 @@ public final class Ingest {
               return askIfSaved(asked, batch.label())
                   .thenCompose(
                       answers -> {
+                        if (Fingerprint.namesSpans(batch.id())) {
+                          return refuseUnsavedSpans(asked, answers, refusal);
+                        }
                         if (answers.stream().noneMatch(Groups.Saved::saved)) {
                           return refuseRegions(batch, refusal);
                         }
                         return checkRetry(asked, answers, refusal);
                       });
             });
+  }
+
+  /** Spans can be regrouped, so those that are saved vouch for no others. */
+  private static CompletableFuture<Void> refuseUnsavedSpans(List<Piece> pieces, List<Groups.Saved> answers, Refusal refusal) {
+    if (answers.stream().allMatch(Groups.Saved::saved)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    throw refusal.exceptFor(
+        IntStream.range(0, pieces.size()).filter(i -> answers.get(i).saved()).map(i -> pieces.get(i).batch().size()).sum());
   }
 
   /**
@@ -326,7 +340,7 @@ public final class Ingest {
   private CompletableFuture<List<Groups.Saved>> askIfSaved(List<Piece> pieces, BatchLabel label) {
     List<CompletableFuture<Groups.Saved>> answers = new ArrayList<>();
     for (Piece piece : pieces) {
-      Groups.SavedQuery query = new Groups.SavedQuery(piece.group(), piece.batch().id(), label);
+      Groups.SavedQuery query = new Groups.SavedQuery(piece.group(), piece.batch().id(), label, piece.batch().spans().bytes());
       answers.add(context.askOwner(Context.groupLog(piece.group()), query, ASK_TIMEOUT_MS));
     }
     return Futures.valuesOf(answers);
@@ -341,6 +355,9 @@ public final class Ingest {
                   ? new Receipt(batch.size(), List.of())
                   : receiptOf(batch, pieces, List.of(saved)));
     }
+    if (Fingerprint.namesSpans(batch.id())) {
+      return saveSpans(batch, pieces);
+    }
     List<CompletableFuture<OpenWindows>> datings = new ArrayList<>(pieces.size());
     for (Piece piece : pieces) {
       if (!piece.hasEvents()
@@ -351,6 +368,38 @@ public final class Ingest {
       datings.add(savePiece(piece));
     }
     return Futures.all(datings).thenApply(done -> receiptOf(batch, pieces, datings));
+  }
+
+  /**
+   * Each group may reject some of its spans for good. The refusal tells how many are saved in all.
+   */
+  private CompletableFuture<Receipt> saveSpans(Batch batch, List<Piece> pieces) {
+    Queue<Refusal> rejections = new ConcurrentLinkedQueue<>();
+    List<CompletableFuture<Integer>> counts = new ArrayList<>(pieces.size());
+    for (Piece piece : pieces) {
+      counts.add(
+          savePiece(piece)
+              .handle(
+                  (dating, failure) -> {
+                    if (failure == null) {
+                      return piece.batch().size();
+                    }
+                    Refusal refusal = Retry.asRefusal(failure);
+                    if (refusal.retryable()) {
+                      throw refusal;
+                    }
+                    rejections.add(refusal);
+                    return refusal.savedEvents();
+                  }));
+    }
+    return Futures.valuesOf(counts)
+        .thenApply(
+            saved -> {
+              if (!rejections.isEmpty()) {
+                throw rejections.element().exceptFor(saved.stream().mapToInt(each -> each).sum());
+              }
+              return new Receipt(batch.size(), List.of());
+            });
   }
 
   private CompletableFuture<OpenWindows> savePiece(Piece piece) {

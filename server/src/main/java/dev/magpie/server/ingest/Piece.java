@@ -14,8 +14,8 @@ record Piece(int group, Batch batch) {
   /**
    * The same batch always gives the same pieces, on any node. Every group of the source's row gets
    * one, even if it has no events. So once a batch has its receipt, all the groups that other
-   * events under its number could reach know that the number is taken. An OpenTelemetry export is
-   * named by its events, so it needs such a piece only for the first group, which counts the row's
+   * events under its number could reach know that the number is taken. OpenTelemetry's spans have
+   * no number, so their batch needs such a piece only for the first group, which counts the row's
    * live sources. They come last in the list.
    */
   static List<Piece> split(Batch batch, Layout layout) {
@@ -31,7 +31,7 @@ record Piece(int group, Batch batch) {
             batch, groups, event -> groupOf(batch, event, rowStart, layout) - firstGroup);
     List<Piece> pieces = new ArrayList<>(groups);
     List<Piece> empty = new ArrayList<>();
-    boolean numbered = Fingerprint.of(batch.id()) == null;
+    boolean numbered = !Fingerprint.namesSpans(batch.id());
     for (int slot = 0; slot < groups; slot++) {
       if (splitter.hasEvents(slot)) {
         pieces.add(new Piece(firstGroup + slot, splitter.piece(slot)));

@@ -11,6 +11,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.otlp.SpanReader.Named;
 import dev.magpie.server.otlp.SpanReader.Span;
 import dev.magpie.server.runtime.HeapShares;
@@ -24,13 +25,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The batches that one export becomes, and the spans that it cannot use. The same spans give the
- * same batches under the same names, on any node and at any time, which is how a retry is known.
+ * The batches that one export becomes, and the spans that it cannot use. A span gives the same
+ * event, source and fingerprint on any node, at any time and in any company, which is how its group
+ * knows it again.
  *
- * <p>Each entry of the export's list of resources makes batches of its own. An SDK's export is one
- * such entry, and a Collector that joins exports keeps the entries as they are. So a retry is known
- * in whatever company it comes. Spans without ids are the exception: two entries of them can be
- * equal though they tell of different requests, so each source's are joined.
+ * <p>Spans without ids are the exception. Two of them can be equal though they tell of different
+ * requests, so each is known by its place among those of its source in the export.
  */
 public final class Export {
   static final int MAX_SOURCES = 10_000;
@@ -38,7 +38,7 @@ public final class Export {
   /** Fits {@link Batch#MAX_BYTES} even if every name is as long as it may be. */
   static final int EVENTS_PER_BATCH = 5_000;
 
-  /** Beyond this many batches, a source's entries are joined, or tiny ones could fill the heap. */
+  /** Beyond this many batches, a source's regions are joined, or tiny ones could fill the heap. */
   private static final int MAX_BATCHES_APART = 4_096;
 
   /** A span's event and its identity, without their names. */
@@ -51,11 +51,20 @@ public final class Export {
   private static final int MAX_BYTES = HeapShares.ofThisProcess().largestBody();
 
   private static final String UNNAMED = "";
+  private static final String ANY_REGION = "";
+
+  /** The cluster refuses a region for a whole batch, so each region gets batches of its own. */
+  private record Key(String source, String region) implements Comparable<Key> {
+    @Override
+    public int compareTo(Key other) {
+      int bySource = source.compareTo(other.source);
+      return bySource != 0 ? bySource : region.compareTo(other.region);
+    }
+  }
 
   private final SpanAttributes keys;
-  // By source: the spans of the entry that is being read, and those that are joined to the end.
-  private final Map<String, Draft> ofEntry = new LinkedHashMap<>();
-  private final Map<String, Draft> joined = new LinkedHashMap<>();
+  private final Map<Key, Draft> drafts = new LinkedHashMap<>();
+  private final Map<String, DraftWithoutIds> withoutIds = new LinkedHashMap<>();
   private final List<Batch> batches = new ArrayList<>();
   private final Set<String> sources = new HashSet<>();
   private long bytes;
@@ -72,8 +81,7 @@ public final class Export {
     try {
       // An empty request is a success, in JSON too.
       if (body.length > 0) {
-        new SpanReader(encoding.decoderOf(body), keys)
-            .read(export::add, () -> finish(export.ofEntry));
+        new SpanReader(encoding.decoderOf(body), keys).read(export::add);
       }
     } catch (IOException malformed) {
       String fault = String.valueOf(malformed.getMessage()).lines().findFirst().orElse("");
@@ -84,7 +92,10 @@ public final class Export {
           null,
           "the body is not an export of traces: " + new String(printable, UTF_8));
     }
-    finish(export.joined);
+    export.drafts.values().forEach(Draft::finish);
+    export.drafts.clear();
+    export.withoutIds.values().forEach(DraftWithoutIds::finish);
+    export.withoutIds.clear();
     export.sources.clear();
     return export;
   }
@@ -127,17 +138,40 @@ public final class Export {
           "an export's events take at most " + MAX_BYTES + " bytes; send fewer spans");
     }
     String source = sourceOf(resource);
-    boolean apart = span.hasId() && (!ofEntry.isEmpty() || batches.size() < MAX_BATCHES_APART);
-    (apart ? ofEntry : joined).computeIfAbsent(source, Draft::new).add(span, event);
+    if (span.hasId()) {
+      byte[] digest = digestOf(describe(span, event, new ByteSink(128).text(source)));
+      draftFor(nameOf(source, digest), event.region()).add(event, digest);
+    } else {
+      withoutIds.computeIfAbsent(source, DraftWithoutIds::new).add(span, event);
+    }
     if (sources.add(source) && sources.size() > MAX_SOURCES) {
       throw new Refusal(
           Refusal.TOO_LARGE, null, "an export holds at most " + MAX_SOURCES + " sources");
     }
   }
 
-  private static void finish(Map<String, Draft> drafts) {
-    drafts.values().forEach(Draft::finish);
-    drafts.clear();
+  private Draft draftFor(String source, String region) {
+    Key key = new Key(source, region);
+    boolean apart = drafts.size() < MAX_BATCHES_APART || drafts.containsKey(key);
+    return drafts.computeIfAbsent(
+        apart ? key : new Key(source, ANY_REGION), first -> new Draft(source));
+  }
+
+  /** With more than the ids, so that spans with careless ids are not taken for one. */
+  private static ByteSink describe(Span span, Event event, ByteSink out) {
+    out.sized(span.traceId).sized(span.spanId).unsigned(span.startNanos).unsigned(span.endNanos);
+    return out.text(event.merchant()).text(event.region());
+  }
+
+  private static byte[] digestOf(ByteSink content) {
+    return Hashing.sha256().hashBytes(content.array(), 0, content.size()).asBytes();
+  }
+
+  /** Under one name, all spans that have no source would crowd into one row of shards. */
+  private static String nameOf(String source, byte[] digest) {
+    return source.equals(UNNAMED)
+        ? "otlp-" + Byte.toUnsignedInt(digest[Fingerprint.BYTES])
+        : source;
   }
 
   /** Dated by its end, so that the grace need not cover the request's own duration. */
@@ -172,18 +206,43 @@ public final class Export {
   private final class Draft {
     private final String source;
     private final BatchBuilder events = new BatchBuilder();
-    private final ByteSink identities = new ByteSink(256);
-    private int earlierBatches;
+    private final ByteSink ids = new ByteSink(SpanIds.BYTES_EACH);
 
     Draft(String source) {
       this.source = source;
     }
 
+    void add(Event event, byte[] digest) {
+      events.add(event);
+      SpanIds.write(ids, event.timeMs(), digest);
+      if (events.size() == EVENTS_PER_BATCH) {
+        finish();
+      }
+    }
+
+    void finish() {
+      if (events.size() > 0) {
+        batches.add(Fingerprint.batchOf(source, events, new SpanIds(ids.toBytes())));
+        events.clear();
+        ids.clear();
+      }
+    }
+  }
+
+  /** One source's next spans without ids, whose fingerprints each depend on all of them. */
+  private final class DraftWithoutIds {
+    private final String source;
+    private final BatchBuilder events = new BatchBuilder();
+    private final ByteSink content = new ByteSink(256);
+    private int earlierBatches;
+
+    DraftWithoutIds(String source) {
+      this.source = source;
+    }
+
     void add(Span span, Event event) {
       events.add(event);
-      identities.sized(span.traceId).sized(span.spanId);
-      identities.unsigned(span.startNanos).unsigned(span.endNanos);
-      identities.text(event.merchant()).text(event.region());
+      describe(span, event, content);
       if (events.size() == EVENTS_PER_BATCH) {
         finish();
       }
@@ -193,15 +252,17 @@ public final class Export {
       if (events.size() == 0) {
         return;
       }
-      ByteSink named =
-          new ByteSink(160 + identities.size()).text(source).unsigned(earlierBatches++);
-      byte[] digest = Hashing.sha256().hashBytes(named.raw(identities).toBytes()).asBytes();
-      // Under one name, all that have none would crowd into one row of shards.
-      String name =
-          source.equals(UNNAMED) ? "otlp-" + Byte.toUnsignedInt(digest[Fingerprint.BYTES]) : source;
-      batches.add(Batch.parse(events.toBytes(Fingerprint.toId(name, digest), 0)));
+      byte[] ofAll = digestOf(content.text(source).unsigned(earlierBatches++));
+      String name = nameOf(source, ofAll);
+      Batch batch = Batch.parse(events.toBytes(Fingerprint.toId(name, ofAll), 0));
+      ByteSink ids = new ByteSink(batch.size() * SpanIds.BYTES_EACH);
+      for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+        byte[] digest = digestOf(new ByteSink(48).sized(ofAll).unsigned(event.index()));
+        SpanIds.write(ids, event.timeMs(), digest);
+      }
+      batches.add(batch.withSpans(new SpanIds(ids.toBytes())));
       events.clear();
-      identities.clear();
+      content.clear();
     }
   }
 }

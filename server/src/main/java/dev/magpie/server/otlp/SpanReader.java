@@ -64,11 +64,8 @@ final class SpanReader {
     this.keys = keys;
   }
 
-  /**
-   * Gives each server span after its resource, which the message may hold in either order, and says
-   * when each resource's entry has ended.
-   */
-  void read(BiConsumer<Named, Span> sink, Runnable entryEnded) throws IOException {
+  /** Gives each server span after its resource, which the message may hold in either order. */
+  void read(BiConsumer<Named, Span> sink) throws IOException {
     in.message(
         EXPORT,
         resourceSpans -> {
@@ -84,7 +81,6 @@ final class SpanReader {
                 }
               });
           spans.forEach(span -> sink.accept(resource, span));
-          entryEnded.run();
         });
   }
 

@@ -2,11 +2,12 @@ package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
-import dev.magpie.protocol.BatchLabel;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Beat;
 import dev.magpie.server.cluster.Ownership;
@@ -20,7 +21,9 @@ import dev.magpie.server.shard.Inbox.Letter;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.shard.session.Awaited;
+import dev.magpie.server.shard.session.NewSpans;
 import dev.magpie.server.shard.session.SessionUsage;
+import dev.magpie.server.shard.session.Sessions;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;
 import java.util.ArrayDeque;
@@ -36,6 +39,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one group of shards for one tenure: saves its batches, and seals its windows on time. The
@@ -179,12 +183,17 @@ final class GroupOwner {
   }
 
   /** Fails if the batch is too old to tell, or if a later owner may have saved it. */
-  CompletableFuture<Boolean> hasSaved(BatchId id, BatchLabel label) {
+  CompletableFuture<Boolean> hasSaved(Groups.SavedQuery query) {
     return whenServing(
         savedQuestions,
         group -> {
           try {
-            return group.state.sessions().hasSaved(id, label)
+            Sessions sessions = group.state.sessions();
+            boolean saved =
+                Fingerprint.namesSpans(query.id())
+                    ? sessions.hasSaved(query.id().source(), new SpanIds(query.spans()))
+                    : sessions.hasSaved(query.id(), query.label());
+            return saved
                 ? whenDurable().thenApply(durable -> true)
                 : confirmOwnership().thenApply(confirmed -> false);
           } catch (Refusal refusal) {
@@ -486,15 +495,22 @@ final class GroupOwner {
       for (Letter letter : letters) {
         Batch batch = letter.batch();
         try {
-          OpenWindows earlier = state.sessions().datingOf(batch.id(), batch.label());
-          OpenWindows dating = earlier != null ? earlier : admit(batch, open, hasRoom, mayBeBehind);
-          answers.add(() -> letter.answer().complete(dating));
-          if (earlier == null) {
+          Batch added;
+          if (Fingerprint.namesSpans(batch.id())) {
+            added = saveSpans(letter, open, hasRoom, mayBeBehind, answers);
+          } else {
+            OpenWindows earlier = state.sessions().datingOf(batch.id(), batch.label());
+            OpenWindows dating =
+                earlier != null ? earlier : admit(batch, open, hasRoom, mayBeBehind);
+            answers.add(() -> letter.answer().complete(dating));
+            added = earlier == null ? batch : null;
+          }
+          if (added != null) {
             if (policy.wasHeldUp(batch, nowMs) && state.sessions().wasPunctual(batch.id())) {
               policy.noteCatchingUp(layout.windowOf(batch.earliestMs()), open.oldest(), nowMs);
             }
-            fresh.add(batch);
-            freshBytes += Columns.bytesOf(batch);
+            fresh.add(added);
+            freshBytes += Columns.bytesOf(added);
           }
         } catch (Refusal refusal) {
           memoryFull |= refusal.reason() == Reason.MEMORY_FULL;
@@ -520,14 +536,43 @@ final class GroupOwner {
       }
     }
 
-    private OpenWindows admit(Batch batch, OpenWindows open, boolean hasRoom, boolean mayBeBehind) {
-      if (!hasRoom) {
-        throw Refusal.unavailable("storage is full");
+    /**
+     * Adds the letter's answer, and returns the batch of its new spans if that must be appended.
+     */
+    private @Nullable Batch saveSpans(
+        Letter letter,
+        OpenWindows open,
+        boolean hasRoom,
+        boolean mayBeBehind,
+        List<Runnable> answers) {
+      NewSpans spans = state.sessions().newSpansOf(letter.batch(), open);
+      Batch batch = spans.batch();
+      Refusal rejection = spans.rejection();
+      if (rejection != null) {
+        checkTime(letter.batch(), open, mayBeBehind);
       }
+      if (batch != null) {
+        admit(batch, open, hasRoom, mayBeBehind);
+      }
+      answers.add(
+          rejection == null
+              ? () -> letter.answer().complete(OpenWindows.ALL)
+              : () -> letter.answer().completeExceptionally(rejection));
+      return batch;
+    }
+
+    private void checkTime(Batch batch, OpenWindows open, boolean mayBeBehind) {
       if (mayBeBehind && layout.windowOf(batch.latestMs()) > open.newest()) {
         policy.noteRefusals(context.timeMs() - TICK_MS, context.timeMs());
         throw Refusal.unavailable("this node has been paused, and cannot tell the time yet");
       }
+    }
+
+    private OpenWindows admit(Batch batch, OpenWindows open, boolean hasRoom, boolean mayBeBehind) {
+      if (!hasRoom) {
+        throw Refusal.unavailable("storage is full");
+      }
+      checkTime(batch, open, mayBeBehind);
       state.sessions().checkRoom(batch, open);
       admission.admit(batch, open);
       return state.sessions().add(batch, open);

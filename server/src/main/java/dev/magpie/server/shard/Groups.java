@@ -34,9 +34,14 @@ public final class Groups {
   /** All events of the windows below {@code below} are durable at indexes below {@code end}. */
   public record Sealed(long below, long end) {}
 
-  /** Asks an owner whether its group has taken a batch. */
-  public record SavedQuery(int group, BatchId id, BatchLabel label)
-      implements Peers.Request<Saved> {}
+  /** Asks an owner whether its group has taken a batch, or else all of its spans. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record SavedQuery(int group, BatchId id, BatchLabel label, byte[] spans)
+      implements Peers.Request<Saved> {
+    public static SavedQuery of(int group, Batch batch) {
+      return new SavedQuery(group, batch.id(), batch.label(), batch.spans().bytes());
+    }
+  }
 
   public record Saved(boolean saved) {}
 
@@ -93,9 +98,7 @@ public final class Groups {
     peers.serve(SealedQuery.class, query -> ask(query.group(), GroupOwner::sealed));
     peers.serve(
         SavedQuery.class,
-        query ->
-            ask(query.group(), owner -> owner.hasSaved(query.id(), query.label()))
-                .thenApply(Saved::new));
+        query -> ask(query.group(), owner -> owner.hasSaved(query)).thenApply(Saved::new));
     peers.serve(LimitQuery.class, query -> ask(query.group(), GroupOwner::limit));
     peers.serve(
         Backpressure.class,

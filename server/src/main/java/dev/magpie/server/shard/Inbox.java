@@ -32,7 +32,7 @@ final class Inbox {
 
   record Letter(Batch batch, CompletableFuture<OpenWindows> answer, long postedMs) {
     int bytes() {
-      return batch.bytes().length + OVERHEAD_BYTES;
+      return batch.wireBytes() + OVERHEAD_BYTES;
     }
 
     long weight() {

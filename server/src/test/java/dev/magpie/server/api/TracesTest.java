@@ -9,14 +9,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import dev.magpie.protocol.Batch;
-import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.shard.session.Sessions;
 import io.opentelemetry.proto.collector.trace.v1.ExportTracePartialSuccess;
 import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
 import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceResponse;
@@ -33,18 +36,18 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,33 +86,29 @@ class TracesTest extends ServedApi {
   }
 
   @Test
-  void anyOtherSpanOrSourceGivesAnotherName() {
-    List<BatchId> ids =
-        List.of(
+  void anyOtherSpanOrSourceIsSavedToo() {
+    assertThat(
+            merchantsSavedOf(
                 ONE_SPAN,
                 export(resource("api-2", "eu", span(1, "acct"))),
                 export(resource("api-1", "us", span(1, "acct"))),
                 export(resource("api-1", "eu", span(2, "acct"))),
                 export(resource("api-1", "eu", span(1, "other"))),
                 export(resource("api-1", "eu", span(1, "acct").clearTraceId())),
-                export(resource("api-1", "eu", span(1, "acct"), span(1, "acct"))),
                 export(
-                    resource("api-1", "eu", span(1, "acct").setStartTimeUnixNano(START_NANOS - 1))))
-            .stream()
-            .map(body -> read(body).takeBatches().get(0).id())
-            .toList();
-
-    assertThat(ids).extracting(BatchId::session).doesNotHaveDuplicates();
+                    resource(
+                        "api-1", "eu", span(1, "acct").setStartTimeUnixNano(START_NANOS - 1)))))
+        .hasSize(7);
   }
 
   @Test
   void aLargeExportIsSplitAndEqualPartsAreNotTakenForRetries() {
     Span.Builder[] spans =
-        Collections.nCopies(60_000, span(1, "m".repeat(128))).toArray(Span.Builder[]::new);
-    List<Batch> batches = read(export(resource("api-1", "eu", spans))).takeBatches();
+        Collections.nCopies(60_000, span(1, "m".repeat(128)).clearSpanId())
+            .toArray(Span.Builder[]::new);
+    byte[] body = export(resource("api-1", "eu", spans));
 
-    assertThat(batches.stream().mapToInt(Batch::size).sum()).isEqualTo(60_000);
-    assertThat(batches).extracting(Batch::id).doesNotHaveDuplicates();
+    assertThat(merchantsSavedOf(body, body)).hasSize(60_000);
   }
 
   @Test
@@ -208,9 +207,6 @@ class TracesTest extends ServedApi {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A span that comes again in another entry of an export counts again",
-      withExceptions = AssertionError.class)
   void aSpanCountsOnceThoughItsExportIsCutUpAndSentAgain() {
     byte[] whole = export(resource("api-1", "eu", span(1, "a"), span(2, "b")));
     byte[] part = export(resource("api-1", "eu", span(2, "b")));
@@ -218,11 +214,35 @@ class TracesTest extends ServedApi {
     assertThat(merchantsSavedOf(whole, part)).containsExactlyInAnyOrder("a", "b");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"api-1", ""})
+  void aSpanCountsOnceHoweverItIsRegrouped(String source) {
+    byte[] first = export(resource(source, "eu", span(1, "a"), span(2, "b"), span(1, "a")));
+    byte[] second =
+        export(
+            resource(source, "eu", span(3, "c"), span(2, "b")),
+            resource(source, "eu", span(1, "a")));
+
+    assertThat(merchantsSavedOf(first, second)).containsExactlyInAnyOrder("a", "b", "c");
+  }
+
+  @Test
+  void onlyTheSpansThatAGroupRejectsAreCountedAsRejected() throws Exception {
+    backend.saver = batch -> failedFuture(Refusal.conflict("too old").exceptFor(2));
+    byte[] body = export(resource("api-1", "eu", span(1, "a"), span(2, "b"), span(3, "c")));
+
+    assertThat(
+            ExportTraceServiceResponse.parseFrom(bodyOf(post(PROTOBUF, body), 200, PROTOBUF))
+                .getPartialSuccess()
+                .getRejectedSpans())
+        .isOne();
+  }
+
   @Test
   void anExportOfTinyEntriesMakesABoundedNumberOfBatches() {
     ResourceSpans[] entries =
         IntStream.range(0, 20_000)
-            .mapToObj(i -> resource("api-" + i % 3, "eu", span(i, "m")))
+            .mapToObj(i -> resource("api-" + i % 3, "r" + i, span(i, "m")))
             .toArray(ResourceSpans[]::new);
 
     List<Batch> batches = read(export(entries)).takeBatches();
@@ -231,15 +251,27 @@ class TracesTest extends ServedApi {
     assertThat(batches.stream().mapToInt(Batch::size).sum()).isEqualTo(20_000);
   }
 
-  /** A group saves the first batch of each name. */
+  /** By the tables of real groups, which get the batches of their rows. */
   private static List<String> merchantsSavedOf(byte[]... exports) {
-    Set<BatchId> saved = new HashSet<>();
-    return Stream.of(exports)
-        .flatMap(body -> read(body).takeBatches().stream())
-        .filter(batch -> saved.add(batch.id()))
-        .flatMap(batch -> batch.events().stream())
-        .map(Event::merchant)
-        .toList();
+    Layout layout = Layout.of(10_000, 256, 16);
+    ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 3_600_000);
+    long window = layout.windowOf(START_NANOS / 1_000_000);
+    OpenWindows open = new OpenWindows(window, window + 1);
+    Map<Integer, Sessions> groups = new HashMap<>();
+    List<String> merchants = new ArrayList<>();
+    for (byte[] body : exports) {
+      for (Batch batch : read(body).takeBatches()) {
+        Sessions group =
+            groups.computeIfAbsent(
+                layout.rowStartOf(batch.id().source()), row -> new Sessions(settings, 20 << 20));
+        Batch added = group.newSpansOf(batch, open).batch();
+        if (added != null) {
+          group.add(added, open);
+          added.events().forEach(event -> merchants.add(event.merchant()));
+        }
+      }
+    }
+    return merchants;
   }
 
   @Test
@@ -281,9 +313,9 @@ class TracesTest extends ServedApi {
 
     assertThat(partial.getRejectedSpans()).isEqualTo(5);
     assertThat(partial.getErrorMessage()).contains("merchant.id is missing");
-    assertThat(backend.received.remove().events())
+    assertThat(backend.received.stream().flatMap(batch -> batch.events().stream()))
         .extracting(event -> event.merchant() + " " + event.region())
-        .containsExactly("acct us", "42 eu");
+        .containsExactly("acct us", "42 eu", "acct mars", "acct mars");
   }
 
   @Test

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Event;
-import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
+import dev.magpie.server.Spans;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.runtime.IdleLoop;
 import java.util.ArrayDeque;
@@ -82,7 +82,6 @@ class RoundsTest {
         IntStream.range(0, spans)
             .mapToObj(i -> new Event(1_799_000_000_000L + i, "acct_" + i, "eu", 8265))
             .toList();
-    return Batch.of(Fingerprint.toId("api-17", new byte[Fingerprint.BYTES]), events)
-        .sentWith("fleet", TokenLimits.NONE);
+    return Spans.batchOf("api-17", 0, events).sentWith("fleet", TokenLimits.NONE);
   }
 }

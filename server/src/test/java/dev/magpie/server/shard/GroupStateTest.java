@@ -1,15 +1,14 @@
 package dev.magpie.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
-import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
+import dev.magpie.server.Spans;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.session.Fingerprints;
 import java.util.ArrayList;
@@ -42,10 +41,7 @@ class GroupStateTest {
     GroupState state = new GroupState(context, 0, 94);
     long savedMs = layout.endOf(100) - 1;
     nowMs = savedMs;
-    Batch export =
-        Batch.of(
-            Fingerprint.toId("api-1", new byte[Fingerprint.BYTES]),
-            List.of(new Event(nowMs, "m", "r", 1)));
+    Batch export = Spans.batchOf("api-1", 0, List.of(new Event(nowMs, "m", "r", 1)));
     state.sessions().add(export, state.openWindows());
 
     for (long window = 95; window <= 100; window++) {
@@ -54,12 +50,12 @@ class GroupStateTest {
     for (nowMs++; nowMs <= savedMs + Fingerprints.REMEMBERED_MS; nowMs += windowMs) {
       state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE);
     }
-    assertThat(state.sessions().datingOf(export.id(), export.label())).isNotNull();
+    assertThat(state.sessions().hasSaved("api-1", export.spans())).isTrue();
 
     for (int more = 0; more < 2; more++, nowMs += windowMs) {
       state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE);
     }
-    assertThatThrownBy(() -> state.sessions().datingOf(export.id(), export.label()))
+    assertThat(state.sessions().newSpansOf(export, state.openWindows()).rejection())
         .hasMessageContaining("too old");
   }
 
@@ -117,15 +113,12 @@ class GroupStateTest {
             Runnable::run,
             new HeapShares(2L << 30));
     GroupState state = new GroupState(context, 0, 0);
-    Batch export =
-        Batch.of(
-            Fingerprint.toId("api-1", new byte[Fingerprint.BYTES]),
-            List.of(new Event(0, "m", "r", 1)));
+    Batch export = Spans.batchOf("api-1", 0, List.of(new Event(0, "m", "r", 1)));
     state.sessions().add(export, state.openWindows());
 
     for (long window = 1; window < 1000; window++) {
       state.sealBelow(window, 0, true, Long.MAX_VALUE);
     }
-    assertThat(state.sessions().datingOf(export.id(), export.label())).isNotNull();
+    assertThat(state.sessions().hasSaved("api-1", export.spans())).isTrue();
   }
 }

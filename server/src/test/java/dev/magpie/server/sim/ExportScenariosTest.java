@@ -3,10 +3,13 @@ package dev.magpie.server.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
-import dev.magpie.protocol.Fingerprint;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Reason;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Spans;
 import dev.magpie.server.sim.Model.Sent;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,14 +18,21 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Batches that are named by their fingerprints. The model objects if one is saved twice. */
+/** Batches of spans. The model objects if a span is saved twice. */
 class ExportScenariosTest {
-  private final List<Sent> exports = new ArrayList<>();
+  private record Export(Batch batch, List<Sent> spans) {}
+
+  private final List<Export> exports = new ArrayList<>();
   private final Set<Integer> answered = new HashSet<>();
 
   static LongStream seeds() {
     return LongStream.range(0, 100);
+  }
+
+  static LongStream fewerSeeds() {
+    return LongStream.range(100, 140);
   }
 
   @ParameterizedTest
@@ -40,6 +50,79 @@ class ExportScenariosTest {
     world.demandRecovery();
 
     assertThat(answered).isNotEmpty();
+  }
+
+  /**
+   * No try is like another: each is some run of one source's spans, of which most were sent before.
+   */
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void spansThatAreRegroupedThroughRandomFaultsAreSavedOnce(long seed) {
+    Seeds.silenceNodes();
+    Scheduler dice = new Scheduler(seed, line -> {});
+    Simulation world = new Simulation(dice, Plan.random(dice));
+    world.addSource(500, 0);
+    List<Event> events = new ArrayList<>();
+    List<Sent> spans = new ArrayList<>();
+    dice.every(
+        50,
+        () -> {
+          long aheadMs = dice.upTo(10) == 0 ? dice.between(0, 200_000) : 0;
+          Event event =
+              new Event(dice.timeOfDayMs() + aheadMs, "m" + dice.upTo(20), "eu", events.size());
+          spans.addAll(world.model.sendSpans(Spans.batchOf("api", events.size(), List.of(event))));
+          events.add(event);
+          int to = dice.upTo(2) == 0 ? events.size() : (int) dice.between(1, events.size());
+          int from = (int) dice.between(Math.max(0, to - 12), to - 1);
+          Batch batch = Spans.batchOf("api", from, events.subList(from, to));
+          exports.add(new Export(batch, List.copyOf(spans.subList(from, to))));
+          send(world, exports.size() - 1);
+        });
+
+    new Nemesis(world).rage(10_000);
+    world.demandRecovery();
+
+    assertThat(answered).isNotEmpty();
+  }
+
+  /** With a spread of 1, the spans go to both groups, and the answer must add up what they say. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void forgottenSpansAreRejectedAndThoseBesideThemAreSaved(int spread) {
+    ClusterSettings settings =
+        new ClusterSettings(
+            new Layout(60_000, 2, spread, 2), "auto", "auto", 500, 8000, Scenario.HOUR_MS);
+    Seeds.silenceNodes();
+    Simulation world =
+        new Simulation(new Scheduler(1, line -> {}), new Plan(3, 3, settings, Scenario.HOUR_MS));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    List<Event> events = new ArrayList<>(spansOfManyMerchants(world));
+    Batch old = Spans.batchOf("api", 0, events);
+    exports.add(new Export(old, world.model.sendSpans(old)));
+    send(world, 0);
+    world.scheduler.runFor(9 * 60_000);
+    events.addAll(spansOfManyMerchants(world));
+    List<Sent> recent = world.model.sendSpans(Spans.batchOf("api", 10, events.subList(10, 20)));
+
+    List<Refusal> refusals = new ArrayList<>();
+    for (Host host : world.hosts) {
+      world.calls.ask(
+          host,
+          core -> core.ingest().save(Spans.batchOf("api", 0, events)),
+          receipt -> {},
+          refusals::add);
+    }
+    world.scheduler.runFor(Scenario.FRESH_MS);
+
+    assertThat(recent).allMatch(Sent::isSaved);
+    assertThat(refusals).map(Refusal::reason).containsOnly(Reason.TOO_OLD);
+    assertThat(refusals).map(Refusal::savedEvents).containsExactly(10, 10, 10);
+  }
+
+  private static List<Event> spansOfManyMerchants(Simulation world) {
+    long nowMs = world.scheduler.timeOfDayMs();
+    return LongStream.range(0, 10).mapToObj(i -> new Event(nowMs, "m" + i, "eu", i)).toList();
   }
 
   @Test
@@ -69,18 +152,20 @@ class ExportScenariosTest {
         LongStream.rangeClosed(0, dice.upTo(8))
             .mapToObj(i -> new Event(dice.timeOfDayMs(), "m" + dice.upTo(20), "eu", i))
             .toList();
-    byte[] digest = ByteBuffer.allocate(Fingerprint.BYTES).putInt(exports.size()).array();
-    exports.add(world.model.send(Fingerprint.toId("api-" + dice.between(0, 9), digest), events));
+    Batch batch = Spans.batchOf("api-" + dice.between(0, 9), 100L * exports.size(), events);
+    exports.add(new Export(batch, world.model.sendSpans(batch)));
     return exports.size() - 1;
   }
 
   private void send(Simulation world, int index) {
-    Sent export = exports.get(index);
+    Export export = exports.get(index);
     world.calls.askAny(
-        core -> core.ingest().save(Batch.of(export.id(), export.events())),
+        core -> core.ingest().save(export.batch),
         receipt -> {
           world.scheduler.check(
-              export.isSaved(), Promise.TRUE_RECEIPT, () -> export.id() + " is not saved");
+              export.spans.stream().allMatch(Sent::isSaved),
+              Promise.TRUE_RECEIPT,
+              () -> export.batch.id() + " is not saved");
           answered.add(index);
         },
         refusal -> {});

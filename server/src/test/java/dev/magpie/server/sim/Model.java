@@ -12,6 +12,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.LogStore;
@@ -54,7 +55,9 @@ final class Model {
     }
   }
 
-  private record Piece(BatchId id, long settledBelow, List<Event> events, boolean withdrawal) {}
+  /** A span is a piece of its own, which a replay shows under the name of its batch. */
+  private record Piece(
+      BatchId id, BatchId replayedAs, long settledBelow, List<Event> events, boolean withdrawal) {}
 
   private static final class Group {
     long sealedBelow = Long.MIN_VALUE;
@@ -106,6 +109,18 @@ final class Model {
     Arrays.fill(batch.windows(), UNSAVED);
     sent.put(id, batch);
     return batch;
+  }
+
+  /** Each span is followed as a batch of its own, since it may be saved in any company. */
+  List<Sent> sendSpans(Batch batch) {
+    List<Event> events = batch.events();
+    return IntStream.range(0, events.size())
+        .mapToObj(
+            i ->
+                send(
+                    Fingerprint.toId(batch.id().source(), batch.spans().fingerprint(i)),
+                    List.of(events.get(i))))
+        .toList();
   }
 
   List<Saved> savedIn(long window) {
@@ -368,6 +383,7 @@ final class Model {
       latestMs += size > 0 ? heads.signed() : 0;
       long timeMs = size > 0 ? latestMs - heads.unsigned() : 0;
       boolean withdrawal = BatchLabel.readFrom(heads, 0).withdrawal();
+      SpanIds spans = Fingerprint.namesSpans(id) ? new SpanIds(heads.sized()) : SpanIds.NONE;
       List<Event> events = new ArrayList<>();
       while (events.size() < size) {
         int number = byteOf.applyAsInt(5);
@@ -390,7 +406,14 @@ final class Model {
         usualRegion = region == regionBefore ? region : usualRegion;
         events.add(new Event(timeMs, merchants.get(number - 1), regions.get(region), latencyUs));
       }
-      pieces.add(new Piece(id, settledBelow, events, withdrawal));
+      if (Fingerprint.namesSpans(id)) {
+        for (int i = 0; i < size; i++) {
+          BatchId span = Fingerprint.toId(id.source(), spans.fingerprint(i));
+          pieces.add(new Piece(span, id, 0, List.of(events.get(i)), false));
+        }
+      } else {
+        pieces.add(new Piece(id, id, settledBelow, events, withdrawal));
+      }
     }
     scheduler.check(
         columns.stream().noneMatch(ByteSource::hasMore),
@@ -406,7 +429,7 @@ final class Model {
       return UNSAVED;
     }
     Sent batch = sent.getOrDefault(id, new Sent(id, List.of(), new long[0], Batch.NO_WATERMARK));
-    if (Fingerprint.of(id) == null) {
+    if (!Fingerprint.namesSpans(id)) {
       groups
           .get(group)
           .senders
@@ -431,7 +454,7 @@ final class Model {
         lastWindow = Math.max(lastWindow, window);
         windows
             .computeIfAbsent(window, unused -> new ArrayList<>())
-            .add(new Saved(id, shard, event, window != own));
+            .add(new Saved(piece.replayedAs(), shard, event, window != own));
       }
     }
     scheduler.check(

@@ -47,7 +47,7 @@ class RegionScenariosTest {
 
   private void assertSecondGroupLacks(Batch batch) {
     int second = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE) + 1);
-    Groups.SavedQuery query = new Groups.SavedQuery(second, batch.id(), batch.label());
+    Groups.SavedQuery query = Groups.SavedQuery.of(second, batch);
     var answer = core().context().askOwner(Context.groupLog(second), query, FRESH_MS);
     world.scheduler.runFor(FRESH_MS);
     assertThat(requireNonNull(answer.getNow(null)).saved()).isFalse();
@@ -171,7 +171,7 @@ class RegionScenariosTest {
     var unused = requireNonNull(world.ownerOf(log).core()).groups().save(group, batch);
     world.scheduler.runFor(100);
 
-    Groups.SavedQuery query = new Groups.SavedQuery(group, id, batch.label());
+    Groups.SavedQuery query = new Groups.SavedQuery(group, id, batch.label(), new byte[0]);
     List<CompletableFuture<Groups.Saved>> answers = new ArrayList<>();
     for (int round = 0; round < 3; round++) {
       for (int i = 0; i < 500; i++) {

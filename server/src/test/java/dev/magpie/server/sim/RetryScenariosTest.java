@@ -86,7 +86,7 @@ class RetryScenariosTest {
     Core deposed = requireNonNull(owner.core());
     deposed.groups().save(group, Batch.of(batch.id(), List.of(new Event(0, SHOP, "eu", 2))));
     world.scheduler.runFor(40);
-    Groups.SavedQuery query = new Groups.SavedQuery(group, batch.id(), batch.label());
+    Groups.SavedQuery query = Groups.SavedQuery.of(group, batch);
     CompletableFuture<Throwable> failure =
         deposed
             .context()

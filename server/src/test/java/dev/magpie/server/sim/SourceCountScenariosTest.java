@@ -11,6 +11,7 @@ import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.protocol.WindowResult.Sources;
+import dev.magpie.server.Spans;
 import dev.magpie.server.node.Core;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -75,7 +76,13 @@ class SourceCountScenariosTest {
               .findFirst()
               .orElseThrow();
       List<Event> events = List.of(new Event(core.context().timeMs(), merchant, "eu", 1));
-      core.ingest().save(Batch.of(id, world.model.send(id, events).events()));
+      if (Fingerprint.namesSpans(id)) {
+        Batch spans = Spans.batchOf(id.source(), 0, events);
+        world.model.sendSpans(spans);
+        core.ingest().save(spans);
+      } else {
+        core.ingest().save(Batch.of(id, world.model.send(id, events).events()));
+      }
     }
     world.scheduler.runFor(3 * WINDOW_MS);
     return IntStream.range(0, 3)

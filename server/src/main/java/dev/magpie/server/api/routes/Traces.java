@@ -71,7 +71,7 @@ public record Traces(Backend backend, Parsers parsers) {
               if (refusal.status() != Refusal.INVALID && refusal.status() != Refusal.TOO_OLD) {
                 throw refusal;
               }
-              export.reject(batch.size(), refusal.detail());
+              export.reject(batch.size() - refusal.savedEvents(), refusal.detail());
               return null;
             });
   }

@@ -43,6 +43,7 @@ public final class Columns {
   /** What a batch counts for when an entry is filled. */
   public static int bytesOf(Batch batch) {
     return Math.max(batch.bytes().length, MIN_EVENT_BYTES * batch.size())
+        + batch.spans().bytes().length
         + LABEL_BYTES
         + batch.label().token().length();
   }

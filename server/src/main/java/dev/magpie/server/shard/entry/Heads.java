@@ -6,6 +6,8 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Fingerprint;
+import dev.magpie.protocol.SpanIds;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,13 +17,20 @@ import java.util.List;
  *
  * <pre>
  * senders = (source session)*
- * numbers = (sequence sequence-settledBelow size [span] label)*
+ * numbers = (sequence sequence-settledBelow size [span] label [spanIds])*
  * span    = latestStep latest-earliest   unless the batch has no events
+ * spanIds = length byte*                 only for a batch of an OpenTelemetry export
  * </pre>
  */
 final class Heads {
   record Head(
-      BatchId id, long settledBelow, BatchLabel label, int size, long earliestMs, long latestMs)
+      BatchId id,
+      long settledBelow,
+      BatchLabel label,
+      SpanIds spans,
+      int size,
+      long earliestMs,
+      long latestMs)
       implements BatchHead {}
 
   private Heads() {}
@@ -41,6 +50,9 @@ final class Heads {
         latestMs = head.latestMs();
       }
       head.label().writeTo(numbers, latestMs);
+      if (Fingerprint.namesSpans(id)) {
+        numbers.sized(head.spans().bytes());
+      }
     }
     columns.add(Packing.pack(senders));
     columns.add(Packing.pack(numbers));
@@ -63,7 +75,8 @@ final class Heads {
         toMs = latestMs;
       }
       BatchLabel label = BatchLabel.readFrom(numbers, latestMs);
-      heads.add(new Head(id, settledBelow, label, size, fromMs, toMs));
+      SpanIds spans = Fingerprint.namesSpans(id) ? new SpanIds(numbers.sized()) : SpanIds.NONE;
+      heads.add(new Head(id, settledBelow, label, spans, size, fromMs, toMs));
     }
     return heads;
   }

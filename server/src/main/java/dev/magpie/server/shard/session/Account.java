@@ -23,14 +23,29 @@ final class Account {
     }
   }
 
+  /** What the spans of one source take up in an account. The source is a hash of its name. */
+  static final class Exporter {
+    final Account account;
+    final long source;
+    long bytes;
+    long earlyWeight;
+
+    Exporter(Account account, long source) {
+      this.account = account;
+      this.source = source;
+    }
+  }
+
   final String token;
   // Invariant: each has at least one session.
   final Map<String, Source> sources = new HashMap<>();
+  // Invariant: each is charged for something.
+  final Map<Long, Exporter> exporters = new HashMap<>();
   int sessions;
   long sessionBytes;
   long exportBytes;
   long historyBytes;
-  int earlyExports;
+  long earlyWeight;
 
   /** Its sessions whose time is far ahead. Valid only while {@link Sessions} has counted them. */
   int lastingSessions;

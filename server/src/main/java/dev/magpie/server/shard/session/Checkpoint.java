@@ -18,7 +18,7 @@ final class Checkpoint {
     TOMBSTONE,
     FORGOTTEN_SESSIONS,
     FORGOTTEN_EXPORTS,
-    EARLY_EXPORT,
+    EARLY_SPANS,
     UNTRACKED,
     LIVE_EXPORTER,
     LOSS

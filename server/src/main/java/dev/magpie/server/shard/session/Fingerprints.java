@@ -1,27 +1,34 @@
 package dev.magpie.server.shard.session;
 
 import static dev.magpie.protocol.Fingerprint.BYTES;
+import static java.util.Objects.requireNonNull;
 
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.SpanIds;
+import dev.magpie.server.shard.session.Account.Exporter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * The fingerprints of the batches that a group saved lately. There is one for every export, so they
- * are kept as bare sorted bytes, which a checkpoint only has to copy. Those that are forgotten
- * leave a bound on their times. An export that is dated ahead waits outside the runs until its time
- * has come, since it would otherwise move that bound into the future. Not thread-safe.
+ * The fingerprints of the spans that a group saved lately. There is one for every span, so they are
+ * kept as bare sorted bytes, which a checkpoint only has to copy. Those that are forgotten leave a
+ * bound on their times. A span that is dated ahead waits outside the runs until its time has come,
+ * since it would otherwise move that bound into the future. Not thread-safe.
  */
 public final class Fingerprints {
   /** An OpenTelemetry Collector gives an export up after five minutes, and the SDKs sooner. */
@@ -33,79 +40,110 @@ public final class Fingerprints {
   /** What each takes on top of that until its run is closed. */
   private static final int UNSORTED_BYTES = 40 + 32 + 40 + 48;
 
-  /** What a run takes for each token that has a part in it, beside that token's fingerprints. */
-  private static final int SHARE_BYTES = 320;
+  /** A closed run without its fingerprints and shares. It is charged to nobody. */
+  private static final int RUN_BYTES = 40 + 24 + 48 + 16;
 
-  /** A source's newest time in a closed run, and in a checkpoint. */
-  private static final int SOURCE_BYTES = 16 + 18;
+  /** A share in a closed run, and in a checkpoint without its token. */
+  private static final int SHARE_BYTES = 32 + 4 + 24;
 
-  /** The map's entry with its key and value, and the item in a checkpoint without its token. */
-  private static final int EARLY_BYTES = 40 + 32 + 32 + 32;
+  /** An exporter, and its entry in its account's map. */
+  private static final int EXPORTER_BYTES = 40 + 56 + 11 + 24;
+
+  /** The map's entry, key, value and array, and the item in a checkpoint without its token. */
+  private static final int EARLY_BYTES = 40 + 32 + 32 + 24 + 32;
+
+  /**
+   * What a minute of one source's early spans counts for, beside its fingerprints. That is far more
+   * than it takes, so that a few spans which stay for a day cannot hold much memory.
+   */
+  private static final int EARLY_WEIGHT = 2048;
 
   /** The map's entry with its key and value, and the item in a checkpoint, without their names. */
   private static final int LIVE_BYTES = 40 + 47 + 24 + 16;
 
+  /** An account with its name and its maps, which its first exporter pays for. */
+  private static final int ACCOUNT_BYTES = 640;
+
   private static final int MAX_RUN = 1 << 15;
+  private static final long MINUTE_MS = 60_000;
 
   /** A source that has exported lately: in which window it last did, and who pays for this. */
   private record Live(long window, Account account) {}
 
-  private record Early(long source, long madeMs, Account account) {}
+  /** One exporter's part in a run. */
+  private record Share(Exporter exporter, long newestMs, int spans) {
+    Share plus(Share other) {
+      return new Share(exporter, Math.max(newestMs, other.newestMs), spans + other.spans);
+    }
 
-  /**
-   * Fingerprints that were added between the same two seals, end to end, and who pays. {@code
-   * times} holds pairs of a source's hash and its newest time.
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Run(long seal, byte[] sorted, long[] times, Map<Account, Long> charges) {
-    boolean contains(byte[] fingerprint) {
-      int low = 0;
-      int high = sorted.length / BYTES;
-      while (low < high) {
-        int middle = (low + high) >>> 1;
-        int at = middle * BYTES;
-        int order = Arrays.compare(sorted, at, at + BYTES, fingerprint, 0, BYTES);
-        if (order == 0) {
-          return true;
-        } else if (order < 0) {
-          low = middle + 1;
-        } else {
-          high = middle;
-        }
-      }
-      return false;
+    long bytes() {
+      return SHARE_BYTES + exporter.account.token.length() + (long) BYTES_EACH * spans;
     }
   }
+
+  /** Fingerprints that were added between the same two seals, and who pays for them. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Run(long seal, byte[] sorted, long newestMs, List<Share> shares) {
+    Run(long seal, byte[] sorted, Collection<Share> shares) {
+      this(
+          seal,
+          sorted,
+          shares.stream().mapToLong(Share::newestMs).max().orElseThrow(),
+          List.copyOf(shares));
+    }
+  }
+
+  private record EarlyKey(long source, long minute, String token) {
+    static final Comparator<EarlyKey> ORDER =
+        Comparator.comparingLong(EarlyKey::source)
+            .thenComparingLong(EarlyKey::minute)
+            .thenComparing(EarlyKey::token);
+  }
+
+  /** The spans of one exporter that are dated in one minute which has yet to come. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Early(Exporter exporter, long newestMs, byte[] sorted) {}
 
   private final long forgetAfterSeals;
   private final long maxRun;
   private final Deque<Run> runs = new ArrayDeque<>();
-  private final NavigableSet<byte[]> newest = new TreeSet<>(Arrays::compare);
-  private final Map<Long, Long> newestTimes = new TreeMap<>();
-  private final Map<byte[], Early> early = new TreeMap<>(Arrays::compare);
+  private final NavigableSet<byte[]> newest = SortedFingerprints.newSet();
+  private final Map<Exporter, Share> newestShares = new LinkedHashMap<>();
+  private final NavigableMap<EarlyKey, Early> early = new TreeMap<>(EarlyKey.ORDER);
   private final Map<String, Live> live = new TreeMap<>();
-  private final long maxEarly;
+  private final long earlyRoom;
   private final ForgottenTimes forgotten;
-  private Map<Account, Long> newestCharges = new LinkedHashMap<>();
+  private long earlyWeight;
   private long seals;
   private long chargedBytes;
 
   Fingerprints(long windowMs, long budgetBytes) {
     // The open run is charged to nobody, so it must stay a small part of the budget.
     maxRun = Math.max(1, Math.min(MAX_RUN, budgetBytes / 32 / UNSORTED_BYTES));
-    maxEarly = budgetBytes / 16 / EARLY_BYTES;
+    earlyRoom = budgetBytes / 4;
     forgotten = new ForgottenTimes(budgetBytes / 32);
     // The first seal may come at once, and be so late that the second does too.
     forgetAfterSeals = (REMEMBERED_MS + windowMs - 1) / windowMs + 2;
   }
 
-  boolean contains(byte[] fingerprint) {
+  /** A fingerprint covers its span's source and time, which here only narrow the search. */
+  boolean contains(long source, long timeMs, byte[] fingerprint) {
+    for (Run run : runs) {
+      if (run.newestMs >= timeMs && SortedFingerprints.contains(run.sorted, fingerprint)) {
+        return true;
+      }
+    }
+    long minute = timeMs / MINUTE_MS;
     return newest.contains(fingerprint)
-        || early.containsKey(fingerprint)
-        || runs.stream().anyMatch(run -> run.contains(fingerprint));
+        || (!early.isEmpty()
+            && early
+                .subMap(new EarlyKey(source, minute, ""), new EarlyKey(source, minute + 1, ""))
+                .values()
+                .stream()
+                .anyMatch(spans -> SortedFingerprints.contains(spans.sorted, fingerprint)));
   }
 
-  /** The source's exports that are no longer contained were made before this time. */
+  /** The source's spans that are no longer contained are dated before this time. */
   long forgottenBelowMs(String source) {
     return forgotten.boundOf(source);
   }
@@ -114,35 +152,65 @@ public final class Fingerprints {
     return forgotten.bytes();
   }
 
-  boolean hasRoomForEarly(Account account) {
-    // Each may also have made its source live, which takes about twice as much again.
-    long taken = early.size() + 2L * Math.min(early.size(), live.size());
-    return account.mayTakeAnother(account.earlyExports, maxEarly - taken);
+  /** Whether spans of these times may all wait for their time to come. */
+  boolean hasRoomForEarly(Account account, long source, List<Long> timesMs) {
+    long newMinutes =
+        timesMs.stream()
+            .map(timeMs -> new EarlyKey(source, timeMs / MINUTE_MS, account.token))
+            .distinct()
+            .filter(key -> !early.containsKey(key))
+            .count();
+    long weight = EARLY_WEIGHT * newMinutes + (long) BYTES_EACH * timesMs.size();
+    return account.mayTakeAnother(account.earlyWeight, earlyRoom - earlyWeight - weight);
   }
 
-  /** The sum of all accounts' {@link Account#exportBytes}, and the open run's own memory. */
+  /** The sum of all accounts' {@link Account#exportBytes}, and the runs' own memory. */
   long bytes() {
-    return chargedBytes + (long) UNSORTED_BYTES * newest.size();
+    return chargedBytes + (long) RUN_BYTES * runs.size() + (long) UNSORTED_BYTES * newest.size();
   }
 
-  /** Notes one that is not contained. */
-  void add(byte[] fingerprint, long source, long madeMs, Account account) {
+  /**
+   * Notes spans of which none is contained. Those after {@code earlyAfterMs} wait for their time.
+   */
+  void add(SpanIds spans, long source, Account account, long earlyAfterMs) {
+    Map<Long, NavigableSet<byte[]>> earlyByMinute = new TreeMap<>();
+    Map<Long, Long> newestByMinute = new HashMap<>();
+    for (int i = 0; i < spans.size(); i++) {
+      long timeMs = spans.timeMs(i);
+      if (timeMs > earlyAfterMs) {
+        earlyByMinute
+            .computeIfAbsent(timeMs / MINUTE_MS, minute -> SortedFingerprints.newSet())
+            .add(spans.fingerprint(i));
+        newestByMinute.merge(timeMs / MINUTE_MS, timeMs, Math::max);
+      } else {
+        add(spans.fingerprint(i), exporterOf(account, source), timeMs);
+      }
+    }
+    newestByMinute.forEach(
+        (minute, timeMs) ->
+            addEarly(
+                requireNonNull(earlyByMinute.get(minute)), exporterOf(account, source), timeMs));
+  }
+
+  private void add(byte[] fingerprint, Exporter exporter, long timeMs) {
     newest.add(fingerprint);
-    int bytes = BYTES_EACH + (newestCharges.containsKey(account) ? 0 : SHARE_BYTES);
-    bytes += newestTimes.containsKey(source) ? 0 : SOURCE_BYTES;
-    newestTimes.merge(source, madeMs, Math::max);
-    newestCharges.merge(account, (long) bytes, Long::sum);
-    charge(account, bytes);
+    Share one = new Share(exporter, timeMs, 1);
+    charge(exporter, newestShares.containsKey(exporter) ? BYTES_EACH : one.bytes());
+    newestShares.merge(exporter, one, Share::plus);
     if (newest.size() == maxRun) {
       closeRun();
     }
   }
 
-  /** Notes one that is not contained, and whose time has not come. */
-  void addEarly(byte[] fingerprint, long source, long madeMs, Account account) {
-    early.put(fingerprint, new Early(source, madeMs, account));
-    account.earlyExports++;
-    charge(account, EARLY_BYTES + account.token.length());
+  private void addEarly(NavigableSet<byte[]> fingerprints, Exporter exporter, long newestMs) {
+    EarlyKey key = new EarlyKey(exporter.source, newestMs / MINUTE_MS, exporter.account.token);
+    Early before = early.getOrDefault(key, new Early(exporter, newestMs, new byte[0]));
+    byte[] sorted = SortedFingerprints.with(before.sorted, fingerprints);
+    Early after = new Early(exporter, Math.max(before.newestMs, newestMs), sorted);
+    chargeEarly(after, 1);
+    if (early.put(key, after) != null) {
+      chargeEarly(before, -1);
+    }
   }
 
   /** Notes that the source has exported in this window of the cluster's time. */
@@ -176,23 +244,21 @@ public final class Fingerprints {
 
   /** To be called at each seal, with the time before which all windows are sealed. */
   void age(long sealedMs) {
-    for (Iterator<Map.Entry<byte[], Early>> all = early.entrySet().iterator(); all.hasNext(); ) {
-      Map.Entry<byte[], Early> named = all.next();
-      Early export = named.getValue();
-      if (export.madeMs < sealedMs) {
-        add(named.getKey(), export.source, export.madeMs, export.account);
-        charge(export.account, -EARLY_BYTES - export.account.token.length());
-        export.account.earlyExports--;
+    for (Iterator<Early> all = early.values().iterator(); all.hasNext(); ) {
+      Early spans = all.next();
+      if (spans.newestMs < sealedMs) {
+        SortedFingerprints.stream(spans.sorted)
+            .forEach(fingerprint -> add(fingerprint, spans.exporter, spans.newestMs));
+        chargeEarly(spans, -1);
         all.remove();
       }
     }
     closeRun();
     seals++;
     while (!runs.isEmpty() && seals - runs.getFirst().seal >= forgetAfterSeals) {
-      Run run = runs.removeFirst();
-      run.charges.forEach((account, bytes) -> charge(account, -bytes));
-      for (int i = 0; i < run.times.length; i += 2) {
-        forgotten.add(run.times[i], run.times[i + 1]);
+      for (Share share : runs.removeFirst().shares) {
+        charge(share.exporter, -share.bytes());
+        forgotten.add(share.exporter.source, share.newestMs);
       }
     }
   }
@@ -200,11 +266,15 @@ public final class Fingerprints {
   void writeTo(Checkpoint checkpoint) {
     closeRun();
     forgotten.writeTo(checkpoint.begin(Checkpoint.Item.FORGOTTEN_EXPORTS));
-    early.forEach(
-        (fingerprint, export) -> {
-          ByteSink out = checkpoint.begin(Checkpoint.Item.EARLY_EXPORT).sized(fingerprint);
-          out.signed(export.source).signed(export.madeMs).text(export.account.token);
-        });
+    for (Early spans : early.values()) {
+      // In parts, since an item must fit an entry.
+      for (int from = 0; from < spans.sorted.length; from += MAX_RUN * BYTES) {
+        int to = Math.min(spans.sorted.length, from + MAX_RUN * BYTES);
+        write(spans.exporter, checkpoint.begin(Checkpoint.Item.EARLY_SPANS))
+            .unsigned(spans.newestMs)
+            .sized(Arrays.copyOfRange(spans.sorted, from, to));
+      }
+    }
     live.forEach(
         (source, heard) ->
             checkpoint
@@ -214,30 +284,77 @@ public final class Fingerprints {
                 .text(heard.account.token));
     for (Run run : runs) {
       ByteSink out = checkpoint.begin(Checkpoint.Item.FINGERPRINTS);
-      out.unsigned(seals - run.seal).sized(run.sorted).unsigned(run.times.length);
-      Arrays.stream(run.times).forEach(out::signed);
-      out.unsigned(run.charges.size());
-      run.charges.forEach((account, bytes) -> out.text(account.token).unsigned(bytes));
+      out.unsigned(seals - run.seal).sized(run.sorted).unsigned(run.shares.size());
+      for (Share share : run.shares) {
+        write(share.exporter, out).unsigned(share.newestMs).unsigned(share.spans);
+      }
     }
   }
 
   void load(ByteSource in, Function<String, Account> accounts) {
-    Run run =
-        new Run(seals - in.unsigned(), in.sized(), new long[in.count()], new LinkedHashMap<>(2));
-    Arrays.setAll(run.times, i -> in.signed());
+    long seal = seals - in.unsigned();
+    byte[] sorted = in.sized();
+    List<Share> shares = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
-      run.charges.put(accounts.apply(in.text()), in.unsigned());
+      Share share = new Share(readExporter(in, accounts), in.unsigned(), (int) in.unsigned());
+      charge(share.exporter, share.bytes());
+      shares.add(share);
     }
-    run.charges.forEach(this::charge);
-    runs.add(run);
+    runs.add(new Run(seal, sorted, shares));
   }
 
   void loadEarly(ByteSource in, Function<String, Account> accounts) {
-    addEarly(in.sized(), in.signed(), in.signed(), accounts.apply(in.text()));
+    Exporter exporter = readExporter(in, accounts);
+    long newestMs = in.unsigned();
+    NavigableSet<byte[]> fingerprints = SortedFingerprints.newSet();
+    SortedFingerprints.stream(in.sized()).forEach(fingerprints::add);
+    addEarly(fingerprints, exporter, newestMs);
   }
 
   void loadForgotten(ByteSource in) {
     forgotten.load(in);
+  }
+
+  private static ByteSink write(Exporter exporter, ByteSink out) {
+    return out.text(exporter.account.token).signed(exporter.source);
+  }
+
+  private Exporter readExporter(ByteSource in, Function<String, Account> accounts) {
+    return exporterOf(accounts.apply(in.text()), in.signed());
+  }
+
+  /** The caller must charge it for something. */
+  private Exporter exporterOf(Account account, long source) {
+    return account.exporters.computeIfAbsent(
+        source,
+        first -> {
+          charge(account, overheadOfOneMore(account));
+          return new Exporter(account, source);
+        });
+  }
+
+  private static int overheadOfOneMore(Account account) {
+    return EXPORTER_BYTES + (account.exporters.isEmpty() ? ACCOUNT_BYTES : 0);
+  }
+
+  /** Charges for the spans, or with -1 gives that back. */
+  private void chargeEarly(Early spans, int sign) {
+    Exporter exporter = spans.exporter;
+    long bytes = (long) BYTES_EACH * (spans.sorted.length / BYTES);
+    long weight = sign * (EARLY_WEIGHT + bytes);
+    exporter.earlyWeight += weight;
+    exporter.account.earlyWeight += weight;
+    earlyWeight += weight;
+    charge(exporter, sign * (EARLY_BYTES + exporter.account.token.length() + bytes));
+  }
+
+  private void charge(Exporter exporter, long bytes) {
+    exporter.bytes += bytes;
+    charge(exporter.account, bytes);
+    if (exporter.bytes == 0) {
+      exporter.account.exporters.remove(exporter.source);
+      charge(exporter.account, -overheadOfOneMore(exporter.account));
+    }
   }
 
   private void charge(Account account, long bytes) {
@@ -247,16 +364,9 @@ public final class Fingerprints {
 
   private void closeRun() {
     if (!newest.isEmpty()) {
-      ByteSink sorted = new ByteSink(newest.size() * BYTES);
-      newest.forEach(fingerprint -> sorted.raw(fingerprint, 0, BYTES));
-      long[] times =
-          newestTimes.entrySet().stream()
-              .flatMapToLong(time -> LongStream.of(time.getKey(), time.getValue()))
-              .toArray();
-      runs.add(new Run(seals, sorted.toBytes(), times, newestCharges));
-      newestTimes.clear();
+      runs.add(new Run(seals, SortedFingerprints.of(newest), newestShares.values()));
       newest.clear();
-      newestCharges = new LinkedHashMap<>(2);
+      newestShares.clear();
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.BatchLabel;
+import dev.magpie.protocol.BatchSplitter;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
@@ -13,13 +14,18 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.TokenLimits;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +50,8 @@ public final class Sessions {
   /** A session is kept until the time of its newest batch has passed, so that time must be near. */
   private static final long MAX_AHEAD_MS = 24 * 3_600_000;
 
-  /** An export that is dated less far ahead is well in the past when it is forgotten. */
-  private static final long EARLY_EXPORT_MS = 60_000;
+  /** A span that is dated less far ahead is well in the past when it is forgotten. */
+  private static final long EARLY_SPAN_MS = 60_000;
 
   /** However long events are kept, idle sessions must at some time make room for new ones. */
   private static final long MAX_SHRUNK_MS = 24 * 3_600_000;
@@ -62,6 +68,7 @@ public final class Sessions {
 
   // Dynamic thresholds: each may hold this multiple of what is free, and so always leaves some.
   private static final double SOURCE_PER_FREE = 1.0 / 3;
+  private static final double EXPORTER_PER_FREE = 2;
   private static final double TOKEN_PER_FREE = 4;
 
   private static final long UNCOUNTED = -1;
@@ -131,20 +138,12 @@ public final class Sessions {
   }
 
   /**
-   * How the batch was dated when it was saved or withdrawn, or null if it is neither. A batch that
-   * is named by its fingerprint needs no receipt, so its dating is not kept.
+   * How the batch was dated when it was saved or withdrawn, or null if it is neither. For a batch
+   * of spans, see {@link #newSpansOf}.
    *
    * @throws Refusal if it is too old to tell, or if its number was used for other events
    */
   public @Nullable OpenWindows datingOf(BatchId id, BatchLabel label) {
-    byte[] fingerprint = Fingerprint.of(id);
-    if (fingerprint != null) {
-      if (fingerprints.contains(fingerprint)) {
-        return OpenWindows.ALL;
-      }
-      checkNotForgotten(id, label, 0, fingerprints.forgottenBelowMs(id.source()));
-      return null;
-    }
     Session session = sessions.get(new Key(id));
     if (session == null) {
       // A tombstone keeps no digest, so it can only vouch for a try that may differ.
@@ -186,6 +185,74 @@ public final class Sessions {
     return dating != null && !dating.equals(OpenWindows.WITHDRAWN);
   }
 
+  /** Whether all of these spans are known as saved. */
+  public boolean hasSaved(String source, SpanIds spans) {
+    long hash = ForgottenTimes.hashOf(source);
+    return IntStream.range(0, spans.size())
+        .allMatch(i -> fingerprints.contains(hash, spans.timeMs(i), spans.fingerprint(i)));
+  }
+
+  /**
+   * Judges each span by itself, since an export may be cut up and regrouped between two tries. It
+   * is saved already, or it is new, or it is rejected because of its time. Changes nothing.
+   */
+  public NewSpans newSpansOf(Batch batch, OpenWindows open) {
+    SpanIds spans = batch.spans();
+    String source = batch.id().source();
+    long hash = ForgottenTimes.hashOf(source);
+    long knownFromMs = Math.max(fingerprints.forgottenBelowMs(source), lostBelowMs);
+    List<Integer> unknown = new ArrayList<>();
+    List<Long> earlyTimesMs = new ArrayList<>();
+    for (int i = 0; i < spans.size(); i++) {
+      long timeMs = spans.timeMs(i);
+      if (!fingerprints.contains(hash, timeMs, spans.fingerprint(i))) {
+        unknown.add(i);
+        if (timeMs > earlyAfterMs(open) && !isFarAhead(timeMs, open)) {
+          earlyTimesMs.add(timeMs);
+        }
+      }
+    }
+    boolean takesEarly =
+        fingerprints.hasRoomForEarly(accountOrEmpty(batch.label().token()), hash, earlyTimesMs);
+
+    Set<byte[]> taken = SortedFingerprints.newSet();
+    BitSet isNew = new BitSet();
+    int tooOld = 0;
+    int tooEarly = 0;
+    for (int i : unknown) {
+      long timeMs = spans.timeMs(i);
+      if (timeMs < knownFromMs) {
+        tooOld++;
+      } else if (isFarAhead(timeMs, open) || (timeMs > earlyAfterMs(open) && !takesEarly)) {
+        tooEarly++;
+      } else {
+        // Both tries of a span can be in one batch.
+        isNew.set(i, taken.add(spans.fingerprint(i)));
+      }
+    }
+    Refusal rejection =
+        tooOld > 0
+            ? new Refusal(
+                Refusal.TOO_OLD,
+                "events",
+                "a span is too old to tell if it is saved",
+                Reason.TOO_OLD)
+            : tooEarly > 0 ? tooFarAhead(batch.id(), batch.label()) : null;
+    return new NewSpans(
+        only(isNew, batch),
+        rejection == null ? null : rejection.exceptFor(spans.size() - tooOld - tooEarly));
+  }
+
+  /** A piece that came without spans is kept, since it tells that its source is live. */
+  private static @Nullable Batch only(BitSet events, Batch batch) {
+    if (events.cardinality() == batch.size()) {
+      return batch;
+    }
+    return events.isEmpty()
+        ? null
+        : new BatchSplitter(batch, 2, event -> events.get(event.index()) ? 0 : 1).piece(0);
+  }
+
   private void checkNotForgotten(BatchId id, BatchLabel label, long floor, long knownFromMs) {
     if (id.sequence() < floor) {
       throw tooOld(id, "sequence");
@@ -208,8 +275,7 @@ public final class Sessions {
   }
 
   private static Refusal tooOld(BatchId id, String field) {
-    String batch = Fingerprint.of(id) != null ? "the export" : "sequence " + id.sequence();
-    String detail = batch + " is too old to tell if it is saved";
+    String detail = "sequence " + id.sequence() + " is too old to tell if it is saved";
     return new Refusal(Refusal.TOO_OLD, field, detail, Reason.TOO_OLD);
   }
 
@@ -221,13 +287,8 @@ public final class Sessions {
   public void checkRoom(Batch batch, OpenWindows open) {
     BatchId id = batch.id();
     BatchLabel label = batch.label();
-    if (Fingerprint.of(id) != null) {
-      if (isFarAhead(label.madeMs(), open)
-          || (isEarly(label, open)
-              && !fingerprints.hasRoomForEarly(accountOrEmpty(label.token())))) {
-        throw tooFarAhead(id, label);
-      }
-      checkShare(label.token(), freeFor(fingerprints.bytes()), "exports", Reason.EXPORTS_FULL);
+    if (Fingerprint.namesSpans(id)) {
+      checkRoomForSpans(id.source(), label.token());
       return;
     }
     Session session = sessions.get(new Key(id));
@@ -299,6 +360,26 @@ public final class Sessions {
     }
   }
 
+  /**
+   * A source's share is measured by what its token can still take, so it leaves some of that too.
+   */
+  private void checkRoomForSpans(String source, String token) {
+    long free = freeFor(fingerprints.bytes());
+    checkShare(token, free, "spans", Reason.EXPORTS_FULL);
+    Account account = accountOrEmpty(token);
+    double freeForToken =
+        token.equals(BatchLabel.NO_TOKEN)
+            ? free
+            : (TOKEN_PER_FREE * free - account.sessionBytes - account.exportBytes)
+                / (TOKEN_PER_FREE + 1);
+    Account.Exporter exporter = account.exporters.get(ForgottenTimes.hashOf(source));
+    if (exporter != null && exporter.bytes >= EXPORTER_PER_FREE * freeForToken) {
+      throw Refusal.overloaded(
+              "this source's spans have filled its share of a group's memory until old ones expire")
+          .because(Reason.SOURCE_LIMIT);
+    }
+  }
+
   private void checkShare(String token, long free, String what, Reason whenFull) {
     if (free <= 0) {
       throw Refusal.overloaded(
@@ -331,8 +412,8 @@ public final class Sessions {
     return timeMs > layout.endOf(open.newest()) + MAX_AHEAD_MS;
   }
 
-  private boolean isEarly(BatchLabel export, OpenWindows open) {
-    return export.madeMs() > layout.endOf(open.newest()) + EARLY_EXPORT_MS;
+  private long earlyAfterMs(OpenWindows open) {
+    return layout.endOf(open.newest()) + EARLY_SPAN_MS;
   }
 
   /**
@@ -343,14 +424,15 @@ public final class Sessions {
     return layout.startOf(oldestOpen) - IDLE_MS;
   }
 
-  /** Notes a new batch, and returns what {@link #datingOf} will say of it. */
+  /** Notes a new batch, and returns what {@link #datingOf} will say of it. Spans need no dating. */
   public OpenWindows add(BatchHead batch, OpenWindows open) {
-    byte[] fingerprint = Fingerprint.of(batch.id());
     OpenWindows dating = OpenWindows.ALL;
-    if (fingerprint != null) {
-      addExport(fingerprint, batch, open);
+    if (Fingerprint.namesSpans(batch.id())) {
+      String source = batch.id().source();
+      Account account = accountOf(batch.label().token());
+      fingerprints.add(batch.spans(), ForgottenTimes.hashOf(source), account, earlyAfterMs(open));
       untrackedWindow = open.newest() - 1;
-      fingerprints.noteLive(batch.id().source(), untrackedWindow, accountOf(batch.label().token()));
+      fingerprints.noteLive(source, untrackedWindow, account);
     } else {
       dating = datingFor(batch, open);
       Session session = sessionOf(batch);
@@ -383,16 +465,6 @@ public final class Sessions {
       session.untrackedWindow = NOT_LIVE;
     }
     session.progress.add(batch, redated, window, session, datings, layout);
-  }
-
-  private void addExport(byte[] fingerprint, BatchHead batch, OpenWindows open) {
-    BatchLabel label = batch.label();
-    long source = ForgottenTimes.hashOf(batch.id().source());
-    if (isEarly(label, open)) {
-      fingerprints.addEarly(fingerprint, source, label.madeMs(), accountOf(label.token()));
-    } else {
-      fingerprints.add(fingerprint, source, label.madeMs(), accountOf(label.token()));
-    }
   }
 
   private OpenWindows datingFor(BatchHead batch, OpenWindows open) {
@@ -585,7 +657,7 @@ public final class Sessions {
         case DATING -> datings.load(in);
         case FORGOTTEN_SESSIONS -> tombstones.loadForgotten(in);
         case FORGOTTEN_EXPORTS -> fingerprints.loadForgotten(in);
-        case EARLY_EXPORT -> fingerprints.loadEarly(in, this::accountOf);
+        case EARLY_SPANS -> fingerprints.loadEarly(in, this::accountOf);
         case LIVE_EXPORTER -> fingerprints.noteLive(in.text(), in.signed(), accountOf(in.text()));
         case LOSS -> noteLoss(in.unsigned());
         case UNTRACKED -> untrackedWindow = in.signed();

@@ -132,6 +132,7 @@ class ColumnsTest {
         batch.id(),
         batch.settledBelow(),
         batch.label(),
+        batch.spans(),
         batch.size(),
         batch.earliestMs(),
         batch.latestMs());

@@ -6,11 +6,12 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
-import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
+import dev.magpie.server.Spans;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,16 +66,27 @@ class SessionMemoryTest {
   @Test
   void exportsOfManyTokens() {
     Random random = new Random(1);
-    byte[] digest = new byte[Fingerprint.BYTES];
     for (int seal = 0; seal < 12; seal++) {
       sessions.age(++window);
       for (int i = 0; i < 9000; i++) {
-        random.nextBytes(digest);
-        offer(Fingerprint.toId("api", digest), "t".repeat(60) + i % 20);
+        offer(Spans.batchOf("api", random.nextLong(), List.of(late())), "t".repeat(60) + i % 20);
       }
       assertWithinBudget();
     }
     assertThat(sessions.usage().fullness()).isGreaterThan(0.9);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 600", "100, 0", "100, 600"})
+  void spansOfManySources(int spansEach, int minutesAhead) {
+    for (int seal = 0; seal < 10; seal++) {
+      sessions.age(++window);
+      Event event = new Event((window + minutesAhead) * WINDOW_MS, "m", "r", 1);
+      for (int i = 0; i < 500; i++) {
+        offer(Spans.batchOf(seal + "-" + i, 0, Collections.nCopies(spansEach, event)), "");
+      }
+    }
+    assertWithinBudget();
   }
 
   private void assertWithinBudget() {
@@ -93,14 +105,20 @@ class SessionMemoryTest {
   }
 
   private boolean offer(String name, long sequence, String token) {
-    return offer(new BatchId(name, name, sequence), token);
+    return offer(Batch.of(new BatchId(name, name, sequence), List.of(late())), token);
   }
 
-  /** Its event is late, so that its dating must be remembered too. */
-  private boolean offer(BatchId id, String token) {
-    Event late = new Event((window - 5) * WINDOW_MS, "m", "r", 1);
-    Batch batch = Batch.of(id, List.of(late)).sentWith(token, TokenLimits.NONE);
+  /** A late event's dating must be remembered too. */
+  private Event late() {
+    return new Event((window - 5) * WINDOW_MS, "m", "r", 1);
+  }
+
+  private boolean offer(Batch sent, String token) {
+    Batch batch = sent.sentWith(token, TokenLimits.NONE);
     OpenWindows open = new OpenWindows(window, window + 1);
+    if (batch.spans().size() > 0 && sessions.newSpansOf(batch, open).rejection() != null) {
+      return false;
+    }
     try {
       sessions.checkRoom(batch, open);
     } catch (Refusal full) {

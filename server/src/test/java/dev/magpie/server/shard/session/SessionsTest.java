@@ -1,5 +1,6 @@
 package dev.magpie.server.shard.session;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,8 +17,11 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
+import dev.magpie.server.Spans;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -28,6 +32,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
@@ -634,7 +639,9 @@ class SessionsTest {
     budgetBytes = 2 << 20;
     reload();
     Random random = new Random(3);
-    fill(i -> export(random).sentWith("greedy", TokenLimits.DEFAULT), Reason.TOKEN_LIMIT);
+    fill(
+        i -> export(random, "g" + i, 0).sentWith("greedy", TokenLimits.DEFAULT),
+        Reason.TOKEN_LIMIT);
     int greedy =
         fill(
             i -> firstBatchOf("g" + i, "s").sentWith("greedy", TokenLimits.DEFAULT),
@@ -715,17 +722,66 @@ class SessionsTest {
     Random random = new Random(12);
     Batch first = export(random);
     sessions.add(first, OPEN);
-    assertThat(fill(i -> export(random), Reason.EXPORTS_FULL)).isGreaterThan(600_000);
+    // Each source has a share, so it takes ever more of them to fill the table.
+    IntFunction<Batch> spans = i -> export(random, "api-" + (i < 600_000 ? i / 200 : i), 0);
+    assertThat(fill(spans, Reason.EXPORTS_FULL)).isGreaterThan(600_000);
     assertThat(sessions.checkpoint()).allMatch(part -> part.length < 2 * GroupEntry.FULL_BYTES);
     reload();
     // A checkpoint packs the newest ones, which makes a little room.
-    fill(i -> export(random), Reason.EXPORTS_FULL);
+    fill(i -> export(random, "other-" + i, 0), Reason.EXPORTS_FULL);
 
     assertRefused(() -> sessions.checkRoom(export(random), OPEN), Refusal.OVERLOADED);
     assertThat(datingOf(first)).isNotNull();
     sessions.checkRoom(batch("new", 0, 0, 10), OPEN);
     age(8);
     sessions.checkRoom(export(random), OPEN);
+  }
+
+  @Test
+  void eachSpanOfABatchIsJudgedByItself() {
+    offer(spans("api-1", 0, 9));
+    age(8);
+    offer(spans("api-1", 1, 18, 30));
+    reload();
+
+    // Forgotten; saved; saved and dated ahead; new; new and dated ahead; over a day ahead.
+    NewSpans judged = newSpansOf(spans("api-1", 0, 9, 18, 30, 17, 31, 2000));
+
+    Batch added = requireNonNull(judged.batch());
+    assertThat(added.events()).map(event -> event.timeMs() / WINDOW_MS).containsExactly(17L, 31L);
+    assertThat(added.spans().bytes()).isEqualTo(spans("api-1", 3, 17, 31).spans().bytes());
+    assertThat(requireNonNull(judged.rejection()).savedEvents()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "fleet"})
+  void aSourceThatSendsTooManySpansLeavesRoomForTheOthers(String token) {
+    IntFunction<Batch> flood = i -> thousandSpans("flood", i, 10).sentWith(token, TokenLimits.NONE);
+    int taken = fill(flood, Reason.SOURCE_LIMIT);
+    assertThat(taken).isGreaterThan(350);
+    reload();
+
+    for (int i = 0; i < 100; i++) {
+      offer(thousandSpans("api-" + i, 0, 10).sentWith(token, TokenLimits.NONE));
+    }
+    assertRefused(() -> offer(flood.apply(taken)), Reason.SOURCE_LIMIT);
+    assertThat(datingOf(flood.apply(0))).isNotNull();
+    age(8);
+    offer(thousandSpans("flood", 0, oldestOpen).sentWith(token, TokenLimits.NONE));
+  }
+
+  @Test
+  void aServerWhoseClockIsMinutesFastHasAllItsSpansTakenOnce() {
+    List<Batch> sent = new ArrayList<>();
+    for (int minute = 0; minute < 7; minute++) {
+      for (int i = 0; i < 10; i++) {
+        sent.add(thousandSpans("fast", i, oldestOpen + 5));
+        offer(sent.get(sent.size() - 1));
+      }
+      age(1);
+    }
+
+    assertThat(sent).allMatch(batch -> datingOf(batch) != null);
   }
 
   private static String hexOf(List<byte[]> parts) {
@@ -741,10 +797,27 @@ class SessionsTest {
   }
 
   private static Batch export(Random random, String source, long window) {
-    byte[] digest = new byte[Fingerprint.BYTES];
-    random.nextBytes(digest);
-    return Batch.of(
-        Fingerprint.toId(source, digest), List.of(new Event(window * WINDOW_MS, "m", "r", 1)));
+    return Spans.batchOf(
+        source, random.nextLong(), List.of(new Event(window * WINDOW_MS, "m", "r", 1)));
+  }
+
+  /** One span in each of these windows. */
+  private static Batch spans(String source, long firstId, long... windows) {
+    return Spans.batchOf(
+        source,
+        firstId,
+        LongStream.of(windows)
+            .mapToObj(window -> new Event(window * WINDOW_MS, "m", "r", 1))
+            .toList());
+  }
+
+  private Batch thousandSpans(String source, int number, long window) {
+    Event event = new Event(window * WINDOW_MS, "m", "r", 1);
+    return Spans.batchOf(source, 1000L * number, Collections.nCopies(1000, event));
+  }
+
+  private NewSpans newSpansOf(Batch batch) {
+    return sessions.newSpansOf(batch, new OpenWindows(oldestOpen, oldestOpen + 1));
   }
 
   private void offer(Batch batch) {
@@ -783,6 +856,13 @@ class SessionsTest {
   }
 
   private @Nullable OpenWindows datingOf(Batch batch) {
+    if (Fingerprint.namesSpans(batch.id())) {
+      NewSpans spans = newSpansOf(batch);
+      if (spans.rejection() != null) {
+        throw spans.rejection();
+      }
+      return spans.batch() == null ? OpenWindows.ALL : null;
+    }
     return sessions.datingOf(batch.id(), batch.label());
   }
 

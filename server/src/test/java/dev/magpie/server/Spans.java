@@ -1,0 +1,28 @@
+package dev.magpie.server;
+
+import com.google.common.hash.Hashing;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Fingerprint;
+import dev.magpie.protocol.SpanIds;
+import java.util.List;
+
+/** Makes batches as an OpenTelemetry export does. */
+public final class Spans {
+  private Spans() {}
+
+  /** The events are spans whose ids count up from this one. */
+  public static Batch batchOf(String source, long firstId, List<Event> events) {
+    BatchBuilder builder = new BatchBuilder();
+    ByteSink ids = new ByteSink(64);
+    for (Event event : events) {
+      ByteSink content = new ByteSink(64).text(source).signed(firstId + builder.size());
+      content.signed(event.timeMs());
+      SpanIds.write(ids, event.timeMs(), Hashing.sha256().hashBytes(content.toBytes()).asBytes());
+      builder.add(event);
+    }
+    return Fingerprint.batchOf(source, builder, new SpanIds(ids.toBytes()));
+  }
+}
