@@ -112,6 +112,33 @@ class OpenTelemetryIT {
     }
   }
 
+  /**
+   * The new attribute is missing, so by it every span would have no source, and go to another
+   * group.
+   */
+  @Test
+  void spansCountOnceThoughAllNodesRestartWithOtherAttributes() throws Exception {
+    try (Rig rig = new Rig(3, 16)) {
+      start(rig);
+      long first = rig.now() - 1;
+      List<Event> events = events(new Random(3));
+      List<Integer> ids = IntStream.range(0, events.size()).boxed().toList();
+      exportInParts(rig.node(1), events, ids, ids.size());
+
+      for (LocalNode node : rig.cluster.nodes()) {
+        node.kill();
+        Rig.edit(node, toml -> toml.replace("service.instance.id", "host.name"));
+      }
+      rig.cluster.start();
+      rig.awaitWhole();
+      exportInParts(rig.node(2), events, ids, ids.size());
+
+      assertThat(rig.replaySince(first))
+          .map(Row::event)
+          .containsExactlyInAnyOrderElementsOf(events);
+    }
+  }
+
   /** Every other span has no source. */
   private static void exportInParts(LocalNode node, List<Event> events, List<Integer> ids, int size)
       throws Exception {

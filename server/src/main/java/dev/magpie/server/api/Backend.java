@@ -6,9 +6,9 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.Withdrawal;
+import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.metrics.Page;
-import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.time.ClusterClock;
 import java.util.List;
@@ -61,7 +61,11 @@ public interface Backend {
   /** Ends a batch's chance of being saved, and tells which of its events already are. */
   CompletableFuture<Withdrawal> withdraw(Batch batch);
 
-  SpanAttributes spanAttributes();
+  /** By which to read a trace export. None of it may be saved before they are confirmed. */
+  AttributeSchedule proposeAttributes();
+
+  /** Completes once the cluster has decided as proposed, for all spans up to this time. */
+  CompletableFuture<Void> confirmAttributes(AttributeSchedule proposal, long timeMs);
 
   /** The URLs of the live nodes that take events, from memory. */
   List<String> ingestUrls();

@@ -15,15 +15,18 @@ import java.util.TreeMap;
  * @param weights by log, its load, where that differs from {@link #EVEN}
  * @param seats the voters, once they differ from those that founded the cluster
  * @param handicaps by node, a weight that it is taken to carry besides its logs; may be negative
+ * @param spanAttributes by which the nodes read OpenTelemetry spans
  */
 public record Guidance(
     long drainsBegun,
     SortedMap<String, Long> drains,
     SortedMap<String, Integer> weights,
     List<Seat> seats,
-    SortedMap<String, Integer> handicaps) {
+    SortedMap<String, Integer> handicaps,
+    AttributeSchedule spanAttributes) {
   public static final Guidance NONE =
-      new Guidance(0, new TreeMap<>(), new TreeMap<>(), List.of(), new TreeMap<>());
+      new Guidance(
+          0, new TreeMap<>(), new TreeMap<>(), List.of(), new TreeMap<>(), AttributeSchedule.NONE);
 
   /** The weight of a group with the mean load. */
   public static final int EVEN = 10;
@@ -49,20 +52,20 @@ public record Guidance(
     }
     SortedMap<String, Long> more = new TreeMap<>(drains);
     more.put(node, drainsBegun + 1);
-    return new Guidance(drainsBegun + 1, more, weights, seats, handicaps);
+    return new Guidance(drainsBegun + 1, more, weights, seats, handicaps, spanAttributes);
   }
 
   public Guidance withoutDrainOf(String node) {
     SortedMap<String, Long> fewer = new TreeMap<>(drains);
     fewer.remove(node);
-    return new Guidance(drainsBegun, fewer, weights, seats, handicaps);
+    return new Guidance(drainsBegun, fewer, weights, seats, handicaps, spanAttributes);
   }
 
   public Guidance withWeights(Map<String, Integer> changed) {
     SortedMap<String, Integer> all = new TreeMap<>(weights);
     all.putAll(changed);
     all.values().removeIf(weight -> weight == EVEN);
-    return new Guidance(drainsBegun, drains, all, seats, handicaps);
+    return new Guidance(drainsBegun, drains, all, seats, handicaps, spanAttributes);
   }
 
   public int handicapOf(String node) {
@@ -70,10 +73,14 @@ public record Guidance(
   }
 
   public Guidance withHandicaps(Map<String, Integer> all) {
-    return new Guidance(drainsBegun, drains, weights, seats, new TreeMap<>(all));
+    return new Guidance(drainsBegun, drains, weights, seats, new TreeMap<>(all), spanAttributes);
+  }
+
+  public Guidance withSpanAttributes(AttributeSchedule now) {
+    return new Guidance(drainsBegun, drains, weights, seats, handicaps, now);
   }
 
   public Guidance withSeats(List<Seat> now) {
-    return new Guidance(drainsBegun, drains, weights, now, handicaps);
+    return new Guidance(drainsBegun, drains, weights, now, handicaps, spanAttributes);
   }
 }

@@ -224,7 +224,7 @@ public record NodeConfig(
             settings.retentionMs(),
             resultsRetentionMs,
             regionLimit,
-            List.of(otlp.merchant(), otlp.region(), otlp.source())));
+            otlp.keys()));
   }
 
   static Set<Role> possibleRoles(

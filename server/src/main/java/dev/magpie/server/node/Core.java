@@ -7,6 +7,7 @@ import dev.magpie.server.fold.NodeFold;
 import dev.magpie.server.fold.SecondRound;
 import dev.magpie.server.ingest.Ingest;
 import dev.magpie.server.log.DurableMark;
+import dev.magpie.server.otlp.AttributeDecider;
 import dev.magpie.server.placement.Processors;
 import dev.magpie.server.placement.Weigher;
 import dev.magpie.server.publish.Publisher;
@@ -50,6 +51,7 @@ public final class Core {
   private final ResultFeed feed;
   private final Groups groups;
   private final Ingest ingest;
+  private final AttributeDecider spanAttributes;
   private final Replays replays;
   private final Rollups rollups;
   private final @Nullable FailoverController failover;
@@ -83,6 +85,7 @@ public final class Core {
     // A node without shards has their share to spare.
     long ingestBytes = context.heap().ingest() + (ownsShards ? 0 : context.heap().groups() / 2);
     ingest = new Ingest(context, groupLoops, groups, regions, ingestBytes);
+    spanAttributes = new AttributeDecider(context, groupLoops.get(0));
     replays = new Replays(context, control);
     rollups = new Rollups(context, rollupLoop, feed);
     NodeFold.serve(context, control, groups);
@@ -103,6 +106,10 @@ public final class Core {
 
   public Ingest ingest() {
     return ingest;
+  }
+
+  public AttributeDecider spanAttributes() {
+    return spanAttributes;
   }
 
   public Groups groups() {

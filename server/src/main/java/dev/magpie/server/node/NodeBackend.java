@@ -8,16 +8,15 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Nodes;
+import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.cluster.Role;
-import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Metadata;
 import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metrics.Acks;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.net.NettyPeers;
-import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Retry;
@@ -121,11 +120,13 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public SpanAttributes spanAttributes() {
-    return SharedSettings.usual(
-            parts().metadata().directory().view(), SharedSettings::spanAttributes)
-        .map(keys -> new SpanAttributes(keys.get(0), keys.get(1), keys.get(2)))
-        .orElse(config.otlp());
+  public AttributeSchedule proposeAttributes() {
+    return parts().core().spanAttributes().proposal();
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmAttributes(AttributeSchedule proposal, long timeMs) {
+    return parts().core().spanAttributes().confirm(proposal, timeMs);
   }
 
   @Override

@@ -12,7 +12,7 @@ import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
-import dev.magpie.server.otlp.SpanReader.Named;
+import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.otlp.SpanReader.Span;
 import dev.magpie.server.runtime.HeapShares;
 import java.io.IOException;
@@ -62,7 +62,7 @@ public final class Export {
     }
   }
 
-  private final SpanAttributes keys;
+  private final AttributeSchedule attributes;
   private final Map<Key, Draft> drafts = new LinkedHashMap<>();
   private final Map<String, DraftWithoutIds> withoutIds = new LinkedHashMap<>();
   private final List<Batch> batches = new ArrayList<>();
@@ -71,17 +71,17 @@ public final class Export {
   private int rejected;
   private String reason = "";
 
-  private Export(SpanAttributes keys) {
-    this.keys = keys;
+  private Export(AttributeSchedule attributes) {
+    this.attributes = attributes;
   }
 
   /** Throws a {@link Refusal} if the body cannot be read at all. */
-  public static Export read(Encoding encoding, byte[] body, SpanAttributes keys) {
-    Export export = new Export(keys);
+  public static Export read(Encoding encoding, byte[] body, AttributeSchedule attributes) {
+    Export export = new Export(attributes);
     try {
       // An empty request is a success, in JSON too.
       if (body.length > 0) {
-        new SpanReader(encoding.decoderOf(body), keys).read(export::add);
+        new SpanReader(encoding.decoderOf(body), attributes).read(export::add);
       }
     } catch (IOException malformed) {
       String fault = String.valueOf(malformed.getMessage()).lines().findFirst().orElse("");
@@ -98,6 +98,11 @@ public final class Export {
     export.withoutIds.clear();
     export.sources.clear();
     return export;
+  }
+
+  /** By which it was read. */
+  public AttributeSchedule attributes() {
+    return attributes;
   }
 
   /** Gives them once. The export lives until its slowest batch is saved, and must not keep all. */
@@ -122,10 +127,12 @@ public final class Export {
     return reason;
   }
 
-  private void add(Named resource, Span span) {
+  private void add(Map<String, String> resource, Span span) {
+    SpanAttributes keys;
     Event event;
     try {
-      event = eventOf(resource, span);
+      keys = keysOf(span);
+      event = eventOf(resource, span, keys);
     } catch (Refusal unusable) {
       reject(1, "a server span's " + unusable.detail());
       return;
@@ -137,7 +144,7 @@ public final class Export {
           null,
           "an export's events take at most " + MAX_BYTES + " bytes; send fewer spans");
     }
-    String source = sourceOf(resource);
+    String source = sourceOf(resource.get(keys.source()));
     if (span.hasId()) {
       byte[] digest = digestOf(describe(span, event, new ByteSink(128).text(source)));
       draftFor(nameOf(source, digest), event.region()).add(event, digest);
@@ -174,15 +181,28 @@ public final class Export {
         : source;
   }
 
-  /** Dated by its end, so that the grace need not cover the request's own duration. */
-  private Event eventOf(Named resource, Span span) {
+  private SpanAttributes keysOf(Span span) {
     if (span.startNanos <= 0 || span.endNanos < span.startNanos) {
       throw Refusal.invalid("times", "are missing, or it ends before it starts");
     }
+    if (span.keys == null) {
+      boolean ahead = span.endNanos / 1_000_000 >= attributes.decidedBelowMs();
+      throw Refusal.invalid(
+          "time",
+          ahead
+              ? "is too far ahead for a retry to be recognised"
+              : "is too old to tell if it is saved");
+    }
+    return span.keys;
+  }
+
+  /** Dated by its end, so that the grace need not cover the request's own duration. */
+  private static Event eventOf(Map<String, String> resource, Span span, SpanAttributes keys) {
     return new Event(
         span.endNanos / 1_000_000,
-        name(keys.merchant(), span.merchant != null ? span.merchant : resource.merchant),
-        name(keys.region(), span.region != null ? span.region : resource.region),
+        name(
+            keys.merchant(), span.merchant != null ? span.merchant : resource.get(keys.merchant())),
+        name(keys.region(), span.region != null ? span.region : resource.get(keys.region())),
         (span.endNanos - span.startNanos) / 1000);
   }
 
@@ -194,9 +214,9 @@ public final class Export {
   }
 
   /** A source only picks the shards, so a bad one is no reason to lose the span. */
-  private static String sourceOf(Named resource) {
+  private static String sourceOf(@Nullable String value) {
     try {
-      return resource.source == null ? UNNAMED : Names.check("source", resource.source);
+      return value == null ? UNNAMED : Names.check("source", value);
     } catch (Refusal invalid) {
       return UNNAMED;
     }

@@ -1,5 +1,7 @@
 package dev.magpie.server.otlp;
 
+import java.util.List;
+
 /** The keys of the attributes that name a span's merchant, its region and its resource's source. */
 public record SpanAttributes(String merchant, String region, String source) {
   public static final SpanAttributes DEFAULT =
@@ -11,7 +13,12 @@ public record SpanAttributes(String merchant, String region, String source) {
     }
   }
 
-  boolean contains(String key) {
-    return key.equals(merchant) || key.equals(region) || key.equals(source);
+  static SpanAttributes of(List<String> keys) {
+    return new SpanAttributes(keys.get(0), keys.get(1), keys.get(2));
+  }
+
+  /** In the order of the components. */
+  public List<String> keys() {
+    return List.of(merchant, region, source);
   }
 }

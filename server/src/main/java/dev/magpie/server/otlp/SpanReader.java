@@ -1,9 +1,16 @@
 package dev.magpie.server.otlp;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.AttributeSchedule;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +32,13 @@ final class SpanReader {
   private static final List<Field> ATTRIBUTE = List.of(Field.KEY, Field.VALUE);
   private static final List<Field> VALUE = List.of(Field.STRING_VALUE, Field.INT_VALUE);
 
-  /** What the attributes of a span or a resource say. Nothing is checked yet. */
-  static class Named {
+  /** Nothing in it is checked yet. */
+  static final class Span {
+    /** Those of its time, or null if the schedule has none for it. */
+    @Nullable SpanAttributes keys;
+
     @Nullable String merchant;
     @Nullable String region;
-    @Nullable String source;
-  }
-
-  static final class Span extends Named {
     byte[] traceId = NO_ID;
     byte[] spanId = NO_ID;
     long kind;
@@ -56,20 +62,31 @@ final class SpanReader {
   }
 
   private final Decoder in;
-  private final SpanAttributes keys;
+  private final NavigableMap<Long, SpanAttributes> keysFromMs = new TreeMap<>();
+  private final long decidedBelowMs;
+  // A span's time may follow its attributes, so those of every period are kept until its end.
+  private final Set<String> wantedKeys = new HashSet<>();
+  private final Map<String, String> ofSpan = new HashMap<>();
   private int serverSpans;
 
-  SpanReader(Decoder in, SpanAttributes keys) {
+  SpanReader(Decoder in, AttributeSchedule schedule) {
     this.in = in;
-    this.keys = keys;
+    this.decidedBelowMs = schedule.decidedBelowMs();
+    for (AttributeSchedule.Period period : schedule.periods()) {
+      keysFromMs.put(period.fromMs(), SpanAttributes.of(period.keys()));
+      wantedKeys.addAll(period.keys());
+    }
   }
 
-  /** Gives each server span after its resource, which the message may hold in either order. */
-  void read(BiConsumer<Named, Span> sink) throws IOException {
+  /**
+   * Gives each server span after its resource's attributes, which the message may hold in either
+   * order.
+   */
+  void read(BiConsumer<Map<String, String>, Span> sink) throws IOException {
     in.message(
         EXPORT,
         resourceSpans -> {
-          Named resource = new Named();
+          Map<String, String> resource = new HashMap<>();
           List<Span> spans = new ArrayList<>();
           in.message(
               RESOURCE_SPANS,
@@ -86,6 +103,7 @@ final class SpanReader {
 
   private void readSpan(List<Span> kept) throws IOException {
     Span span = new Span();
+    ofSpan.clear();
     in.message(
         SPAN,
         field -> {
@@ -95,7 +113,7 @@ final class SpanReader {
             case KIND -> span.kind = in.number();
             case START -> span.startNanos = in.number();
             case END -> span.endNanos = in.number();
-            default -> readAttribute(span);
+            default -> readAttribute(ofSpan);
           }
         });
     if (span.kind == SERVER_KIND) {
@@ -105,12 +123,19 @@ final class SpanReader {
             null,
             "an export holds at most " + MAX_SERVER_SPANS + " server spans");
       }
+      long timeMs = span.endNanos / 1_000_000;
+      Map.Entry<Long, SpanAttributes> period = keysFromMs.floorEntry(timeMs);
+      if (period != null && timeMs < decidedBelowMs) {
+        span.keys = period.getValue();
+        span.merchant = ofSpan.get(span.keys.merchant());
+        span.region = ofSpan.get(span.keys.region());
+      }
       kept.add(span);
     }
   }
 
   /** A value of another type is read as an empty name, which is invalid. */
-  private void readAttribute(Named owner) throws IOException {
+  private void readAttribute(Map<String, String> owner) throws IOException {
     Attribute attribute = new Attribute();
     in.message(
         ATTRIBUTE,
@@ -119,18 +144,12 @@ final class SpanReader {
             attribute.key = in.text();
           } else {
             // Most attributes are of no interest, and the key usually comes first.
-            boolean wanted = attribute.key.isEmpty() || keys.contains(attribute.key);
+            boolean wanted = attribute.key.isEmpty() || wantedKeys.contains(attribute.key);
             in.message(wanted ? VALUE : List.of(), type -> attribute.value = readValue(type));
           }
         });
-    if (attribute.key.equals(keys.merchant())) {
-      owner.merchant = attribute.value;
-    }
-    if (attribute.key.equals(keys.region())) {
-      owner.region = attribute.value;
-    }
-    if (attribute.key.equals(keys.source())) {
-      owner.source = attribute.value;
+    if (wantedKeys.contains(attribute.key)) {
+      owner.put(attribute.key, attribute.value);
     }
   }
 

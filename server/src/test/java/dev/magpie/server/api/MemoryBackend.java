@@ -9,6 +9,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Withdrawal;
+import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.otlp.SpanAttributes;
@@ -34,6 +35,8 @@ final class MemoryBackend implements Backend, RegionRegistry {
   record Waiter(long window, CompletableFuture<Void> published) {}
 
   static final Layout LAYOUT = new Layout(10_000, 8, 2, 2);
+  static final AttributeSchedule ATTRIBUTES =
+      AttributeSchedule.NONE.extended(Long.MAX_VALUE, SpanAttributes.DEFAULT.keys());
   static final String CLUSTER = "our-cluster";
   static final String OTHER_NODE = "http://other:7401";
 
@@ -56,6 +59,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
         throw Refusal.unavailable("there is only one node");
       };
   volatile LongFunction<byte[]> results = window -> resultOf(window).getBytes(UTF_8);
+  volatile CompletableFuture<Void> confirmation = completedFuture(null);
   volatile boolean ready = true;
   private volatile long firstWindow = Long.MAX_VALUE;
   private volatile Published known = new Published(0, -1);
@@ -119,8 +123,13 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
-  public SpanAttributes spanAttributes() {
-    return SpanAttributes.DEFAULT;
+  public AttributeSchedule proposeAttributes() {
+    return ATTRIBUTES;
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmAttributes(AttributeSchedule proposal, long timeMs) {
+    return confirmation;
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
 import dev.magpie.server.otlp.SpanAttributes;
@@ -53,7 +54,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Binary requests are written, and answers read, by OpenTelemetry's own generated classes. */
 class TracesTest extends ServedApi {
@@ -398,7 +398,7 @@ class TracesTest extends ServedApi {
         body[random.nextInt(body.length)] = (byte) random.nextInt();
       }
       try {
-        Export export = Export.read(encoding, body, SpanAttributes.DEFAULT);
+        Export export = Export.read(encoding, body, MemoryBackend.ATTRIBUTES);
         assertThat(export.takeBatches()).hasSizeLessThan(2);
       } catch (Refusal refusal) {
         assertThat(refusal.status()).isEqualTo(400);
@@ -406,21 +406,42 @@ class TracesTest extends ServedApi {
     }
   }
 
-  /** An owner knows a retry by the name of its batch. */
+  /** A change holds only for times that were not yet decided. That of a saved span always was. */
   @Test
-  @ExpectedToFail(
-      value = "an export that is sent again across a change of the attributes counts twice",
-      withExceptions = AssertionError.class)
   void anExportKeepsItsNameWhenTheAttributesAreChanged() {
     SpanAttributes old = SpanAttributes.DEFAULT;
     SpanAttributes changed = new SpanAttributes(old.merchant(), old.region(), old.region());
+    Batch saved = read(ONE_SPAN).takeBatches().get(0);
+    AttributeSchedule schedule =
+        AttributeSchedule.NONE
+            .extended(saved.latestMs() + 1, old.keys())
+            .extended(saved.latestMs() + 2, changed.keys());
 
-    assertThat(Export.read(Encoding.PROTOBUF, ONE_SPAN, changed).takeBatches().get(0).id())
-        .isEqualTo(read(ONE_SPAN).takeBatches().get(0).id());
+    assertThat(Export.read(Encoding.PROTOBUF, ONE_SPAN, schedule).takeBatches().get(0).id())
+        .isEqualTo(saved.id());
+
+    Span.Builder[] spans =
+        IntStream.range(0, 3)
+            .mapToObj(ms -> span(1, "acct").setEndTimeUnixNano((saved.latestMs() + ms) * 1_000_000))
+            .toArray(Span.Builder[]::new);
+    Export across =
+        Export.read(Encoding.PROTOBUF, export(resource("api-1", "eu", spans)), schedule);
+    assertThat(across.takeBatches())
+        .map(batch -> batch.id().source())
+        .containsExactly("api-1", "eu");
+    assertThat(across.rejected()).isOne();
+  }
+
+  @Test
+  void nothingIsSavedByAttributesThatTheClusterDoesNotConfirm() throws Exception {
+    backend.confirmation = failedFuture(Refusal.unavailable("changed"));
+
+    assertThat(messageOf(post(PROTOBUF, ONE_SPAN), 503)).isEqualTo("changed");
+    assertThat(backend.received).isEmpty();
   }
 
   private static Export read(byte[] body) {
-    return Export.read(Encoding.PROTOBUF, body, SpanAttributes.DEFAULT);
+    return Export.read(Encoding.PROTOBUF, body, MemoryBackend.ATTRIBUTES);
   }
 
   private HttpResponse<byte[]> post(String type, byte[] body) throws Exception {

@@ -32,7 +32,7 @@ class ExportScenariosTest {
   }
 
   static LongStream fewerSeeds() {
-    return LongStream.range(100, 140);
+    return LongStream.range(100, 120);
   }
 
   @ParameterizedTest

@@ -6,8 +6,8 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.node.Core;
+import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.runtime.HeapShares;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +19,7 @@ final class Host {
   Member member;
   // What its own file says, if it was given one.
   @Nullable Plan told;
+  private SpanAttributes spanAttributes = SpanAttributes.DEFAULT;
   final Spell paused;
   final Spell slowCpu;
   final Spell cold;
@@ -84,6 +85,12 @@ final class Host {
     wrongClock = new Spell(scheduler);
   }
 
+  /** Edits its file, which it reads at its next start. */
+  void tell(Plan plan, SpanAttributes keys) {
+    spanAttributes = keys;
+    tell(plan);
+  }
+
   /** Gives it a file of its own, which it reads at its next start. */
   void tell(Plan plan) {
     told = plan;
@@ -96,7 +103,7 @@ final class Host {
             its.retentionMs(),
             plan.resultsRetentionMs(),
             1024,
-            List.of());
+            spanAttributes.keys());
     member =
         new Member(
             id, member.machine(), null, member.roles(), id, id, id, Availability.READY, shared);

@@ -100,7 +100,12 @@ final class Metadata {
     amend(
         old ->
             new Guidance(
-                old.drainsBegun(), new TreeMap<>(), new TreeMap<>(), List.of(), new TreeMap<>()));
+                old.drainsBegun(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                List.of(),
+                new TreeMap<>(),
+                old.spanAttributes()));
   }
 
   private void changed() {

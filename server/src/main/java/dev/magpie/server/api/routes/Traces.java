@@ -40,7 +40,7 @@ public record Traces(Backend backend, Parsers parsers) {
     }
     request.grant().checkRate();
     return parsers
-        .run(request, () -> Export.read(encoding, request.content(), backend.spanAttributes()))
+        .run(request, () -> Export.read(encoding, request.content(), backend.proposeAttributes()))
         .thenCompose(
             export ->
                 saveAll(export, request.grant()).thenApply(saved -> success(encoding, export)));
@@ -49,16 +49,21 @@ public record Traces(Backend backend, Parsers parsers) {
   private CompletableFuture<Void> saveAll(Export export, Grant grant) {
     // All are checked first, since 403 says that nothing is saved.
     List<Batch> batches = grant.admitAll(export.takeBatches());
+    if (batches.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long latestMs = batches.stream().mapToLong(Batch::latestMs).max().orElseThrow();
+    CompletableFuture<Void> confirmed = backend.confirmAttributes(export.attributes(), latestMs);
     Rounds rounds = new Rounds(backend.layout(), batches, batch -> save(batch, export));
-    if (rounds.isOnlyOne()) {
-      return rounds.run();
+    if (confirmed.isDone() && rounds.isOnlyOne()) {
+      return confirmed.thenCompose(done -> rounds.run());
     }
     // A small body can inflate to many batches, which must be charged for while they wait.
     long bytes =
         Math.min(Limits.MAX_BODY_BYTES, batches.stream().mapToLong(Batch::heapBytes).sum());
     Runnable release = backend.reserve(batches.get(0), bytes);
-    return CompletableFuture.completedFuture(rounds)
-        .thenCompose(Rounds::run)
+    return confirmed
+        .thenCompose(done -> rounds.run())
         .whenComplete((done, failure) -> release.run());
   }
 

@@ -1,0 +1,105 @@
+package dev.magpie.server.otlp;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.AttributeSchedule;
+import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.SharedSettings;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Retry;
+import dev.magpie.server.runtime.SharedQuestion;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Keeps the cluster's {@link AttributeSchedule} ahead of the spans that this node gets. The times
+ * of an export's spans are known only once it is read. So it is read by a proposal, and saved only
+ * when the cluster has decided as proposed. No clock or view needs to be right for that.
+ * Thread-safe.
+ */
+public final class AttributeDecider {
+  /**
+   * How far beyond the present, or beyond the latest span, the schedule is extended. A change waits
+   * for up to this long, and exports outlast an outage of the metadata by at least half of it.
+   */
+  private static final long LEAD_MS = 5 * 60_000;
+
+  /** A group would reject a later span anyway. */
+  private static final long MAX_AHEAD_MS = 24 * 3_600_000;
+
+  /** Any sender can cause a write to the metadata. */
+  private static final long PAUSE_MS = 100;
+
+  private final Context context;
+  private final SharedQuestion<Guidance> extension;
+  private final AtomicLong latestSpanMs = new AtomicLong();
+
+  public AttributeDecider(Context context, Loop loop) {
+    this.context = context;
+    this.extension =
+        new SharedQuestion<>(
+            loop,
+            PAUSE_MS,
+            () -> CompletableFuture.completedFuture(context).thenCompose(unused -> extend()));
+  }
+
+  /**
+   * What is decided, continued with the attributes that most nodes have. Throws a {@link Refusal}.
+   */
+  public AttributeSchedule proposal() {
+    return decided().extended(context.timeMs() + MAX_AHEAD_MS, usualKeys());
+  }
+
+  /**
+   * Completes once the proposal holds up to this time, or fails with a retryable {@link Refusal}.
+   */
+  public CompletableFuture<Void> confirm(AttributeSchedule proposal, long timeMs) {
+    AttributeSchedule known = decided();
+    CompletableFuture<AttributeSchedule> decision = CompletableFuture.completedFuture(known);
+    if (isRunningOut(known, timeMs)) {
+      latestSpanMs.accumulateAndGet(timeMs, Math::max);
+      CompletableFuture<AttributeSchedule> extended =
+          extension.ask().thenApply(Guidance::spanAttributes);
+      decision = timeMs < known.decidedBelowMs() ? decision : extended;
+    }
+    return decision.handle(
+        (schedule, failure) -> {
+          if (failure != null) {
+            throw Refusal.unavailable(Retry.reasonOf(Loop.cause(failure)));
+          }
+          if (!schedule.confirms(proposal, timeMs)) {
+            throw Refusal.unavailable("the cluster's span attributes have just changed");
+          }
+          return null;
+        });
+  }
+
+  private CompletableFuture<Guidance> extend() {
+    long spanMs = latestSpanMs.get();
+    long endMs = Math.max(spanMs, context.timeMs()) + LEAD_MS;
+    List<String> keys = usualKeys();
+    return context
+        .directory()
+        .amend(
+            guidance ->
+                isRunningOut(guidance.spanAttributes(), spanMs)
+                    ? guidance.withSpanAttributes(
+                        guidance.spanAttributes().extended(endMs, keys).trimmed())
+                    : guidance);
+  }
+
+  private static boolean isRunningOut(AttributeSchedule schedule, long timeMs) {
+    return timeMs >= schedule.decidedBelowMs() - LEAD_MS / 2;
+  }
+
+  private AttributeSchedule decided() {
+    return context.directory().view().guidance().spanAttributes();
+  }
+
+  private List<String> usualKeys() {
+    return SharedSettings.usual(context.directory().view(), SharedSettings::spanAttributes)
+        .orElseThrow(
+            () -> Refusal.unavailable("this node does not know the cluster's members yet"));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.magpie.server.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.server.node.Core;
+import dev.magpie.server.otlp.Encoding;
+import dev.magpie.server.otlp.Export;
+import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.sim.Model.Sent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An operator changes the attribute that names a span's source, and with it the span's group. */
+@Tag("slow")
+class SpanAttributeScenariosTest {
+  private static final SpanAttributes BY_HOST =
+      new SpanAttributes("merchant.id", "cloud.region", "host.name");
+  private static final String EXPORT =
+      """
+      {"resourceSpans": [{
+        "resource": {"attributes": [
+          {"key": "service.instance.id", "value": {"stringValue": "api"}},
+          {"key": "host.name", "value": {"stringValue": "host"}},
+          {"key": "merchant.id", "value": {"stringValue": "m"}},
+          {"key": "cloud.region", "value": {"stringValue": "eu"}}]},
+        "scopeSpans": [{"spans": [{
+          "spanId": "%1$016x", "kind": 2,
+          "startTimeUnixNano": "%2$d000000", "endTimeUnixNano": "%2$d500000"}]}]}]}
+      """;
+
+  private final List<byte[]> exports = new ArrayList<>();
+  // By export, and then by the source that some node has given its span.
+  private final List<Map<String, Sent>> readings = new ArrayList<>();
+  private final Set<Integer> answered = new HashSet<>();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void spansThatAreSentAgainAcrossTheChangeCountOnce(long seed) {
+    Seeds.silenceNodes();
+    Scheduler dice = new Scheduler(seed, line -> {});
+    Simulation world = new Simulation(dice, Plan.of(3, 10_000, 8000));
+    world.hosts.forEach(host -> host.tell(world.plan, SpanAttributes.DEFAULT));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    dice.every(
+        1000, () -> send(world, newExport(dice.timeOfDayMs() + dice.between(-20_000, 20_000))));
+    dice.every(
+        200,
+        () ->
+            send(world, (int) dice.between(Math.max(0, exports.size() - 200), exports.size() - 1)));
+    send(world, newExport(dice.timeOfDayMs()));
+
+    for (Host host : world.hosts) {
+      // Meanwhile another node has a stale view, and cannot change the metadata.
+      dice.pick(world.hosts).noDirectory.lastFor(20_000);
+      dice.runFor(10_000);
+      host.crash();
+      host.tell(world.plan, BY_HOST);
+      dice.runFor(15_000);
+      world.start(host);
+      dice.runFor(10_000);
+    }
+    dice.runFor(5 * 60_000);
+
+    List<String> sources = new ArrayList<>();
+    for (int i = 0; i < exports.size(); i++) {
+      List<Sent> saved = readings.get(i).values().stream().filter(Sent::isSaved).toList();
+      assertThat(saved.size()).as("span %d", i).isBetween(answered.contains(i) ? 1 : 0, 1);
+      saved.forEach(span -> sources.add(span.id().source()));
+    }
+    assertThat(sources)
+        .startsWith("api")
+        .endsWith("host")
+        .hasSizeGreaterThan(exports.size() * 9 / 10);
+  }
+
+  private int newExport(long timeMs) {
+    exports.add(EXPORT.formatted(exports.size() + 1, timeMs).getBytes(UTF_8));
+    readings.add(new HashMap<>());
+    return exports.size() - 1;
+  }
+
+  private void send(Simulation world, int index) {
+    world.calls.askAny(
+        core -> save(world, core, index), receipt -> answered.add(index), refusal -> {});
+  }
+
+  /** As the route does it. */
+  private CompletableFuture<Boolean> save(Simulation world, Core core, int index) {
+    Export export =
+        Export.read(Encoding.JSON, exports.get(index), core.spanAttributes().proposal());
+    Batch batch = export.takeBatches().get(0);
+    readings
+        .get(index)
+        .computeIfAbsent(batch.id().source(), first -> world.model.sendSpans(batch).get(0));
+    return core.spanAttributes()
+        .confirm(export.attributes(), batch.latestMs())
+        .thenCompose(confirmed -> core.ingest().save(batch))
+        .thenApply(receipt -> true);
+  }
+}
