@@ -7,8 +7,10 @@ package dev.magpie.protocol;
  * @param sessions how many sessions they may have, in any one group
  * @param regions how many of the cluster's regions they may have registered
  * @param rate how many events a second they may send through any one node
+ * @param tokens how many tokens may send, this one included. A little of some memory is kept for
+ *     each
  */
-public record TokenLimits(int sources, int sessions, int regions, int rate) {
+public record TokenLimits(int sources, int sessions, int regions, int rate, int tokens) {
   public static final int ANY_RATE = 0;
 
   public static final TokenLimits NONE =
@@ -18,21 +20,31 @@ public record TokenLimits(int sources, int sessions, int regions, int rate) {
   public static final TokenLimits DEFAULT = new TokenLimits(100_000, 500_000, 256);
 
   public TokenLimits {
-    if (sources < 0 || sessions < 0 || regions < 0 || rate < 0) {
+    if (sources < 0 || sessions < 0 || regions < 0 || rate < 0 || tokens < 1) {
       throw new IllegalArgumentException("a token's limits must not be negative");
     }
+  }
+
+  public TokenLimits(int sources, int sessions, int regions, int rate) {
+    this(sources, sessions, regions, rate, 1);
   }
 
   public TokenLimits(int sources, int sessions, int regions) {
     this(sources, sessions, regions, ANY_RATE);
   }
 
+  /** The same limits, in a cluster where so many tokens may send. */
+  public TokenLimits among(int senders) {
+    return new TokenLimits(sources, sessions, regions, rate, senders);
+  }
+
   /** Without the rate, which only the node that takes a batch from its sender needs. */
   public void writeTo(ByteSink out) {
-    out.unsigned(sources).unsigned(sessions).unsigned(regions);
+    out.unsigned(sources).unsigned(sessions).unsigned(regions).unsigned(tokens);
   }
 
   public static TokenLimits readFrom(ByteSource in) {
-    return new TokenLimits((int) in.unsigned(), (int) in.unsigned(), (int) in.unsigned());
+    return new TokenLimits((int) in.unsigned(), (int) in.unsigned(), (int) in.unsigned())
+        .among((int) in.unsigned());
   }
 }

@@ -122,6 +122,10 @@ public final class Tokens implements AutoCloseable {
                 .flatMap(entry -> entry.sources().stream())
                 .filter(pattern -> !pattern.equals(SourceNames.ANY))
                 .toList());
+    int senders =
+        (int)
+            Math.max(
+                1, entries.stream().filter(entry -> entry.scopes().contains(Scope.INGEST)).count());
     Map<String, Listed> index = new HashMap<>();
     for (TokenFile.Entry entry : entries) {
       Predicate<String> sources =
@@ -130,7 +134,11 @@ public final class Tokens implements AutoCloseable {
               : new SourceNames(entry.sources())::contains;
       Listed earlier = byHash.get(entry.sha256());
       Grant grant =
-          new Grant(entry.name(), entry.limits(), sources, earlier == null ? null : earlier.grant);
+          new Grant(
+              entry.name(),
+              entry.limits().among(senders),
+              sources,
+              earlier == null ? null : earlier.grant);
       index.putIfAbsent(entry.sha256(), new Listed(entry.scopes(), grant));
     }
     return index;

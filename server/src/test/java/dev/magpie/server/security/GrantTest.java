@@ -1,5 +1,7 @@
 package dev.magpie.server.security;
 
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.ByteSink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,6 +54,20 @@ class GrantTest {
         .isInstanceOf(IllegalArgumentException.class)
         .message()
         .doesNotContain("cut short");
+  }
+
+  @Test
+  void aGroupIsToldHowManyTokensMaySend() throws IOException {
+    String token = add("shop");
+    add("other");
+    TokenFile.add(file(), "viewer", Set.of(Scope.READ), entry -> entry);
+
+    try (Tokens tokens = new Tokens(file(), new AuditLog())) {
+      ByteSink forwarded = new ByteSink(16);
+      tokens.check(token, Scope.INGEST).grant().admit(LARGE).limits().writeTo(forwarded);
+
+      assertThat(TokenLimits.readFrom(new ByteSource(forwarded.toBytes()))).isEqualTo(TokenLimits.DEFAULT.among(2));
+    }
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.magpie.server.shard.session;
 
-import dev.magpie.protocol.BatchLabel;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -16,6 +15,8 @@ final class Account {
     final String name;
     int sessions;
     long bytes;
+    // As in its account.
+    int lastingSessions;
 
     Source(Account account, String name) {
       this.account = account;
@@ -28,7 +29,7 @@ final class Account {
     final Account account;
     final long source;
     long bytes;
-    long earlyWeight;
+    long distantWeight;
 
     Exporter(Account account, long source) {
       this.account = account;
@@ -45,7 +46,7 @@ final class Account {
   long sessionBytes;
   long exportBytes;
   long historyBytes;
-  long earlyWeight;
+  long distantWeight;
 
   /** Its sessions whose time is far ahead. Valid only while {@link Sessions} has counted them. */
   int lastingSessions;
@@ -55,14 +56,6 @@ final class Account {
 
   Account(String token) {
     this.token = token;
-  }
-
-  /**
-   * Whether it may have one more of something scarce. A token may hold as many as it leaves free,
-   * so it always leaves some. Without tokens there is nobody to leave any for.
-   */
-  boolean mayTakeAnother(long held, long free) {
-    return free > (token.equals(BatchLabel.NO_TOKEN) ? 0 : held);
   }
 
   boolean isEmpty() {

@@ -1,8 +1,9 @@
 package dev.magpie.server.shard.session;
 
 import static dev.magpie.protocol.Fingerprint.BYTES;
-import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 
+import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.SpanIds;
@@ -13,7 +14,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +34,15 @@ public final class Fingerprints {
   /** An OpenTelemetry Collector gives an export up after five minutes, and the SDKs sooner. */
   public static final long REMEMBERED_MS = 6 * 60_000;
 
+  /** A span that is dated less far ahead is well in the past when it is forgotten. */
+  private static final long EARLY_MS = 60_000;
+
+  /**
+   * A span that is dated less far ahead stays little longer than any other, and so is held to no
+   * other limits.
+   */
+  static final long DISTANT_MS = 15 * 60_000;
+
   /** A fingerprint in its run, and in a checkpoint. */
   private static final int BYTES_EACH = 2 * BYTES;
 
@@ -53,10 +62,10 @@ public final class Fingerprints {
   private static final int EARLY_BYTES = 40 + 32 + 32 + 24 + 32;
 
   /**
-   * What a minute of one source's early spans counts for, beside its fingerprints. That is far more
-   * than it takes, so that a few spans which stay for a day cannot hold much memory.
+   * What a minute of one source's distant spans counts for, beside its fingerprints. That is far
+   * more than it takes, so that a few spans which stay for a day cannot hold much memory.
    */
-  private static final int EARLY_WEIGHT = 2048;
+  private static final int DISTANT_WEIGHT = 2048;
 
   /** The map's entry with its key and value, and the item in a checkpoint, without their names. */
   private static final int LIVE_BYTES = 40 + 47 + 24 + 16;
@@ -93,16 +102,25 @@ public final class Fingerprints {
     }
   }
 
-  private record EarlyKey(long source, long minute, String token) {
+  /**
+   * Spans are distant if they came so long before their time that they count against a room of
+   * their own.
+   */
+  private record EarlyKey(long source, long minute, String token, boolean distant) {
     static final Comparator<EarlyKey> ORDER =
         Comparator.comparingLong(EarlyKey::source)
             .thenComparingLong(EarlyKey::minute)
-            .thenComparing(EarlyKey::token);
+            .thenComparing(EarlyKey::token)
+            .thenComparing(EarlyKey::distant);
+
+    static EarlyKey of(long source, long timeMs, Account account, boolean distant) {
+      return new EarlyKey(source, timeMs / MINUTE_MS, account.token, distant);
+    }
   }
 
   /** The spans of one exporter that are dated in one minute which has yet to come. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Early(Exporter exporter, long newestMs, byte[] sorted) {}
+  private record Early(Exporter exporter, long newestMs, boolean distant, byte[] sorted) {}
 
   private final long forgetAfterSeals;
   private final long maxRun;
@@ -111,16 +129,16 @@ public final class Fingerprints {
   private final Map<Exporter, Share> newestShares = new LinkedHashMap<>();
   private final NavigableMap<EarlyKey, Early> early = new TreeMap<>(EarlyKey.ORDER);
   private final Map<String, Live> live = new TreeMap<>();
-  private final long earlyRoom;
+  private final long distantRoom;
   private final ForgottenTimes forgotten;
-  private long earlyWeight;
+  private long distantWeight;
   private long seals;
   private long chargedBytes;
 
   Fingerprints(long windowMs, long budgetBytes) {
     // The open run is charged to nobody, so it must stay a small part of the budget.
     maxRun = Math.max(1, Math.min(MAX_RUN, budgetBytes / 32 / UNSORTED_BYTES));
-    earlyRoom = budgetBytes / 4;
+    distantRoom = budgetBytes / 4;
     forgotten = new ForgottenTimes(budgetBytes / 32);
     // The first seal may come at once, and be so late that the second does too.
     forgetAfterSeals = (REMEMBERED_MS + windowMs - 1) / windowMs + 2;
@@ -137,7 +155,9 @@ public final class Fingerprints {
     return newest.contains(fingerprint)
         || (!early.isEmpty()
             && early
-                .subMap(new EarlyKey(source, minute, ""), new EarlyKey(source, minute + 1, ""))
+                .subMap(
+                    new EarlyKey(source, minute, "", false),
+                    new EarlyKey(source, minute + 1, "", false))
                 .values()
                 .stream()
                 .anyMatch(spans -> SortedFingerprints.contains(spans.sorted, fingerprint)));
@@ -152,16 +172,19 @@ public final class Fingerprints {
     return forgotten.bytes();
   }
 
-  /** Whether spans of these times may all wait for their time to come. */
-  boolean hasRoomForEarly(Account account, long source, List<Long> timesMs) {
+  /** Whether distant spans of these times may all wait for their time to come. */
+  boolean hasRoomForDistant(Batch batch, Account account, long source, List<Long> timesMs) {
     long newMinutes =
         timesMs.stream()
-            .map(timeMs -> new EarlyKey(source, timeMs / MINUTE_MS, account.token))
+            .map(timeMs -> EarlyKey.of(source, timeMs, account, true))
             .distinct()
             .filter(key -> !early.containsKey(key))
             .count();
-    long weight = EARLY_WEIGHT * newMinutes + (long) BYTES_EACH * timesMs.size();
-    return account.mayTakeAnother(account.earlyWeight, earlyRoom - earlyWeight - weight);
+    long weight = DISTANT_WEIGHT * newMinutes + (long) BYTES_EACH * timesMs.size();
+    Exporter exporter = account.exporters.get(source);
+    return new ScarceRoom(distantRoom, distantWeight)
+        .admits(
+            batch, weight, account.distantWeight, exporter == null ? 0 : exporter.distantWeight);
   }
 
   /** The sum of all accounts' {@link Account#exportBytes}, and the runs' own memory. */
@@ -169,27 +192,25 @@ public final class Fingerprints {
     return chargedBytes + (long) RUN_BYTES * runs.size() + (long) UNSORTED_BYTES * newest.size();
   }
 
-  /**
-   * Notes spans of which none is contained. Those after {@code earlyAfterMs} wait for their time.
-   */
-  void add(SpanIds spans, long source, Account account, long earlyAfterMs) {
-    Map<Long, NavigableSet<byte[]>> earlyByMinute = new TreeMap<>();
-    Map<Long, Long> newestByMinute = new HashMap<>();
+  /** Notes spans of which none is contained. */
+  void add(SpanIds spans, long source, Account account, long presentMs) {
+    Map<EarlyKey, List<Integer>> waiting = new LinkedHashMap<>();
     for (int i = 0; i < spans.size(); i++) {
       long timeMs = spans.timeMs(i);
-      if (timeMs > earlyAfterMs) {
-        earlyByMinute
-            .computeIfAbsent(timeMs / MINUTE_MS, minute -> SortedFingerprints.newSet())
-            .add(spans.fingerprint(i));
-        newestByMinute.merge(timeMs / MINUTE_MS, timeMs, Math::max);
+      if (timeMs > presentMs + EARLY_MS) {
+        EarlyKey key = EarlyKey.of(source, timeMs, account, timeMs > presentMs + DISTANT_MS);
+        waiting.computeIfAbsent(key, first -> new ArrayList<>()).add(i);
       } else {
         add(spans.fingerprint(i), exporterOf(account, source), timeMs);
       }
     }
-    newestByMinute.forEach(
-        (minute, timeMs) ->
+    waiting.forEach(
+        (key, indexes) ->
             addEarly(
-                requireNonNull(earlyByMinute.get(minute)), exporterOf(account, source), timeMs));
+                exporterOf(account, source),
+                indexes.stream().mapToLong(spans::timeMs).max().orElseThrow(),
+                key.distant,
+                indexes.stream().map(spans::fingerprint)));
   }
 
   private void add(byte[] fingerprint, Exporter exporter, long timeMs) {
@@ -202,11 +223,14 @@ public final class Fingerprints {
     }
   }
 
-  private void addEarly(NavigableSet<byte[]> fingerprints, Exporter exporter, long newestMs) {
-    EarlyKey key = new EarlyKey(exporter.source, newestMs / MINUTE_MS, exporter.account.token);
-    Early before = early.getOrDefault(key, new Early(exporter, newestMs, new byte[0]));
-    byte[] sorted = SortedFingerprints.with(before.sorted, fingerprints);
-    Early after = new Early(exporter, Math.max(before.newestMs, newestMs), sorted);
+  private void addEarly(
+      Exporter exporter, long newestMs, boolean distant, Stream<byte[]> fingerprints) {
+    EarlyKey key = EarlyKey.of(exporter.source, newestMs, exporter.account, distant);
+    Early before = early.getOrDefault(key, new Early(exporter, newestMs, distant, new byte[0]));
+    byte[] sorted =
+        SortedFingerprints.with(
+            before.sorted, fingerprints.collect(toCollection(SortedFingerprints::newSet)));
+    Early after = new Early(exporter, Math.max(before.newestMs, newestMs), distant, sorted);
     chargeEarly(after, 1);
     if (early.put(key, after) != null) {
       chargeEarly(before, -1);
@@ -272,6 +296,7 @@ public final class Fingerprints {
         int to = Math.min(spans.sorted.length, from + MAX_RUN * BYTES);
         write(spans.exporter, checkpoint.begin(Checkpoint.Item.EARLY_SPANS))
             .unsigned(spans.newestMs)
+            .unsigned(spans.distant ? 1 : 0)
             .sized(Arrays.copyOfRange(spans.sorted, from, to));
       }
     }
@@ -304,11 +329,11 @@ public final class Fingerprints {
   }
 
   void loadEarly(ByteSource in, Function<String, Account> accounts) {
-    Exporter exporter = readExporter(in, accounts);
-    long newestMs = in.unsigned();
-    NavigableSet<byte[]> fingerprints = SortedFingerprints.newSet();
-    SortedFingerprints.stream(in.sized()).forEach(fingerprints::add);
-    addEarly(fingerprints, exporter, newestMs);
+    addEarly(
+        readExporter(in, accounts),
+        in.unsigned(),
+        in.unsigned() == 1,
+        SortedFingerprints.stream(in.sized()));
   }
 
   void loadForgotten(ByteSource in) {
@@ -341,10 +366,10 @@ public final class Fingerprints {
   private void chargeEarly(Early spans, int sign) {
     Exporter exporter = spans.exporter;
     long bytes = (long) BYTES_EACH * (spans.sorted.length / BYTES);
-    long weight = sign * (EARLY_WEIGHT + bytes);
-    exporter.earlyWeight += weight;
-    exporter.account.earlyWeight += weight;
-    earlyWeight += weight;
+    long weight = spans.distant ? sign * (DISTANT_WEIGHT + bytes) : 0;
+    exporter.distantWeight += weight;
+    exporter.account.distantWeight += weight;
+    distantWeight += weight;
     charge(exporter, sign * (EARLY_BYTES + exporter.account.token.length() + bytes));
   }
 

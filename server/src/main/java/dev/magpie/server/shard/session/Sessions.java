@@ -50,9 +50,6 @@ public final class Sessions {
   /** A session is kept until the time of its newest batch has passed, so that time must be near. */
   private static final long MAX_AHEAD_MS = 24 * 3_600_000;
 
-  /** A span that is dated less far ahead is well in the past when it is forgotten. */
-  private static final long EARLY_SPAN_MS = 60_000;
-
   /** However long events are kept, idle sessions must at some time make room for new ones. */
   private static final long MAX_SHRUNK_MS = 24 * 3_600_000;
 
@@ -77,7 +74,7 @@ public final class Sessions {
   // Objects with compressed pointers. A map's entry is the larger kind that colliding names get.
   private static final int MAP_ENTRY_BYTES = 56 + 11;
   private static final int STRING_BYTES = 24 + 16 + 7;
-  private static final int SOURCE_BYTES = MAP_ENTRY_BYTES + 32;
+  private static final int SOURCE_BYTES = MAP_ENTRY_BYTES + 40;
 
   /** The map's entry, the key, the session, its shortest history, and its checkpoint's numbers. */
   private static final int SESSION_BYTES =
@@ -202,18 +199,19 @@ public final class Sessions {
     long hash = ForgottenTimes.hashOf(source);
     long knownFromMs = Math.max(fingerprints.forgottenBelowMs(source), lostBelowMs);
     List<Integer> unknown = new ArrayList<>();
-    List<Long> earlyTimesMs = new ArrayList<>();
+    List<Long> distantTimesMs = new ArrayList<>();
     for (int i = 0; i < spans.size(); i++) {
       long timeMs = spans.timeMs(i);
       if (!fingerprints.contains(hash, timeMs, spans.fingerprint(i))) {
         unknown.add(i);
-        if (timeMs > earlyAfterMs(open) && !isFarAhead(timeMs, open)) {
-          earlyTimesMs.add(timeMs);
+        if (isDistant(timeMs, open) && !isFarAhead(timeMs, open)) {
+          distantTimesMs.add(timeMs);
         }
       }
     }
-    boolean takesEarly =
-        fingerprints.hasRoomForEarly(accountOrEmpty(batch.label().token()), hash, earlyTimesMs);
+    boolean takesDistant =
+        fingerprints.hasRoomForDistant(
+            batch, accountOrEmpty(batch.label().token()), hash, distantTimesMs);
 
     Set<byte[]> taken = SortedFingerprints.newSet();
     BitSet isNew = new BitSet();
@@ -223,7 +221,7 @@ public final class Sessions {
       long timeMs = spans.timeMs(i);
       if (timeMs < knownFromMs) {
         tooOld++;
-      } else if (isFarAhead(timeMs, open) || (timeMs > earlyAfterMs(open) && !takesEarly)) {
+      } else if (isFarAhead(timeMs, open) || (isDistant(timeMs, open) && !takesDistant)) {
         tooEarly++;
       } else {
         // Both tries of a span can be in one batch.
@@ -295,11 +293,11 @@ public final class Sessions {
     // A withdrawal saves nothing, and is how the sender of an untimely batch learns that it is safe
     // to send the events again.
     if (isFarAhead(label.madeMs(), open)) {
-      if (label.withdrawal() && !mayLast(session, label.token(), open)) {
+      if (label.withdrawal() && !mayLast(session, batch, open)) {
         throw Refusal.overloaded("too many sessions are dated far ahead")
             .because(Reason.SESSIONS_FULL);
       }
-      if (!label.withdrawal() && (label.stamped() || !mayLast(session, label.token(), open))) {
+      if (!label.withdrawal() && (label.stamped() || !mayLast(session, batch, open))) {
         throw tooFarAhead(id, label);
       }
     }
@@ -318,22 +316,28 @@ public final class Sessions {
   }
 
   /** Whether the session can be kept for good. Such sessions get a few percent of the budget. */
-  private boolean mayLast(@Nullable Session session, String token, OpenWindows open) {
+  private boolean mayLast(@Nullable Session session, Batch batch, OpenWindows open) {
     if (lastingSessions == UNCOUNTED) {
       lastingSessions = 0;
-      accounts.values().forEach(account -> account.lastingSessions = 0);
+      for (Account account : accounts.values()) {
+        account.lastingSessions = 0;
+        account.sources.values().forEach(source -> source.lastingSessions = 0);
+      }
       sessions.values().stream()
           .filter(each -> isFarAhead(each.newestMs(), open))
           .forEach(this::countAsLasting);
     }
-    Account account = session == null ? accountOrEmpty(token) : session.source.account;
-    return account.mayTakeAnother(
-            account.lastingSessions, budgetBytes / 64 / SESSION_BYTES - lastingSessions)
+    Account account =
+        session == null ? accountOrEmpty(batch.label().token()) : session.source.account;
+    Account.Source source = account.sources.get(batch.id().source());
+    return new ScarceRoom(budgetBytes / 64 / SESSION_BYTES, lastingSessions)
+            .admits(batch, 1, account.lastingSessions, source == null ? 0 : source.lastingSessions)
         || (session != null && isFarAhead(session.newestMs(), open));
   }
 
   private void countAsLasting(Session session) {
     lastingSessions++;
+    session.source.lastingSessions++;
     session.source.account.lastingSessions++;
   }
 
@@ -412,8 +416,8 @@ public final class Sessions {
     return timeMs > layout.endOf(open.newest()) + MAX_AHEAD_MS;
   }
 
-  private long earlyAfterMs(OpenWindows open) {
-    return layout.endOf(open.newest()) + EARLY_SPAN_MS;
+  private boolean isDistant(long spanMs, OpenWindows open) {
+    return spanMs > layout.endOf(open.newest()) + Fingerprints.DISTANT_MS;
   }
 
   /**
@@ -430,7 +434,8 @@ public final class Sessions {
     if (Fingerprint.namesSpans(batch.id())) {
       String source = batch.id().source();
       Account account = accountOf(batch.label().token());
-      fingerprints.add(batch.spans(), ForgottenTimes.hashOf(source), account, earlyAfterMs(open));
+      fingerprints.add(
+          batch.spans(), ForgottenTimes.hashOf(source), account, layout.endOf(open.newest()));
       untrackedWindow = open.newest() - 1;
       fingerprints.noteLive(source, untrackedWindow, account);
     } else {

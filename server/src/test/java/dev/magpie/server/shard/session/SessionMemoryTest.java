@@ -77,7 +77,7 @@ class SessionMemoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "1, 600", "100, 0", "100, 600"})
+  @CsvSource({"1, 0", "1, 600", "1, 10", "100, 0", "100, 600"})
   void spansOfManySources(int spansEach, int minutesAhead) {
     for (int seal = 0; seal < 10; seal++) {
       sessions.age(++window);

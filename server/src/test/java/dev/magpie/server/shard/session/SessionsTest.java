@@ -261,6 +261,53 @@ class SessionsTest {
   }
 
   @Test
+  void allOtherTokensTogetherCannotUseUpTheRoomForWhatIsDatedAhead() {
+    TokenLimits limits = TokenLimits.NONE.among(31);
+    for (Function<String, Batch> ahead : whatIsDatedAhead()) {
+      for (int greedy = 0; greedy < 30; greedy++) {
+        String token = "greedy-" + greedy;
+        offerUntilRejected(i -> ahead.apply(token + "-" + i).sentWith(token, limits));
+      }
+      age(1);
+
+      for (int i = 0; i < 5; i++) {
+        offer(ahead.apply("api-" + i).sentWith("fleet", limits));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "fleet"})
+  void aSourceCannotUseUpTheRoomForWhatIsDatedAhead(String token) {
+    for (Function<String, Batch> ahead : whatIsDatedAhead()) {
+      offerUntilRejected(i -> ahead.apply("greedy").sentWith(token, TokenLimits.NONE));
+      age(1);
+
+      for (int i = 0; i < 100; i++) {
+        offer(ahead.apply("api-" + i).sentWith(token, TokenLimits.NONE));
+      }
+    }
+  }
+
+  /** Each makes something new for a source: a session that must be kept for good, or spans. */
+  private static List<Function<String, Batch>> whatIsDatedAhead() {
+    Random random = new Random(16);
+    return List.of(
+        source -> batch(new BatchId(source, "s" + random.nextLong(), 0), 0, 100_000_000),
+        source -> export(random, source, 100 + random.nextInt(1000)));
+  }
+
+  private void offerUntilRejected(IntFunction<Batch> batches) {
+    assertRefused(
+        () -> {
+          for (int i = 0; ; i++) {
+            offer(batches.apply(i));
+          }
+        },
+        Refusal.TOO_OLD);
+  }
+
+  @Test
   void aSourceWithASlowClockIsHeldOnlyToItsOwnTimes() {
     offer(batch("s", 0, 0, 1));
     for (int round = 0; round < 3; round++) {
@@ -774,7 +821,7 @@ class SessionsTest {
   void aServerWhoseClockIsMinutesFastHasAllItsSpansTakenOnce() {
     List<Batch> sent = new ArrayList<>();
     for (int minute = 0; minute < 7; minute++) {
-      for (int i = 0; i < 10; i++) {
+      for (int i = 0; i < 25; i++) {
         sent.add(thousandSpans("fast", i, oldestOpen + 5));
         offer(sent.get(sent.size() - 1));
       }
