@@ -8,8 +8,8 @@ import java.util.regex.Pattern;
  * a session's name of a form that only nodes may use. That name only tells that the batch has
  * {@link SpanIds}, by which its retries are known.
  *
- * <p>A new span is mistaken for a retry only if its 80 bits equal those of one of the at most 2^24
- * that its group remembers: a chance of 2^-56.
+ * <p>A group compares 72 of the 80 bits. With the 2^20 spans that it may remember on a heap of 2
+ * GB, a new span is mistaken for a retry with a chance of 2^-52.
  */
 public final class Fingerprint {
   public static final int BYTES = 10;

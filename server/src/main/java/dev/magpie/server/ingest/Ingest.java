@@ -275,12 +275,16 @@ public final class Ingest {
   }
 
   /** Spans can be regrouped, so those that are saved vouch for no others. */
-  private static CompletableFuture<Void> refuseUnsavedSpans(List<Piece> pieces, List<Groups.Saved> answers, Refusal refusal) {
+  private static CompletableFuture<Void> refuseUnsavedSpans(
+      List<Piece> pieces, List<Groups.Saved> answers, Refusal refusal) {
     if (answers.stream().allMatch(Groups.Saved::saved)) {
       return CompletableFuture.completedFuture(null);
     }
     throw refusal.exceptFor(
-        IntStream.range(0, pieces.size()).filter(i -> answers.get(i).saved()).map(i -> pieces.get(i).batch().size()).sum());
+        IntStream.range(0, pieces.size())
+            .filter(i -> answers.get(i).saved())
+            .map(i -> pieces.get(i).batch().size())
+            .sum());
   }
 
   /**
@@ -340,7 +344,9 @@ public final class Ingest {
   private CompletableFuture<List<Groups.Saved>> askIfSaved(List<Piece> pieces, BatchLabel label) {
     List<CompletableFuture<Groups.Saved>> answers = new ArrayList<>();
     for (Piece piece : pieces) {
-      Groups.SavedQuery query = new Groups.SavedQuery(piece.group(), piece.batch().id(), label, piece.batch().spans().bytes());
+      Groups.SavedQuery query =
+          new Groups.SavedQuery(
+              piece.group(), piece.batch().id(), label, piece.batch().spans().bytes());
       answers.add(context.askOwner(Context.groupLog(piece.group()), query, ASK_TIMEOUT_MS));
     }
     return Futures.valuesOf(answers);

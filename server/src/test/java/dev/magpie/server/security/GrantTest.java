@@ -1,12 +1,12 @@
 package dev.magpie.server.security;
 
-import dev.magpie.protocol.ByteSource;
-import dev.magpie.protocol.ByteSink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.TokenLimits;
 import java.io.IOException;
@@ -66,7 +66,8 @@ class GrantTest {
       ByteSink forwarded = new ByteSink(16);
       tokens.check(token, Scope.INGEST).grant().admit(LARGE).limits().writeTo(forwarded);
 
-      assertThat(TokenLimits.readFrom(new ByteSource(forwarded.toBytes()))).isEqualTo(TokenLimits.DEFAULT.among(2));
+      assertThat(TokenLimits.readFrom(new ByteSource(forwarded.toBytes())))
+          .isEqualTo(TokenLimits.DEFAULT.among(2));
     }
   }
 

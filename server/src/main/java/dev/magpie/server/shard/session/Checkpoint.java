@@ -21,7 +21,9 @@ final class Checkpoint {
     EARLY_SPANS,
     UNTRACKED,
     LIVE_EXPORTER,
-    LOSS
+    LOSS,
+    GENERATION,
+    SHARE_OF_GENERATION
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

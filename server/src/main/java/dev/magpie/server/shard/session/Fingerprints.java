@@ -1,110 +1,88 @@
 package dev.magpie.server.shard.session;
 
-import static dev.magpie.protocol.Fingerprint.BYTES;
-import static java.util.stream.Collectors.toCollection;
+import static dev.magpie.server.shard.session.FingerprintSet.BYTES_EACH;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.shard.session.Account.Exporter;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * The fingerprints of the spans that a group saved lately. There is one for every span, so they are
- * kept as bare sorted bytes, which a checkpoint only has to copy. Those that are forgotten leave a
- * bound on their times. A span that is dated ahead waits outside the runs until its time has come,
- * since it would otherwise move that bound into the future. Not thread-safe.
+ * The fingerprints of the spans that a group saved lately. They are forgotten a generation at a
+ * time, and then leave a bound on their times. A span that is dated ahead joins a generation only
+ * when its time has come, since it would otherwise move that bound into the future. Not
+ * thread-safe.
  */
 public final class Fingerprints {
   /** An OpenTelemetry Collector gives an export up after five minutes, and the SDKs sooner. */
   public static final long REMEMBERED_MS = 6 * 60_000;
 
+  /** Or one window, if that is longer. Few enough are remembered for a byte to tell them apart. */
+  private static final long GENERATION_MS = 10_000;
+
   /** A span that is dated less far ahead is well in the past when it is forgotten. */
   private static final long EARLY_MS = 60_000;
 
   /**
-   * A span that is dated less far ahead stays little longer than any other, and so is held to no
-   * other limits.
+   * A span that is dated less far ahead stays little longer than any other, so the usual limits do.
    */
   static final long DISTANT_MS = 15 * 60_000;
 
-  /** A fingerprint in its run, and in a checkpoint. */
-  private static final int BYTES_EACH = 2 * BYTES;
+  /** A generation without its shares. It is charged to nobody. */
+  private static final int GENERATION_BYTES = 40 + 24 + 64 + 80 + 16;
 
-  /** What each takes on top of that until its run is closed. */
-  private static final int UNSORTED_BYTES = 40 + 32 + 40 + 48;
-
-  /** A closed run without its fingerprints and shares. It is charged to nobody. */
-  private static final int RUN_BYTES = 40 + 24 + 48 + 16;
-
-  /** A share in a closed run, and in a checkpoint without its token. */
-  private static final int SHARE_BYTES = 32 + 4 + 24;
+  /** A share in its generation's map, and in a checkpoint without its token. */
+  private static final int SHARE_BYTES = 40 + 11 + 32 + 24;
 
   /** An exporter, and its entry in its account's map. */
   private static final int EXPORTER_BYTES = 40 + 56 + 11 + 24;
 
-  /** The map's entry, key, value and array, and the item in a checkpoint without its token. */
-  private static final int EARLY_BYTES = 40 + 32 + 32 + 24 + 32;
+  /** An account with its name and its maps, which its first exporter pays for. */
+  private static final int ACCOUNT_BYTES = 640;
+
+  /**
+   * The map's entry, key and value, a set with one page, and the item in a checkpoint without its
+   * token.
+   */
+  private static final int EARLY_BYTES = 40 + 40 + 32 + 168 + 32;
 
   /**
    * What a minute of one source's distant spans counts for, beside its fingerprints. That is far
    * more than it takes, so that a few spans which stay for a day cannot hold much memory.
    */
-  private static final int DISTANT_WEIGHT = 2048;
+  private static final int DISTANT_WEIGHT = 2560;
 
   /** The map's entry with its key and value, and the item in a checkpoint, without their names. */
   private static final int LIVE_BYTES = 40 + 47 + 24 + 16;
 
-  /** An account with its name and its maps, which its first exporter pays for. */
-  private static final int ACCOUNT_BYTES = 640;
-
-  private static final int MAX_RUN = 1 << 15;
   private static final long MINUTE_MS = 60_000;
 
   /** A source that has exported lately: in which window it last did, and who pays for this. */
   private record Live(long window, Account account) {}
 
-  /** One exporter's part in a run. */
-  private record Share(Exporter exporter, long newestMs, int spans) {
+  /** One exporter's part in a generation. */
+  private record Share(long newestMs, int spans) {
     Share plus(Share other) {
-      return new Share(exporter, Math.max(newestMs, other.newestMs), spans + other.spans);
+      return new Share(Math.max(newestMs, other.newestMs), spans + other.spans);
     }
 
-    long bytes() {
+    long bytesFor(Exporter exporter) {
       return SHARE_BYTES + exporter.account.token.length() + (long) BYTES_EACH * spans;
     }
   }
 
-  /** Fingerprints that were added between the same two seals, and who pays for them. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Run(long seal, byte[] sorted, long newestMs, List<Share> shares) {
-    Run(long seal, byte[] sorted, Collection<Share> shares) {
-      this(
-          seal,
-          sorted,
-          shares.stream().mapToLong(Share::newestMs).max().orElseThrow(),
-          List.copyOf(shares));
-    }
-  }
-
   /**
-   * Spans are distant if they came so long before their time that they count against a room of
-   * their own.
+   * Spans are distant if they came so long before their time that they have a room of their own.
    */
   private record EarlyKey(long source, long minute, String token, boolean distant) {
     static final Comparator<EarlyKey> ORDER =
@@ -119,14 +97,23 @@ public final class Fingerprints {
   }
 
   /** The spans of one exporter that are dated in one minute which has yet to come. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Early(Exporter exporter, long newestMs, boolean distant, byte[] sorted) {}
+  private static final class Early {
+    final Exporter exporter;
+    final boolean distant;
+    final FingerprintSet spans = new FingerprintSet();
+    long newestMs;
+
+    Early(Exporter exporter, boolean distant) {
+      this.exporter = exporter;
+      this.distant = distant;
+    }
+  }
 
   private final long forgetAfterSeals;
-  private final long maxRun;
-  private final Deque<Run> runs = new ArrayDeque<>();
-  private final NavigableSet<byte[]> newest = SortedFingerprints.newSet();
-  private final Map<Exporter, Share> newestShares = new LinkedHashMap<>();
+  private final long sealsPerGeneration;
+  // Each is tagged with the low byte of its generation's number.
+  private final FingerprintSet saved = new FingerprintSet();
+  private final NavigableMap<Long, Map<Exporter, Share>> generations = new TreeMap<>();
   private final NavigableMap<EarlyKey, Early> early = new TreeMap<>(EarlyKey.ORDER);
   private final Map<String, Live> live = new TreeMap<>();
   private final long distantRoom;
@@ -136,31 +123,23 @@ public final class Fingerprints {
   private long chargedBytes;
 
   Fingerprints(long windowMs, long budgetBytes) {
-    // The open run is charged to nobody, so it must stay a small part of the budget.
-    maxRun = Math.max(1, Math.min(MAX_RUN, budgetBytes / 32 / UNSORTED_BYTES));
     distantRoom = budgetBytes / 4;
     forgotten = new ForgottenTimes(budgetBytes / 32);
     // The first seal may come at once, and be so late that the second does too.
     forgetAfterSeals = (REMEMBERED_MS + windowMs - 1) / windowMs + 2;
+    sealsPerGeneration = Math.max(1, GENERATION_MS / windowMs);
   }
 
-  /** A fingerprint covers its span's source and time, which here only narrow the search. */
+  /** A fingerprint covers its span's source and time, which here only tell where to look. */
   boolean contains(long source, long timeMs, byte[] fingerprint) {
-    for (Run run : runs) {
-      if (run.newestMs >= timeMs && SortedFingerprints.contains(run.sorted, fingerprint)) {
-        return true;
-      }
+    if (saved.contains(fingerprint)) {
+      return true;
     }
-    long minute = timeMs / MINUTE_MS;
-    return newest.contains(fingerprint)
-        || (!early.isEmpty()
-            && early
-                .subMap(
-                    new EarlyKey(source, minute, "", false),
-                    new EarlyKey(source, minute + 1, "", false))
-                .values()
-                .stream()
-                .anyMatch(spans -> SortedFingerprints.contains(spans.sorted, fingerprint)));
+    EarlyKey from = new EarlyKey(source, timeMs / MINUTE_MS, "", false);
+    EarlyKey to = new EarlyKey(source, from.minute + 1, "", false);
+    return !early.isEmpty()
+        && early.subMap(from, to).values().stream()
+            .anyMatch(minute -> minute.spans.contains(fingerprint));
   }
 
   /** The source's spans that are no longer contained are dated before this time. */
@@ -172,7 +151,7 @@ public final class Fingerprints {
     return forgotten.bytes();
   }
 
-  /** Whether distant spans of these times may all wait for their time to come. */
+  /** Whether the batch's distant spans, which have these times, may all wait for them to come. */
   boolean hasRoomForDistant(Batch batch, Account account, long source, List<Long> timesMs) {
     long newMinutes =
         timesMs.stream()
@@ -187,54 +166,48 @@ public final class Fingerprints {
             batch, weight, account.distantWeight, exporter == null ? 0 : exporter.distantWeight);
   }
 
-  /** The sum of all accounts' {@link Account#exportBytes}, and the runs' own memory. */
+  /** The sum of all accounts' {@link Account#exportBytes}, and the generations' own memory. */
   long bytes() {
-    return chargedBytes + (long) RUN_BYTES * runs.size() + (long) UNSORTED_BYTES * newest.size();
+    return chargedBytes + (long) GENERATION_BYTES * generations.size();
   }
 
   /** Notes spans of which none is contained. */
   void add(SpanIds spans, long source, Account account, long presentMs) {
-    Map<EarlyKey, List<Integer>> waiting = new LinkedHashMap<>();
     for (int i = 0; i < spans.size(); i++) {
+      Exporter exporter = exporterOf(account, source);
       long timeMs = spans.timeMs(i);
-      if (timeMs > presentMs + EARLY_MS) {
-        EarlyKey key = EarlyKey.of(source, timeMs, account, timeMs > presentMs + DISTANT_MS);
-        waiting.computeIfAbsent(key, first -> new ArrayList<>()).add(i);
-      } else {
-        add(spans.fingerprint(i), exporterOf(account, source), timeMs);
+      if (timeMs <= presentMs + EARLY_MS) {
+        add(spans.fingerprint(i), exporter, timeMs);
+        continue;
+      }
+      Early minute = earlyOf(exporter, timeMs, timeMs > presentMs + DISTANT_MS);
+      if (minute.spans.add(spans.fingerprint(i), (byte) 0)) {
+        chargeEarly(minute, 0, 1);
       }
     }
-    waiting.forEach(
-        (key, indexes) ->
-            addEarly(
-                exporterOf(account, source),
-                indexes.stream().mapToLong(spans::timeMs).max().orElseThrow(),
-                key.distant,
-                indexes.stream().map(spans::fingerprint)));
   }
 
   private void add(byte[] fingerprint, Exporter exporter, long timeMs) {
-    newest.add(fingerprint);
-    Share one = new Share(exporter, timeMs, 1);
-    charge(exporter, newestShares.containsKey(exporter) ? BYTES_EACH : one.bytes());
-    newestShares.merge(exporter, one, Share::plus);
-    if (newest.size() == maxRun) {
-      closeRun();
-    }
+    long generation = seals / sealsPerGeneration;
+    saved.add(fingerprint, (byte) generation);
+    Map<Exporter, Share> shares =
+        generations.computeIfAbsent(generation, first -> new LinkedHashMap<>());
+    Share one = new Share(timeMs, 1);
+    charge(exporter, shares.containsKey(exporter) ? BYTES_EACH : one.bytesFor(exporter));
+    shares.merge(exporter, one, Share::plus);
   }
 
-  private void addEarly(
-      Exporter exporter, long newestMs, boolean distant, Stream<byte[]> fingerprints) {
-    EarlyKey key = EarlyKey.of(exporter.source, newestMs, exporter.account, distant);
-    Early before = early.getOrDefault(key, new Early(exporter, newestMs, distant, new byte[0]));
-    byte[] sorted =
-        SortedFingerprints.with(
-            before.sorted, fingerprints.collect(toCollection(SortedFingerprints::newSet)));
-    Early after = new Early(exporter, Math.max(before.newestMs, newestMs), distant, sorted);
-    chargeEarly(after, 1);
-    if (early.put(key, after) != null) {
-      chargeEarly(before, -1);
+  /** Where a span of this time waits. */
+  private Early earlyOf(Exporter exporter, long timeMs, boolean distant) {
+    EarlyKey key = EarlyKey.of(exporter.source, timeMs, exporter.account, distant);
+    Early minute = early.get(key);
+    if (minute == null) {
+      minute = new Early(exporter, distant);
+      early.put(key, minute);
+      chargeEarly(minute, 1, 0);
     }
+    minute.newestMs = Math.max(minute.newestMs, timeMs);
+    return minute;
   }
 
   /** Notes that the source has exported in this window of the cluster's time. */
@@ -269,35 +242,36 @@ public final class Fingerprints {
   /** To be called at each seal, with the time before which all windows are sealed. */
   void age(long sealedMs) {
     for (Iterator<Early> all = early.values().iterator(); all.hasNext(); ) {
-      Early spans = all.next();
-      if (spans.newestMs < sealedMs) {
-        SortedFingerprints.stream(spans.sorted)
-            .forEach(fingerprint -> add(fingerprint, spans.exporter, spans.newestMs));
-        chargeEarly(spans, -1);
+      Early minute = all.next();
+      if (minute.newestMs < sealedMs) {
+        minute.spans.forEach(fingerprint -> add(fingerprint, minute.exporter, minute.newestMs));
+        chargeEarly(minute, -1, -minute.spans.size());
         all.remove();
       }
     }
-    closeRun();
     seals++;
-    while (!runs.isEmpty() && seals - runs.getFirst().seal >= forgetAfterSeals) {
-      for (Share share : runs.removeFirst().shares) {
-        charge(share.exporter, -share.bytes());
-        forgotten.add(share.exporter.source, share.newestMs);
-      }
-    }
+    // A generation is as old as its last seal.
+    long oldestKept = Math.floorDiv(seals - forgetAfterSeals + 1, sealsPerGeneration);
+    Map<Long, Map<Exporter, Share>> expired = generations.headMap(oldestKept);
+    expired.forEach(this::forget);
+    expired.clear();
+  }
+
+  private void forget(long generation, Map<Exporter, Share> shares) {
+    saved.removeAll((byte) generation);
+    shares.forEach(
+        (exporter, share) -> {
+          charge(exporter, -share.bytesFor(exporter));
+          forgotten.add(exporter.source, share.newestMs);
+        });
   }
 
   void writeTo(Checkpoint checkpoint) {
-    closeRun();
     forgotten.writeTo(checkpoint.begin(Checkpoint.Item.FORGOTTEN_EXPORTS));
-    for (Early spans : early.values()) {
-      // In parts, since an item must fit an entry.
-      for (int from = 0; from < spans.sorted.length; from += MAX_RUN * BYTES) {
-        int to = Math.min(spans.sorted.length, from + MAX_RUN * BYTES);
-        write(spans.exporter, checkpoint.begin(Checkpoint.Item.EARLY_SPANS))
-            .unsigned(spans.newestMs)
-            .unsigned(spans.distant ? 1 : 0)
-            .sized(Arrays.copyOfRange(spans.sorted, from, to));
+    for (Early minute : early.values()) {
+      for (byte[] page : minute.spans.pages()) {
+        ByteSink out = write(minute.exporter, checkpoint.begin(Checkpoint.Item.EARLY_SPANS));
+        out.unsigned(minute.newestMs).unsigned(minute.distant ? 1 : 0).sized(page);
       }
     }
     live.forEach(
@@ -307,33 +281,40 @@ public final class Fingerprints {
                 .text(source)
                 .signed(heard.window)
                 .text(heard.account.token));
-    for (Run run : runs) {
-      ByteSink out = checkpoint.begin(Checkpoint.Item.FINGERPRINTS);
-      out.unsigned(seals - run.seal).sized(run.sorted).unsigned(run.shares.size());
-      for (Share share : run.shares) {
-        write(share.exporter, out).unsigned(share.newestMs).unsigned(share.spans);
-      }
-    }
+    saved.pages().forEach(page -> checkpoint.begin(Checkpoint.Item.FINGERPRINTS).sized(page));
+    generations.forEach(
+        (generation, shares) -> {
+          checkpoint.begin(Checkpoint.Item.GENERATION).unsigned(seals).unsigned(generation);
+          shares.forEach(
+              (exporter, share) ->
+                  write(exporter, checkpoint.begin(Checkpoint.Item.SHARE_OF_GENERATION))
+                      .unsigned(share.newestMs)
+                      .unsigned(share.spans));
+        });
   }
 
-  void load(ByteSource in, Function<String, Account> accounts) {
-    long seal = seals - in.unsigned();
-    byte[] sorted = in.sized();
-    List<Share> shares = new ArrayList<>();
-    for (int left = in.count(); left > 0; left--) {
-      Share share = new Share(readExporter(in, accounts), in.unsigned(), (int) in.unsigned());
-      charge(share.exporter, share.bytes());
-      shares.add(share);
-    }
-    runs.add(new Run(seal, sorted, shares));
+  void loadPage(ByteSource in) {
+    saved.load(in.sized());
+  }
+
+  void loadGeneration(ByteSource in) {
+    seals = in.unsigned();
+    generations.put(in.unsigned(), new LinkedHashMap<>());
+  }
+
+  /** It belongs to the generation that was loaded last. */
+  void loadShare(ByteSource in, Function<String, Account> accounts) {
+    Exporter exporter = readExporter(in, accounts);
+    Share share = new Share(in.unsigned(), (int) in.unsigned());
+    generations.lastEntry().getValue().put(exporter, share);
+    charge(exporter, share.bytesFor(exporter));
   }
 
   void loadEarly(ByteSource in, Function<String, Account> accounts) {
-    addEarly(
-        readExporter(in, accounts),
-        in.unsigned(),
-        in.unsigned() == 1,
-        SortedFingerprints.stream(in.sized()));
+    Early minute = earlyOf(readExporter(in, accounts), in.unsigned(), in.unsigned() == 1);
+    int before = minute.spans.size();
+    minute.spans.load(in.sized());
+    chargeEarly(minute, 0, minute.spans.size() - before);
   }
 
   void loadForgotten(ByteSource in) {
@@ -362,15 +343,16 @@ public final class Fingerprints {
     return EXPORTER_BYTES + (account.exporters.isEmpty() ? ACCOUNT_BYTES : 0);
   }
 
-  /** Charges for the spans, or with -1 gives that back. */
-  private void chargeEarly(Early spans, int sign) {
-    Exporter exporter = spans.exporter;
-    long bytes = (long) BYTES_EACH * (spans.sorted.length / BYTES);
-    long weight = spans.distant ? sign * (DISTANT_WEIGHT + bytes) : 0;
+  /** Charges for so many more minutes and spans, or gives that back. */
+  private void chargeEarly(Early minute, int minutes, long spans) {
+    Exporter exporter = minute.exporter;
+    long weight = minute.distant ? (long) DISTANT_WEIGHT * minutes + BYTES_EACH * spans : 0;
     exporter.distantWeight += weight;
     exporter.account.distantWeight += weight;
     distantWeight += weight;
-    charge(exporter, sign * (EARLY_BYTES + exporter.account.token.length() + bytes));
+    charge(
+        exporter,
+        (long) (EARLY_BYTES + exporter.account.token.length()) * minutes + BYTES_EACH * spans);
   }
 
   private void charge(Exporter exporter, long bytes) {
@@ -385,13 +367,5 @@ public final class Fingerprints {
   private void charge(Account account, long bytes) {
     account.exportBytes += bytes;
     chargedBytes += bytes;
-  }
-
-  private void closeRun() {
-    if (!newest.isEmpty()) {
-      runs.add(new Run(seals, SortedFingerprints.of(newest), newestShares.values()));
-      newest.clear();
-      newestShares.clear();
-    }
   }
 }

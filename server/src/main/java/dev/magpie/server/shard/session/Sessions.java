@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -213,7 +212,7 @@ public final class Sessions {
         fingerprints.hasRoomForDistant(
             batch, accountOrEmpty(batch.label().token()), hash, distantTimesMs);
 
-    Set<byte[]> taken = SortedFingerprints.newSet();
+    FingerprintSet taken = new FingerprintSet();
     BitSet isNew = new BitSet();
     int tooOld = 0;
     int tooEarly = 0;
@@ -225,7 +224,7 @@ public final class Sessions {
         tooEarly++;
       } else {
         // Both tries of a span can be in one batch.
-        isNew.set(i, taken.add(spans.fingerprint(i)));
+        isNew.set(i, taken.add(spans.fingerprint(i), (byte) 0));
       }
     }
     Refusal rejection =
@@ -667,7 +666,9 @@ public final class Sessions {
         case LOSS -> noteLoss(in.unsigned());
         case UNTRACKED -> untrackedWindow = in.signed();
         case TOMBSTONE -> tombstones.load(in);
-        case FINGERPRINTS -> fingerprints.load(in, this::accountOf);
+        case FINGERPRINTS -> fingerprints.loadPage(in);
+        case GENERATION -> fingerprints.loadGeneration(in);
+        case SHARE_OF_GENERATION -> fingerprints.loadShare(in, this::accountOf);
         case ACCOUNT -> accountOf(in.text()).depth = (int) in.unsigned();
         case SESSION -> {
           Account.Source source = sourceOf(in.text(), in.text());

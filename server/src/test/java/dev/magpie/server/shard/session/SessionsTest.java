@@ -774,14 +774,36 @@ class SessionsTest {
     assertThat(fill(spans, Reason.EXPORTS_FULL)).isGreaterThan(600_000);
     assertThat(sessions.checkpoint()).allMatch(part -> part.length < 2 * GroupEntry.FULL_BYTES);
     reload();
-    // A checkpoint packs the newest ones, which makes a little room.
-    fill(i -> export(random, "other-" + i, 0), Reason.EXPORTS_FULL);
 
     assertRefused(() -> sessions.checkRoom(export(random), OPEN), Refusal.OVERLOADED);
     assertThat(datingOf(first)).isNotNull();
     sessions.checkRoom(batch("new", 0, 0, 10), OPEN);
     age(8);
     sessions.checkRoom(export(random), OPEN);
+  }
+
+  /** Several short windows make one generation. Those of over an hour reuse every tag. */
+  @ParameterizedTest
+  @ValueSource(longs = {1000, 3000, 7000})
+  void withShortWindowsEverySpanIsKnownForSixMinutesAndLittleLonger(long windowMs) {
+    ClusterSettings settings =
+        new ClusterSettings(Layout.of(windowMs, 16, 16), "auto", "auto", 500, 8000, 3_600_000);
+    Sessions table = new Sessions(settings, budgetBytes);
+    List<Batch> sent = new ArrayList<>();
+    for (int window = 0; window * windowMs < 3_700_000; window++) {
+      sent.add(Spans.batchOf("api", 0, List.of(new Event(window * windowMs, "m", "r", 1))));
+      table.add(sent.get(window), new OpenWindows(window, window + 1));
+      table.age(window + 1);
+      if (window % 7 == 0) {
+        List<byte[]> parts = table.checkpoint();
+        table = new Sessions(settings, budgetBytes);
+        parts.forEach(table::load);
+      }
+      int known = window - (int) (Fingerprints.REMEMBERED_MS / windowMs);
+      int forgotten = known - (int) (25_000 / windowMs);
+      assertThat(known < 0 || table.hasSaved("api", sent.get(known).spans())).isTrue();
+      assertThat(forgotten >= 0 && table.hasSaved("api", sent.get(forgotten).spans())).isFalse();
+    }
   }
 
   @Test
@@ -805,7 +827,7 @@ class SessionsTest {
   void aSourceThatSendsTooManySpansLeavesRoomForTheOthers(String token) {
     IntFunction<Batch> flood = i -> thousandSpans("flood", i, 10).sentWith(token, TokenLimits.NONE);
     int taken = fill(flood, Reason.SOURCE_LIMIT);
-    assertThat(taken).isGreaterThan(350);
+    assertThat(taken).isGreaterThan(330);
     reload();
 
     for (int i = 0; i < 100; i++) {
