@@ -36,7 +36,7 @@ Read these first:
 | [session-quota](session-quota.md) † | Can one sender fill the table of sessions? | Not under one name: a source may hold a tenth of what is free. † Now [a third, in bytes, and tokens have shares too](session-memory.md). |
 | [session-memory](session-memory.md) | How are sessions bounded and shared? | In bytes of heap. New sessions are refused, and existing ones remember less. |
 | [retries](retries.md) | How is a retry known at any age, and told from other events? | Forgetting leaves a bound behind, and each batch has a digest. |
-| [otlp-retries](otlp-retries.md) | How is a retried trace export known? | By 80 bits of its hash, for six minutes. |
+| [otlp-retries](otlp-retries.md) | How is a retried trace export known? | By 80 bits of its hash, for six minutes. Overturned: [each span is known by itself](bug-spans-in-other-company.md). |
 | [kafka-bridge](kafka-bridge.md) | How is Kafka fed in exactly once? | Commit a batch's name and offsets first; withdraw it before setting records aside. |
 
 ## Storage and metadata

@@ -1,31 +1,34 @@
 # An export counted twice through nodes with different `[otlp]` settings
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
 It was found by going through every setting, and asking what one node's file could decide with it. Two nodes had different values of `source_attribute`.
-One export was sent through each, as a retry is, and its span counted twice.
+One export was sent through each, as a retry is, and its span counted twice. The same happened to a retry across a deliberate change of all nodes.
 
 ## Cause
 
-Each node made events of the spans by its own file. A retry is recognised by its source and its events, and those then differed.
+Each node made events of the spans by the attributes of the moment. They pick a span's group, and only that group knows that it has saved the span.
 
 ## Fix
 
-Every node uses the attributes that most members with the role `ingest` have, and `status` names the nodes that differ.
+At first every node used the attributes that most members with the role `ingest` have. That left the moment at which the majority turns.
 
-What remains is a deliberate change. When the majority turns, an export that was saved just before and is sent again just after makes other events, and counts again.
-Closing that needs a record of exports that does not depend on the attributes, although they decide which group gets the spans.
+Now the attributes are a function of the span's own end time. The metadata holds an `AttributeSchedule`: some periods, and a time below which all is decided. It changes only by compare-and-set, and only by growing at its end, with the majority's attributes.
+A node reads an export by the schedule as it would extend it, and saves nothing until the stored schedule covers the export's latest span and agrees. Otherwise it answers 503.
+So all tries of a span that are ever saved were read alike, whatever the nodes' clocks and views say.
+
+Leaving the attributes out of a span's fingerprint would not have helped, since the retry goes to another group. A change at a fixed time in the future would have had to wait a day, because spans may be dated that far ahead.
 
 ## Cost
 
-A node's own `[otlp]` has no effect until most nodes have it.
+- A change takes effect up to five minutes after most nodes have it. One span that is dated ahead delays it until that span's time, which is a day at most.
+- While spans flow, the metadata gets one write every two and a half minutes. The first export after a pause waits for it. If the metadata is out of reach, exports get 503 after two and a half to five minutes, or at once after a pause.
+- The schedule keeps 16 periods, and older spans are rejected. The guidance has a new field.
+- Metadata that is restored from before a change has forgotten that change.
 
 ## Test
 
-`OddFileIT`. What remains is shown by `TracesTest.anExportKeepsItsNameWhenTheAttributesAreChanged`, which is expected to fail.
-
-## Review
-
-Someone else only read it, and found nothing beyond the open case.
+`SpanAttributeScenariosTest` retries spans across a rolling change, with crashes and stale views. `OpenTelemetryIT.spansCountOnceThoughAllNodesRestartWithOtherAttributes` and `OddFileIT` use real nodes.
+`TracesTest.anExportKeepsItsNameWhenTheAttributesAreChanged` holds the reader to the schedule.

@@ -1,39 +1,56 @@
 # Spans that come again in other company count again
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
-The documents admitted it, and the test below showed it. An SDK sends an export to a Collector, misses the answer and sends it again. The Collector joins each copy to other exports, and Magpie counted both.
+The documents admitted it, and the tests below showed it. An SDK sends an export to a Collector, misses the answer and sends it again. The Collector joins each copy to other exports, cuts it up or regroups it, and Magpie counted both.
 
 ## Cause
 
-All spans of one source in an export were saved as one batch, named by a hash of them all. With other spans of that source beside them, the same spans got another name.
+A group knew a retry by a hash of a whole batch. With other spans beside it, the same span was in a batch of another name.
 
 ## Fix
 
-An export is a list of entries, each a resource with its spans. An SDK sends one entry, and a Collector that joins exports appends their entries unchanged. So each entry now makes batches of its own, and has the same name in any company.
-That is from the Collector's documented design; no Collector was run. After 4,096 batches an export's remaining entries are joined by source as before, which bounds its memory.
+Each span now has a fingerprint: a hash of its ids, times, source, merchant and region. A span without a source gets its `otlp-N` from that hash, so it always reaches the same group.
+The fingerprints travel beside the batch (`SpanIds`) and lie in its log entry. The owner takes out the spans that it has saved, and logs only the rest. So a replay or a takeover learns exactly what was saved.
+A batch's name no longer decides anything.
 
-What remains is an entry that is cut up or regrouped differently in the two tries. Any subset of its spans may then come again, so a group would have to answer for each single span whether it has saved it.
-No hash of a whole batch can do that. These ways were weighed on paper, and none was built:
+A group remembers each span for six minutes, in the memory that held the exports' names. When that is full it answers 429, and it never forgets early. One source now has a share, because a single busy server could otherwise fill the table.
+Spans that are too old to tell, or too far ahead, are rejected one by one, and the answer counts just those.
 
-| Way | Why not |
+Spans without an id are invalid in OpenTelemetry, and are still known only in the same company. Two exports with one equal span each may be a retry or two requests, and no receiver can tell which.
+
+| Tried or weighed | Why not |
 |---|---|
-| Remember each span for six minutes | At 3 million spans a second, each of 16 groups has 68 million spans in that time. At the 10 bytes that keep a false match unlikely, that is 680 MB in each group's heap and in each checkpoint, where a group has 21 MB. |
-| The same within the present memory, with 429 beyond it | A group could take 2,000 spans a second, not a million. Nearly all of the design load would be refused and then dropped by the exporters, which loses far more than the bug adds. |
-| A Bloom filter of that size | It has under three bits for each span, so about a third of all new spans would be taken for retries and lost. |
-| Cut batches where the spans' own hashes say | It finds the runs that both tries share, but the spans at each cut still count twice, and regrouping leaves no runs. |
-| Look for the span in the log | The log would need every span's id, which is larger than the event, and an index over it on disk. That could work, and is the way to go on. |
+| Name each entry of an export by itself. This was the first fix | It knew an SDK's export in any company, but not one that was cut up. |
+| Keep the spans in sorted runs, as the exports' names were. This was built | A span with an old date had to be looked for in every run, which took 21 to 62 µs. A sender could have stalled a group with that. One set of sorted pages takes under 2 µs. |
+| A Bloom filter in the same memory | At the design load it would take about a third of all new spans for retries. |
+| Forget the oldest spans early when memory is short | New spans that come out of order would be rejected for good, where 429 lets them come again. |
+| Keep only each batch's time range on the heap, and read the fingerprints of overlapping batches from the log | It was not built. It would give back the capacity, and the log now holds what it needs. But the owner would wait for reads that senders can cause, and trimming would have to keep those entries. |
 
 ## Cost
 
-Each entry takes a place among the 750,000 exports that a group remembers, where each source of an export took one before. A pipeline that makes an entry for each trace reaches that limit, and gets 429, at about 1,900 entries a second in a group.
+**The number of spans is now limited by memory.** A group took 1,900 exports a second of any size, which at 512 spans each is nearly a million spans. These figures are for the table alone, with the budget of a 2 GB heap and windows of 10 s, over 19 minutes of its time:
+
+| Senders | Spans a second |
+|---|---|
+| 40 sources without tokens | 1,845 |
+| 40 sources of one token | 1,476 |
+| One source without a token | 1,255 |
+| One source with a token | 1,004 |
+
+So the default 16 groups take about 29,000 spans a second, a hundredth of the design load. The limit grows with the heap. Exporters drop what is refused for too long, so a larger fleet must use the Java client, which pays nothing for this.
+
+- A span takes 16 bytes in the log, where an event took 4, and 16 more bytes between nodes.
+- A full table's checkpoint is 7 MB, as before, but it is reached far sooner. It took 3 to 11 ms to make. How long a seal then waits for it was not measured.
+- Looking a span up and adding it took 3 µs of the group's thread. The node that reads the export computes one SHA-256 for each span.
+- An export without sources becomes up to 256 batches for each region, where it was one.
+- With windows under 10 s, a span is remembered up to 10 s longer.
+- A group compares 72 bits of a fingerprint, not 80. A new span is mistaken for a retry with a chance of 2^-52, or once in over 4,000 years with all 16 tables full.
+- Log entries, checkpoints and three messages between nodes have changed.
 
 ## Test
 
-`TracesTest.anSdksExportCountsOnceInWhateverCompanyACollectorSendsIt`. What remains is shown by `TracesTest.aSpanCountsOnceThoughItsExportIsCutUpAndSentAgain`, which is expected to fail.
-
-## Review
-
-Someone who did not write the fix found two faults that it had brought in: [equal entries without ids counted once](bug-equal-entries-without-ids.md), and [many small entries could overfill a round](bug-large-export-never-saved.md). Both are fixed. No Collector was run.
+`TracesTest.aSpanCountsOnceThoughItsExportIsCutUpAndSentAgain` and `aSpanCountsOnceHoweverItIsRegrouped`. `ExportScenariosTest.spansThatAreRegroupedThroughRandomFaultsAreSavedOnce` follows each span through the simulation's faults,
+and `OpenTelemetryIT.spansThatAreCutUpAndRegroupedCountOnce` through kills of real nodes. No Collector was run.

@@ -17,7 +17,7 @@ Each token's account counts what it holds of both, and a token may hold only as 
 
 ## Cost
 
-A token that is alone gets half of the room that it had. Each further token that fills its part leaves half of the rest, so about ten such tokens together can still use it up.
+A token that is alone gets half of the room that it had. Each further token that fills its part leaves half of the rest, so about ten such tokens together could still use it up. [That was fixed later](bug-many-tokens-fill-room-ahead.md), by another rule.
 
 ## Test
 

@@ -1,5 +1,7 @@
 # Knowing a retried OpenTelemetry export
 
+Groups now [remember each span](bug-spans-in-other-company.md), which this page turned down. The six minutes and the bounds on forgotten times still hold.
+
 ## The problem
 
 Magpie knows a retry by its source, session and sequence. An OTLP export has no number of any kind, and

@@ -2,7 +2,6 @@
 
 Those who tried to break [the fixes](bugs.md) noted these by reading. None was reproduced, so none has a test. Each needs to be shown and fixed, or refuted.
 
-- About ten tokens together could fill a group's room for batches that are dated ahead.
 - A process that stands still just after a tenure has found it not replaced, and wakes after its replacement has taken the log over, fences that one within the same epoch. If each run claimed
   its own logs anew when it starts, the old epoch would be refused.
 

@@ -1,5 +1,6 @@
 /**
- * Turns OpenTelemetry's trace exports into batches. It does no input or output.
+ * Turns OpenTelemetry's trace exports into batches. {@link AttributeDecider} settles by which
+ * attributes.
  *
  * <p>Begin with {@link Export}.
  */
