@@ -96,12 +96,14 @@ final class Parsers {
     }
     Caller caller = Caller.of(request.grant().token(), request.caller());
     String sender = String.join("\n", caller.token(), caller.host(), source);
+    // They have places of their own, or a flood that is not paced could keep them all out.
+    Caller paced = new Caller(caller.token(), caller.host() + " paced");
     return pacer
         .await(sender)
         .thenCompose(
             turn ->
                 completedFuture(request)
-                    .thenCompose(same -> run(request, () -> action.apply(parse(request, turn))))
+                    .thenCompose(same -> run(paced, () -> action.apply(parse(request, turn))))
                     .thenCompose(Function.identity())
                     .whenComplete((answer, failure) -> turn.end(isBackpressure(failure))));
   }
@@ -132,7 +134,10 @@ final class Parsers {
 
   /** Throws a {@link Refusal}, or fails with one, if there is too much to parse. */
   <T> CompletableFuture<T> run(Request request, Supplier<T> parse) {
-    Caller caller = Caller.of(request.grant().token(), request.caller());
+    return run(Caller.of(request.grant().token(), request.caller()), parse);
+  }
+
+  private <T> CompletableFuture<T> run(Caller caller, Supplier<T> parse) {
     if (!places.tryTake(caller, 0, 1)) {
       throw busy();
     }
