@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -140,14 +141,21 @@ final class Model {
     return window < groups.get(group).sealedBelow;
   }
 
-  /** A new owner may wait for 4.5 s, but only for senders whose watermarks show them behind. */
+  /**
+   * A new owner may wait for 4.5 s, but only for senders whose watermarks show them behind. So may
+   * the other groups meanwhile, but for no more than 3 s beyond the window's grace.
+   */
   boolean aNewOwnerMayHold(long window) {
     long liveWindows = 1 + settings.graceMs() / layout.windowMs();
+    Predicate<Group> isNew = group -> scheduler.nowMs() - group.takenOverMs <= 4500;
+    boolean allMayWait =
+        groups.stream().anyMatch(isNew)
+            && scheduler.timeOfDayMs() - layout.endOf(window) <= settings.graceMs() + 3000;
     return groups.stream()
         .anyMatch(
             group ->
                 group.sealedBelow <= window
-                    && scheduler.nowMs() - group.takenOverMs <= 4500
+                    && (allMayWait || isNew.test(group))
                     && group.senders.someMarkIsBehind(
                         layout.endOf(window), group.sealedBelow - liveWindows));
   }
