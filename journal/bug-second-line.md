@@ -1,6 +1,6 @@
 # Storage believed metadata that had gone back in time
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -24,11 +24,14 @@ At first that was all, and a step back that undid no mark still lost a segment o
 [the manifest's tail](../docs/storage.md#segments-that-the-metadata-has-lost) before an entry counts in a new segment, and a takeover asks for those tails and lists the lost segments again.
 The members could have waited for a mark instead, but appends would then wait for the voters, and a member that is cut off from them could take nothing.
 
+## Why no fix is possible
+
 Two cases remain, in which the nodes that answer hold no evidence:
 
 - If a node has not run since its disk was copied, the copy's later state is exactly what its own disk would hold had the metadata gone back. No rule can tell them apart, so logs wait for it as for a node that is down.
 - While all nodes that know more are down, the others are just as they would be had nothing more happened. To wait for every absent node would stop the cluster at each single failure.
   Above 32 nodes a takeover asks only the last listed members for tails, since it may not connect to every node.
+  If the log goes on meanwhile and the step back undid no mark, the nodes that return delete the lost segment without a sign. They could keep and report it, which was not built.
 
 ## Cost
 
@@ -41,3 +44,4 @@ and waits up to a second if two machines have just fallen silent. That was not m
 ## Test
 
 `OldMetadataTest` puts the metadata back directly, with the nodes stopped and with them running. `aStepBackThatIsShorterThanTheLastMarkIsNoticedToo` and `ManifestTailTest` put it back by less than a mark.
+`ManifestTailTest.aSegmentIsKeptThoughAllThatKnowOfItAreDown` shows what remains, and is expected to fail.

@@ -16,31 +16,25 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A manifest loses its last segments, and no mark shows it. */
 @Tag("slow")
 class ManifestTailTest extends OldMetadataFixture {
-  /** The members of the last listed segment were away when the log moved to other machines. */
   @Test
   void segmentsOnOtherMachinesAreListedAgainToo() throws Exception {
-    cluster.add("a", "b", "c", "d", "e");
-    cluster.start(ALL);
-    Document before;
-    try (Client client = cluster.client()) {
-      LogWriter writer = writeToThree(client, 1);
-      written.append(writer, 10);
-      client.documents.out = true;
-      before = metadata.read("logs/" + LOG).join();
-      cluster.stop(ALL);
-      cluster.start("d", "e");
-      List.of("d", "e").forEach(node -> cluster.node(node).documents().out = true);
-      client.documents.out = false;
-      written.append(writer, 10);
-    }
-    cluster.stop("d", "e");
-    putManifestBack(before);
-
+    loseASegmentThatOnlyDAndEKnow();
     cluster.start("a", "b", "c", "d", "e");
+    assertNothingIsLost();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no node that runs has heard of the segment",
+      withExceptions = AssertionError.class)
+  void aSegmentIsKeptThoughAllThatKnowOfItAreDown() throws Exception {
+    loseASegmentThatOnlyDAndEKnow();
+    cluster.start(ALL);
     assertNothingIsLost();
   }
 
@@ -99,5 +93,25 @@ class ManifestTailTest extends OldMetadataFixture {
       delivered.complete(null);
       first.join();
     }
+  }
+
+  /** The members of the last listed segment were away when the log moved to other machines. */
+  private void loseASegmentThatOnlyDAndEKnow() throws Exception {
+    cluster.add("a", "b", "c", "d", "e");
+    cluster.start(ALL);
+    Document before;
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      client.documents.out = true;
+      before = metadata.read("logs/" + LOG).join();
+      cluster.stop(ALL);
+      cluster.start("d", "e");
+      List.of("d", "e").forEach(node -> cluster.node(node).documents().out = true);
+      client.documents.out = false;
+      written.append(writer, 10);
+    }
+    cluster.stop("d", "e");
+    putManifestBack(before);
   }
 }
