@@ -18,6 +18,8 @@ The rule is gone. A window that was published without a group waits in that grou
 
 The other way to keep the promise is to publish no partial result while a backlog may come. That would break the promise that a partial result is shown on time.
 
+When the real run was repeated with its seed, its two dead nodes caused no partial result, so that fault did not try the fix. A pause of two nodes caused one, and nothing of the Java clients' was redated.
+
 ## Cost
 
 The backlog of such a window is in no result and no rollup, like the events that the group had saved before it went away. Only a replay gives it. That replay is possible some seconds later than before,
