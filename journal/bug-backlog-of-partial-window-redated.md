@@ -18,7 +18,7 @@ The rule is gone. A window that was published without a group waits in that grou
 
 The other way to keep the promise is to publish no partial result while a backlog may come. That would break the promise that a partial result is shown on time.
 
-When the real run was repeated with its seed, its two dead nodes caused no partial result, so that fault did not try the fix. A pause of two nodes caused one, and nothing of the Java clients' was redated.
+When the real run was repeated with its seed, its two dead nodes caused no partial result, so that fault did not try the fix. Only the simulation shows it.
 
 ## Cost
 
