@@ -145,24 +145,26 @@ class OpenTelemetryIT {
     String entry =
         """
         {"resource": {"attributes": [{"key": "service.instance.id", "value": {"stringValue": "%s"}}]},
-         "scopeSpans": [{"spans": [{"spanId": "%016x", "kind": 2, "startTimeUnixNano": %d, "endTimeUnixNano": %d,
-           "attributes": [{"key": "payment.account", "value": {"stringValue": "%s"}},
-                          {"key": "cloud.region", "value": {"stringValue": "%s"}}]}]}]}""";
+         "scopeSpans": [{"spans": [%s]}]}""";
+    String span =
+        """
+        {"spanId": "%016x", "kind": 2, "startTimeUnixNano": %d, "endTimeUnixNano": %d,
+         "attributes": [{"key": "payment.account", "value": {"stringValue": "%s"}},
+                        {"key": "cloud.region", "value": {"stringValue": "%s"}}]}""";
     for (int from = 0; from < ids.size(); from += size) {
-      StringJoiner json = new StringJoiner(",", "{\"resourceSpans\": [", "]}");
+      StringJoiner named = new StringJoiner(",");
+      StringJoiner unnamed = new StringJoiner(",");
       for (int id : ids.subList(from, Math.min(ids.size(), from + size))) {
         Event event = events.get(id);
         long endNanos = event.timeMs() * 1_000_000;
-        json.add(
-            entry.formatted(
-                id % 2 == 0 ? "api" : "",
-                id + 1,
-                endNanos - event.latencyUs() * 1000,
-                endNanos,
-                event.merchant(),
-                event.region()));
+        long startNanos = endNanos - event.latencyUs() * 1000;
+        (id % 2 == 0 ? named : unnamed)
+            .add(span.formatted(id + 1, startNanos, endNanos, event.merchant(), event.region()));
       }
-      byte[] body = json.toString().getBytes(UTF_8);
+      String json =
+          "{\"resourceSpans\": [%s, %s]}"
+              .formatted(entry.formatted("api", named), entry.formatted("", unnamed));
+      byte[] body = json.getBytes(UTF_8);
       eventually(
           () ->
               assertThat(node.api().send("POST", "/v1/traces", body))
