@@ -112,6 +112,7 @@ Read these first:
 | [bugs](bugs.md) | What was broken in version 0.3, and what still is? | A file for each bug, with its cause, its fix, its cost and its test. |
 | [suspicions](suspicions.md) | What might be broken too? | A list of what reviewers noted by reading, and nobody has shown. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did those fixes cost together? | Nothing that shows on the servers, and about 9% of the senders' CPU. |
+| [attacks-on-the-metadata](attacks-on-the-metadata.md) | Can data still be lost through the metadata? | An hour's attack found that it could, mostly with a copy of the cluster. |
 | [bugs-found](bugs-found.md) | What was broken before that? | Each bug, with its cause, its fix and its test. |
 | [checking-and-local-clusters](checking-and-local-clusters.md) | How is a full window checked exactly? | Keep every latency in four bytes, and find ranks digit by digit. |
 | [torture](torture.md) | How is a run of billions of events recorded? | As sums of hashes for each session, group and window. |

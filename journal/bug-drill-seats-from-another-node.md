@@ -29,3 +29,9 @@ While no voter is proven and one is silent, a node that searches learns of new s
 
 `BranchTest.aNodeWithoutAVoteDoesNotPassOnTheSeatsOfADrill`, `norDoesAVoterWhoseDatabaseAloneWasErased`, `theHeirOfADrillGivesItsSeatBackBeforeItServes` and `norDoesANodeTakeThemFromAVoterThatIsKeptOut`, and
 `GuardTest.onlyAVoterIsBelievedWhenItSaysThatASeatHasMoved`. `FormerVotersTest.theVotersFindInTheirDatabasesThatAnHeirWithAnEmptyOneIsRight` has the honest case.
+
+## Review
+
+A second engineer got round this fix on real voters in three ways, since it covers only nodes that have never served: through [a lagging voter](bug-lagging-voter-passes-drill-seats.md),
+from [a drill that runs beside the cluster](bug-drill-takes-running-seats.md), and from [one that ran while it stood still](bug-drill-beside-stopped-cluster.md).
+Believing no node without a vote also let [a crash in a handover](bug-handover-known-only-to-leaver.md) stop the metadata.

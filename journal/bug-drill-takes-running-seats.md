@@ -1,6 +1,6 @@
 # A drill at other addresses took the seats of the running cluster
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -22,3 +22,10 @@ A voter that moves with its data waits for up to five seconds.
 ## Test
 
 `BranchTest.aDrillAtOtherAddressesDoesNotTakeTheSeatsOfTheRunningCluster`.
+
+## Review
+
+The engineer who had found the bug broke this fix in two ways. It judges only the asker's own seat, but an asker that is let in is believed about all seats.
+So if one real voter has been down for five seconds, or one voter of the drill starts empty, the real voters again list the drill's addresses for every seat. In the second case all three also took themselves for replaced, and stopped serving.
+Each seat would have to be judged by itself, and so would each run that is passed on. That was not tried, since the proof for twins among five voters rests on passing runs on.
+`BranchTest.norDoesOneInWhichAVoterStartsEmpty` is expected to fail.

@@ -26,3 +26,7 @@ Each such proof reads two entries from the voters side by side, not one. A node 
 ## Test
 
 `MetadataTest.aReplacedRunHoldsNoEpochThoughItsIdDoes` and `aRunHoldsNoEpochAfterATwinHasComeAndGone`.
+
+## Review
+
+A second engineer showed the gap above with a test, and then only read its fix. On real nodes, before that fix, a clone of a node ran beside it, ran while it was paused, and came and went. Every receipt held, and no result changed.

@@ -24,3 +24,7 @@ The members are sorted in each round of heartbeats while an owner is silent. A m
 ## Test
 
 `FailoverScenariosTest.aMachineWithSeveralNodesDoesNotTakeThePanelWithIt` and `aMachineWithFewerThanHalfOfTheNodesDoesNotHoldMostOfThePanel`.
+
+## Review
+
+A second engineer broke the first fix in the simulation. With seven nodes on three machines, the one with three nodes had three of five seats, and results took 8 s when it failed. The present way of dealing the seats was only read.

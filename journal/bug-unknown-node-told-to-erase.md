@@ -1,6 +1,6 @@
 # A node that older metadata did not know was told to empty its folder
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -21,3 +21,9 @@ One more read at a node's start.
 ## Test
 
 `FormerVotersTest.aNodeThatOlderMetadataHasNeverSeenIsNotTakenForRemoved`.
+
+## Review
+
+The engineer who had found the bug showed one more case. A node is removed, emptied, and joins again. If the metadata then goes back to just after the removal, it has a record of the node's starts, so the node is again told to empty its folder.
+The folder could note which start marked it, and a lower count in the store would then mean older metadata. That was not tried.
+`FormerVotersTest.norIsOneThatJoinedAgainAfterTheRemovalWhichOlderMetadataShows` is expected to fail.

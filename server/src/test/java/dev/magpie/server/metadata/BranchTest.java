@@ -4,6 +4,7 @@ import static dev.magpie.server.metadata.Rig.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.metadata.voter.Voter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -240,6 +241,33 @@ class BranchTest {
             .allMatch(holder -> holder.equals(cluster.endpoint(holder.id())));
       }
       cluster.assertNothingLost(seated);
+    }
+  }
+
+  /** The copy of v2 is refused, but the empty v1 is heard, and tells where that copy is. */
+  @Test
+  @ExpectedToFail(
+      value = "A voter that is let in is believed about the addresses of all seats",
+      withExceptions = AssertionError.class)
+  void norDoesOneInWhichAVoterStartsEmpty() throws Exception {
+    String[] seated = {"v1", "v2", "x"};
+    cluster.found().handOver("v0", "x");
+    for (String voter : seated) {
+      cluster.awaitNoted(voter, "x");
+    }
+    try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
+      cluster.stopAll();
+      Rig.copy(cluster.dataDir("v2"), drill.dataDir("v2"));
+      cluster.restart(seated);
+      drill.startListing("v1", seated);
+      drill.startListing("v2", seated);
+
+      Seating real = cluster.node("x").seatKeeper.seating();
+      long endNanos = System.nanoTime() + 20 * SEARCH_MS * 1_000_000;
+      await(
+          "the copy has had its chance",
+          () -> !real.holders().contains(cluster.endpoint("v2")) || System.nanoTime() > endNanos);
+      assertThat(real.holders()).contains(cluster.endpoint("v2"));
     }
   }
 

@@ -237,6 +237,30 @@ class FormerVotersTest {
     }
   }
 
+  /** The node was removed, and joined again with an empty disk, which has held copies since. */
+  @Test
+  @ExpectedToFail(
+      value = "A data folder does not say whether it was filled before or after a removal",
+      withExceptions = AssertionError.class)
+  void norIsOneThatJoinedAgainAfterTheRemovalWhichOlderMetadataShows() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
+      cluster.start("n");
+      cluster.node("n").join();
+      cluster.stop("n");
+      cluster.node("v0").join().directory().expel("n").get();
+      cluster.stopAll();
+      Path backup = cluster.backUp("v0");
+      Rig.delete(cluster.dataDir("n"));
+      cluster.start("v0", "n");
+      cluster.node("n").join();
+      cluster.stop("n", "v0");
+      Rig.copy(backup, cluster.dataDir("v0"));
+      cluster.start("v0", "n");
+
+      assertThatCode(cluster.node("n")::join).doesNotThrowAnyException();
+    }
+  }
+
   @Test
   void aNodeWritesNothingToAnotherClusterAtItsVotersAddress() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
