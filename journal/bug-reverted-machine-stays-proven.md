@@ -22,11 +22,14 @@ B cannot know that it has gone back, but A can know that B may have. So voters n
 - If it is younger, then A has been out of touch from the snapshot until B was resumed. After five seconds of that, A's proof ends.
 - If A was in touch with C but could not follow, it has heard what was committed, and its proof does not count for a leader that lacks that.
 
-A and B then wait for C. In the same case with CRIU they did, and all 2,176 receipts held.
+A and B then wait for C. In the same case with CRIU they did, and C led when it returned.
+
+**That does not yet save the events.** In one run of three all receipts held, and in the other two about 770 of 2,120 events were lost all the same. The cause was not traced. By reading, a resumed bookie
+keeps its run and so may deny entries that it has acknowledged, which together with the lagging copy lets a recovery end the segment early. No fix for that has been tried, and no test shows it yet.
 
 ## Why no fix is possible
 
-Two cases are left. In the first, A is frozen together with its clocks, and B is resumed with the clocks of its snapshot, which was taken as A froze. Compare a run in which nobody is frozen or resumed, and C just crashes at that moment.
+For the voters, two cases are left. In the first, A is frozen together with its clocks, and B is resumed with the clocks of its snapshot, which was taken as A froze. Compare a run in which nobody is frozen or resumed, and C just crashes at that moment.
 A and B have the same memory, disks and clocks in both runs, and get the same messages. In the second run they must go on, since one node's crash may not stop receipts or results. So they go on in the first, and lack what B and C had committed.
 
 In the second case, A is cut off, and B's snapshot is taken and resumed, all within five seconds. A and B see just what they would if C had crashed and their link had been silent for that time. The limit could be shorter, but never zero, and
