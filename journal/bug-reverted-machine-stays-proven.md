@@ -24,8 +24,8 @@ B cannot know that it has gone back, but A can know that B may have. So voters n
 
 A and B then wait for C. In the same case with CRIU they did, and C led when it returned.
 
-**That does not yet save the events.** In one run of three all receipts held, and in the other two about 770 of 2,120 events were lost all the same. The cause was not traced. By reading, a resumed bookie
-keeps its run and so may deny entries that it has acknowledged, which together with the lagging copy lets a recovery end the segment early. No fix for that has been tried, and no test shows it yet.
+**That does not yet save the events.** In one run of three all receipts held, and in the other two about 770 of 2,120 events were lost all the same. The cause was not traced. In the run whose logs were read, the resumed node's storage
+[noticed that it had gone back](bug-reverted-bookie.md), but only after the voters had a leader again and the takeovers had begun. No test shows this loss yet.
 
 ## Why no fix is possible
 
