@@ -28,7 +28,7 @@ The first needs only one bad disk, and the second only a crash.
 
 | Attack | How much |
 |---|---|
-| A hot clone of a node at other ports: beside it, while it is paused, and with the first waking beside a bare quorum | One run of 47 s on real nodes under load. |
+| A hot clone of a node at other ports: beside it, while it is paused, and with the first waking beside a bare quorum | Two runs of about a minute on real nodes under load, one of them after the fixes. |
 | An external ZooKeeper that is put back under running nodes, and then the documented restore | Three runs of about 80 s, one of them after the fixes. In two, all nodes were killed again as the restore began. |
 | The restore, cut off after more writes each time, with and without the last write's answer | Four runs of nine cuts in a row, after the fixes. |
 | Kills with power cuts around handovers, some followed by `give-up` | 84 rounds on real processes, 15 of them with five voters and 44 after the first fixes. They found the stop above, and no lost write. |

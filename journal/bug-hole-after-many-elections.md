@@ -21,3 +21,7 @@ None.
 ## Test
 
 `HistoryTest.aHoleThatBeginsInAForgottenEpochIsStillAHole`. The rule for a forgotten write has no test.
+
+## Review
+
+The engineer who had found the bug ran its case again on real voters, with 258 elections and the flipped bit. No write was lost.
