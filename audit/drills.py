@@ -17,8 +17,9 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import callers  # noqa: F401 (these three add drills)
+import callers  # noqa: F401 (these four add drills)
 import mishaps  # noqa: F401
+import surroundings  # noqa: F401
 import users  # noqa: F401
 from cluster import MAGPIE, Stuck
 from judges import JUDGES
