@@ -1,9 +1,9 @@
 # What the fixes cost
 
-[The bugs of version 0.3](bugs.md) each say what their fix costs in availability, formats and protocols. This page has the one measurement of all together.
+[The bugs of version 0.3](bugs.md) each say what their fix costs in availability, formats and protocols. This page has the measurements of all together.
 
 Commit d1b29dd, before the fixes, and commit b4d6086 ran in turn, three times each, on an otherwise idle machine with 32 cores. Each run had three nodes.
-Fixes that came after b4d6086 are not in these figures.
+Fixes that came after b4d6086 are in [the second table](#after-the-fixes-of-format-5).
 
 ```sh
 ./magpie bench --seed 1 --rate 1M --sources 2000 --warmup 20s --duration 20s
@@ -23,3 +23,19 @@ The table has the median and the range of the three runs. Every result was compl
 
 The servers' CPU and the results' freshness lie within the earlier range. The senders, which include the generator of the load, take about 9% more CPU,
 and receipts during a failure take about 4% longer. The runs are short, and do not cover a paused node or slow replies, where the new failure detector waits longer by design.
+
+## After the fixes of format 5
+
+The same commands ran again in the same way, for d1b29dd and 220471f. The machine's host was busier than the first time, so only the two columns here can be compared. Every result was complete and true.
+
+| | d1b29dd | 220471f |
+|---|---|---|
+| Steady: the servers' CPU-seconds for a million events | 1.61 (1.33 to 1.72) | 1.70 (1.62 to 1.82) |
+| Steady: the senders' CPU-seconds for a million events | 0.73 (0.61 to 0.89) | 0.69 (0.66 to 0.73) |
+| Steady: receipts, p99, in ms | 66 (65 to 71) | 66 (65 to 66) |
+| Steady: the slower of two results, in ms after its window's end | 151 (127 to 214) | 136 (122 to 137) |
+| With kills: the slowest result, in ms | 723 (679 to 783) | 716 (670 to 789) |
+| With kills: receipts, p99, in ms | 518 (496 to 529) | 506 (470 to 513) |
+
+Every median lies within the earlier range. The servers' CPU is 6% higher, which these runs cannot tell from noise. They use the Java client, and so do not show
+[what it costs to count each span once](bug-spans-in-other-company.md#cost), which is by far the largest cost.
