@@ -25,8 +25,8 @@ import java.util.stream.Stream;
  * <p>Below the <em>reserve</em> the node says that it has no room, and only seals and results still
  * come. Below half of it the disk is <em>nearly full</em>: it deletes a ballast file, and large
  * checkpoints wait. Below a quarter, it takes only what keeps the logs served. Events expire only
- * while their log is served, so that is what brings the space back. With a sixteenth left the disk
- * is <em>spent</em>, and the logs' owners ration even their seals and results.
+ * while their log is served, so that is what brings the space back. With a few megabytes left the
+ * disk is <em>spent</em>, and the logs' owners ration even their seals and results.
  */
 public final class Disk implements AutoCloseable {
   private static final long MB = 1 << 20;
@@ -38,6 +38,8 @@ public final class Disk implements AutoCloseable {
   private static final int CHECKPOINT_PARTS = 2048;
   // What some takeovers of every log and a month of rationed seals and results need at least.
   private static final long LEAST_LAST_BYTES = 3 * MB / 2;
+  // Well below the ballast, or a disk that another program has filled would be spent at once.
+  private static final long MOST_LAST_BYTES = 12 * MB;
   private static final int FAILED_READS_ARE_DAMAGE = 5;
 
   private final Path folder;
@@ -227,7 +229,7 @@ public final class Disk implements AutoCloseable {
 
   private long spentBelow() {
     long last = Math.max(reserveBytes / 16, Math.min(reserveBytes / 3, LEAST_LAST_BYTES));
-    return metadataBytes() + last;
+    return metadataBytes() + Math.min(last, MOST_LAST_BYTES);
   }
 
   private long metadataBytes() {

@@ -14,6 +14,21 @@ class SpentReserveTest {
   private static final int SEAL_BYTES = 200;
   private static final int RESULT_BYTES = 4000;
 
+  /** When another program fills a disk, the ballast gives back 32 MB for seals and results. */
+  @Test
+  void theRoomThatTheBallastGivesBackIsUsedAtTheFullPace(@TempDir Path folder) throws IOException {
+    try (Disk disk = new Disk(folder, StorageCluster.ID, Long.MAX_VALUE)) {
+      // The fitting size is a 2,048th of the free space. Each entry takes at most a 16th of that.
+      for (int bytes = 1 << 30; bytes >= RESULT_BYTES; bytes /= 2) {
+        while (disk.fittingBytes() > (24 << 20) / 2048 && disk.admit(bytes, 0, false)) {
+          // Nothing measures the disk again, so this counts as written.
+        }
+      }
+
+      assertThat(disk.isSpent()).isFalse();
+    }
+  }
+
   /**
    * A shorter retention frees nothing until a new owner has written its marker and a seal. {@code
    * SmallDiskScenariosTest} shows that owners ration their entries once the disks say so.
