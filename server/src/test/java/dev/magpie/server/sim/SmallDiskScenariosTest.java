@@ -8,35 +8,58 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.RepeatedTest;
-import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks whose reserve does not hold a retention's worth of seals and results. */
 @Tag("slow")
 class SmallDiskScenariosTest {
   private static final long DISK_BYTES = 300_000;
+  // The results of so long take nearly all the room above the reserve, and more with a trim's
+  // delay.
+  private static final long LONG_MS = 150_000;
 
-  private final long seed;
-
-  SmallDiskScenariosTest(RepetitionInfo repetition) {
-    seed = repetition.getCurrentRepetition();
-  }
-
-  @RepeatedTest(2)
-  void theClusterGoesOnByItselfOnceItsEventsHaveExpired() {
-    long retentionMs = 90_000;
-    Simulation world = filledUp(planOf(retentionMs));
+  @ParameterizedTest
+  @CsvSource({"1, 90000", "2, 90000", "1, 150000", "2, 150000"})
+  void theClusterGoesOnByItselfOnceItsEventsHaveExpired(long seed, long retentionMs) {
+    Simulation world = filledUp(seed, planOf(retentionMs));
 
     awaitNewEventsInAResult(world, 3 * retentionMs);
 
     assertThat(world.model.published()).allMatch(published -> published.result().complete());
   }
 
+  /** Each expiry frees some room, and by then more results are overdue than it can take. */
+  @Test
+  void overdueResultsLeaveRoomForTheNextExpiry() {
+    Simulation world = filledUp(1, planOf(LONG_MS));
+    world.scheduler.runFor(3 * LONG_MS);
+    long latest = world.model.latest();
+
+    world.await("another result", LONG_MS, () -> world.model.latest() > latest);
+
+    assertThat(world.logs.machines).allMatch(machine -> machine.disk.usedBytes() < DISK_BYTES);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "every window has a result, none may expire early, and the disks cannot hold them",
+      withExceptions = AssertionError.class)
+  void resultsStayOnTimeOnDisksThatCannotHoldTheirRetention() {
+    Simulation world = filledUp(1, planOf(HOUR_MS));
+
+    long now = world.plan.layout().windowOf(world.scheduler.timeOfDayMs());
+    assertThat(world.model.latest()).isGreaterThan(now - 10);
+  }
+
   /** Each log is one segment, and the nodes are restarted one by one. */
-  @RepeatedTest(2)
-  void aShorterRetentionBringsItBack() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aShorterRetentionBringsItBack(long seed) {
     Plan shorter = planOf(20_000);
     Simulation world =
         Scenario.settled(seed, shorter, new StoragePlan(3, 1 << 28, HOUR_MS, HOUR_MS));
@@ -57,14 +80,12 @@ class SmallDiskScenariosTest {
   private static void awaitNewEventsInAResult(Simulation world, long limitMs) {
     long now = world.plan.layout().windowOf(world.scheduler.timeOfDayMs());
     BooleanSupplier resumed =
-        () ->
-            LongStream.rangeClosed(now, world.model.latest())
-                .anyMatch(window -> !world.model.savedIn(window).isEmpty());
+        () -> world.model.latest() >= now && !world.model.savedIn(world.model.latest()).isEmpty();
     world.await("results have new events", limitMs, resumed);
     assertThat(resumed.getAsBoolean()).isTrue();
   }
 
-  private Simulation filledUp(Plan plan) {
+  private static Simulation filledUp(long seed, Plan plan) {
     Simulation world =
         Scenario.settled(
             seed, plan, new StoragePlan(3, 1 << 28, plan.resultsRetentionMs() / 4, HOUR_MS));
@@ -80,7 +101,7 @@ class SmallDiskScenariosTest {
     world.await(
         "the disks are spent", 600_000, () -> disks.stream().allMatch(SimulatedDisk::isSpent));
     assertThat(disks).allMatch(SimulatedDisk::isSpent);
-    world.scheduler.runFor(45_000);
+    world.scheduler.runFor(60_000);
   }
 
   private static Plan planOf(long retentionMs) {

@@ -1,0 +1,24 @@
+# Overdue results took the last room on the disks
+
+Status: fixed.
+
+## How it showed
+
+A scenario for [the spent reserve](bug-reserve-used-up.md) failed with a retention of 150 s, and was given one of 90 s in the belief that the disks were simply too small. A trace of the first form showed more.
+After an expiry, over 130 overdue results were written in one burst, the disks were full to the last byte, and no result came ever again.
+
+## Cause
+
+Rationing builds up a backlog, and ended altogether as soon as the disks had some room. An owner hears only a few times a second that they are spent again, which is too late for a burst.
+
+## Fix
+
+After a spell of rationing, an owner writes at most ten seals or results a second, or four in each window if that is more. That lasts as long again as the spell did.
+
+## Cost
+
+Results catch up more slowly: a day's backlog of ten-second windows takes a quarter of an hour. A new owner knows nothing of its predecessor's spell, and is not held back.
+
+## Test
+
+`SmallDiskScenariosTest.overdueResultsLeaveRoomForTheNextExpiry`. `theClusterGoesOnByItselfOnceItsEventsHaveExpired` has its first form back, and passes with both retentions.
