@@ -21,3 +21,7 @@ A store that fails reads the manifests once before each new start.
 ## Test
 
 The second case of `SpaceTest.aFullStoreThatCannotOpenStillDeletesWhatHasExpired`. A file in the way of the folder stands for the lack of inodes.
+
+## Review
+
+A reviewer only read it. A store that has stopped because the metadata does not fit its disk now comes this way too, but the same check stands before every deletion.

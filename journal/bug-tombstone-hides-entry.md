@@ -32,3 +32,8 @@ A node notices a return at its next round of repair, so up to a second later.
 ## Test
 
 In `DamagedCopiesTest`: `whatANodeBringsBackAfterItWasGivenUpIsNeitherHiddenNorOverwritten`, `aTombstoneIsReplacedOnceItsEntryHasReturned`, `soItIsIfTheNodeHasBeenReplacedAsAMember` and `aRowOfTombstonesEndsWhereAMemberHasAnEntry`. Also `TombstoneTest`.
+
+## Review
+
+A reviewer read the fix and its tests, and found no fault. The changed test waits for repair, and then demands more than before.
+The tests' check that one node alone holds a log could keep a connection to another node that was being made as the link was cut; that race is closed.

@@ -70,7 +70,7 @@ final class Link implements AutoCloseable {
       Socket near = null;
       try {
         near = listener.accept();
-        relay(near, new Socket(InetAddress.getLoopbackAddress(), port));
+        relay(near);
       } catch (IOException e) {
         if (near != null) {
           drop(near);
@@ -79,8 +79,16 @@ final class Link implements AutoCloseable {
     }
   }
 
-  private void relay(Socket near, Socket far) {
+  private void relay(Socket near) throws IOException {
+    int target = port;
+    Socket far = new Socket(InetAddress.getLoopbackAddress(), target);
     sockets.addAll(List.of(near, far));
+    // A reset that came while it connected did not find these two.
+    if (port != target) {
+      drop(near);
+      drop(far);
+      return;
+    }
     spawn(() -> pump(near, far));
     spawn(() -> pump(far, near));
   }
