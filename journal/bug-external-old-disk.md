@@ -33,3 +33,8 @@ A log waits for an absent bookie if another member has restarted since its segme
 ## Test
 
 In `ExternalBookKeeperTest`: `aBookieWithAnOldDiskIsNotBelieved`, `aLedgerThatBookKeeperClosesOnTheWordOfAnOldDiskLosesNothing`, `aBookieIsAwaitedUntilItIsDecommissioned` and `aBookieThatHasForgottenAFenceAcknowledgesNothing`.
+
+## Review
+
+A reviewer ran BookKeeper's own auto-recovery, which closed an open ledger and moved it off a dead bookie; the next takeover lost nothing and did not wait (`autoRecoveryMovesAllLedgersOffADeadBookie`).
+By reading, a new ZooKeeper session of a bookie counts as a restart, so the wait that is named under Cost can also follow an outage of that ZooKeeper.

@@ -2,6 +2,7 @@ package dev.magpie.server.storage;
 
 import static dev.magpie.server.storage.StorageCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -13,24 +14,30 @@ import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.storage.bookie.Disk;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Bookies.Added;
+import dev.magpie.server.storage.fleet.ExternalTails;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.versioning.Version;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class ExternalBookKeeperTest extends StorageFixture {
+  private static final long ANCHOR = ExternalTails.anchorOf("c", LOG);
+
   private final Written written = new Written(LOG, 20_000);
 
   @Test
@@ -68,7 +75,7 @@ class ExternalBookKeeperTest extends StorageFixture {
         written.check(one, 0);
 
         two.trim(LOG, written.end()).join();
-        await(() -> ledgersIn(other).equals(Set.of(foreign, manifestIn(two).openLedger())));
+        await(() -> ledgersIn(other).equals(Set.of(foreign, ANCHOR, manifestIn(two).openLedger())));
       }
     }
   }
@@ -157,9 +164,9 @@ class ExternalBookKeeperTest extends StorageFixture {
   }
 
   @Test
-  void entriesThatOldMetadataHasForgottenAreReportedAsLost() throws Exception {
+  void entriesThatBookKeeperHasForgottenTooAreReportedAsLost() throws Exception {
     try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
-      forgetTheSecondSegment(stock);
+      forgetTheSecondSegmentEverywhere(stock);
       try (LedgerLogStore store = open(stock)) {
         await(() -> Stream.of("a", "b", "c").allMatch(node -> store.health().of(node).isUp()));
 
@@ -174,15 +181,143 @@ class ExternalBookKeeperTest extends StorageFixture {
 
   @Test
   @ExpectedToFail(
-      value = "external bookies keep no copy of the manifests",
+      value = "BookKeeper gives up the ledgers that its own metadata has forgotten",
       withExceptions = AssertionError.class)
+  void entriesThatBookKeeperHasForgottenTooAreFoundAgain() throws Exception {
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      forgetTheSecondSegmentEverywhere(stock);
+      try (LedgerLogStore store = open(stock)) {
+        assertThat(StorageCluster.takeOver(store, LOG, 3).start()).isEqualTo(20);
+      }
+    }
+  }
+
+  @Test
   void entriesThatOldMetadataHasForgottenAreFoundAgain() throws Exception {
     try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
       forgetTheSecondSegment(stock);
       try (LedgerLogStore store = open(stock)) {
         assertThat(StorageCluster.takeOver(store, LOG, 3).start()).isEqualTo(20);
+        written.check(store, 0);
       }
     }
+  }
+
+  /** Its forty segments are more than one tail holds, and some between them have stayed empty. */
+  @Test
+  void aManifestIsMadeWholeFromAnyOfItsEarlierVersions() throws Exception {
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      stock.start("a", "b", "c");
+      try (LedgerLogStore store = open(stock);
+          BookKeeper other = stock.client()) {
+        awaitBookies(store);
+        List<Manifest> versions = new ArrayList<>(List.of(manifestIn(store)));
+        int epoch = 0;
+        while (written.end() < 40) {
+          LogWriter writer = StorageCluster.takeOver(store, LOG, ++epoch);
+          written.append(writer, epoch % 5 == 0 ? 0 : 1);
+          writer.close();
+          versions.add(manifestIn(store));
+        }
+        for (int version : new int[] {0, 5, 30}) {
+          store.manifests().update(LOG, now -> versions.get(version)).join();
+          assertThat(startOf(store, ++epoch)).isEqualTo(40);
+          written.check(store, 0);
+        }
+
+        Manifest untrimmed = manifestIn(store);
+        store.trim(LOG, 15).join();
+        long lastTrimmed = untrimmed.segments().get(untrimmed.placeOf(14)).ledger();
+        await(() -> !ledgersIn(other).contains(lastTrimmed));
+        for (Manifest older : List.of(untrimmed, versions.get(3), versions.get(0))) {
+          store.manifests().update(LOG, now -> older).join();
+          assertThat(startOf(store, ++epoch)).isEqualTo(40);
+          assertThat(manifestIn(store).firstIndex()).isEqualTo(15);
+          written.check(store, 15);
+        }
+      }
+    }
+  }
+
+  private static long startOf(LedgerLogStore store, long epoch) throws Exception {
+    LogWriter writer = StorageCluster.takeOver(store, LOG, epoch);
+    writer.close();
+    return writer.start();
+  }
+
+  @Test
+  void aNewLedgerDoesNotInheritTheEntriesOfOneThatBookKeeperHasForgotten() throws Exception {
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      stock.start("a", "b", "c");
+      try (LedgerLogStore store = open(stock)) {
+        awaitBookies(store);
+        new Written("forgotten", 100).append(StorageCluster.takeOver(store, "forgotten", 1), 10);
+      }
+      try (BookKeeper client = stock.client()) {
+        forgetAllBut(Set.of(), client);
+        StockBookies.resetLedgerIds(client);
+      }
+      try (LedgerLogStore store = open(stock)) {
+        awaitBookies(store);
+        written.append(StorageCluster.takeOver(store, LOG, 1), 3);
+
+        assertThat(startOf(store, 2)).isEqualTo(3);
+      }
+    }
+  }
+
+  @Test
+  void autoRecoveryMovesAllLedgersOffADeadBookie() throws Exception {
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      stock.start("a", "b", "c");
+      try (LedgerLogStore store = open(stock);
+          BookKeeper other = stock.client()) {
+        awaitBookies(store);
+        LogWriter writer = StorageCluster.takeOver(store, LOG, 1);
+        written.append(writer, 10);
+        writer.close();
+        String dead = bookiesOf(ANCHOR, other).get(0);
+        stock.start("d");
+        stock.stop(dead);
+
+        stock.startAutoRecovery("d");
+
+        for (long ledger : ledgersIn(other)) {
+          await(() -> !bookiesOf(ledger, other).contains(dead));
+        }
+        written.append(StorageCluster.takeOver(store, LOG, 2), 10);
+        store.manifests().update(LOG, now -> new Manifest(0, List.of(), 0, 0)).join();
+        assertThat(startOf(store, 3)).isEqualTo(20);
+        written.check(store, 0);
+      }
+    }
+  }
+
+  private static List<String> bookiesOf(long ledger, BookKeeper client) {
+    return client.getLedgerMetadata(ledger).join().getEnsembleAt(0).stream()
+        .map(BookieId::getId)
+        .toList();
+  }
+
+  private void forgetTheSecondSegmentEverywhere(StockBookies stock) throws Exception {
+    forgetTheSecondSegment(stock);
+    try (LedgerLogStore store = open(stock);
+        BookKeeper client = stock.client()) {
+      forgetAllBut(
+          manifestIn(store).segments().stream().map(Segment::ledger).collect(toSet()), client);
+    }
+  }
+
+  private static void forgetAllBut(Set<Long> kept, BookKeeper client) throws IOException {
+    for (long ledger : ledgersIn(client)) {
+      if (!kept.contains(ledger)) {
+        client.getLedgerManager().removeLedgerMetadata(ledger, Version.ANY).join();
+      }
+    }
+  }
+
+  private static void awaitBookies(LedgerLogStore store) throws Exception {
+    await(() -> Stream.of("a", "b", "c").allMatch(node -> store.health().of(node).isUp()));
   }
 
   /** Entries 10 to 19 go to a second segment. Then the manifest is put back to before it. */

@@ -15,9 +15,14 @@ import org.apache.bookkeeper.common.component.LifecycleComponentStack;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.MetadataDrivers;
+import org.apache.bookkeeper.meta.zk.ZKMetadataDriverBase;
 import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.replication.AutoRecoveryMain;
 import org.apache.bookkeeper.server.EmbeddedServer;
 import org.apache.bookkeeper.server.conf.BookieConfiguration;
+import org.apache.zookeeper.ZKUtil;
+import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
 
 /** BookKeeper as it comes, with its protection against lost disks switched on. */
 final class StockBookies implements AutoCloseable {
@@ -25,6 +30,7 @@ final class StockBookies implements AutoCloseable {
   private final Path folder;
   private final Map<String, Integer> ports = new HashMap<>();
   private final Map<String, LifecycleComponentStack> running = new HashMap<>();
+  private @Nullable AutoRecoveryMain autoRecovery;
 
   StockBookies(Path folder, MetadataServer metadata) throws Exception {
     this.folder = folder;
@@ -66,6 +72,22 @@ final class StockBookies implements AutoCloseable {
     }
   }
 
+  /** Runs an auditor and a replication worker, which closes an open ledger without delay. */
+  void startAutoRecovery(String beside) throws Exception {
+    ServerConfiguration conf = new ServerConfiguration();
+    conf.setMetadataServiceUri(uri);
+    conf.setBookieId(beside).setAdvertisedAddress("127.0.0.1").setAllowLoopback(true);
+    conf.setOpenLedgerRereplicationGracePeriod("0");
+    autoRecovery = new AutoRecoveryMain(conf);
+    autoRecovery.start();
+  }
+
+  /** As when the ZooKeeper has gone back to before the first ledger. */
+  static void resetLedgerIds(BookKeeper client) throws Exception {
+    ZooKeeper zooKeeper = ((ZKMetadataDriverBase) client.getMetadataClientDriver()).getZk();
+    ZKUtil.deleteRecursive(zooKeeper, "/ledgers/idgen");
+  }
+
   /** The last step of BookKeeper's {@code decommissionbookie}. */
   void deleteCookieOf(String name) throws Exception {
     MetadataDrivers.runFunctionWithRegistrationManager(
@@ -89,6 +111,9 @@ final class StockBookies implements AutoCloseable {
 
   @Override
   public void close() {
+    if (autoRecovery != null) {
+      autoRecovery.shutdown();
+    }
     stop(running.keySet().toArray(String[]::new));
   }
 }

@@ -2,6 +2,7 @@ package dev.magpie.server.storage.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.server.log.LogException;
@@ -11,6 +12,7 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
 import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
 import io.netty.channel.EventLoopGroup;
@@ -28,8 +30,10 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.BKException;
@@ -45,6 +49,7 @@ import org.apache.bookkeeper.meta.zk.ZKMetadataDriverBase;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.bookkeeper.versioning.Versioned;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,12 +65,17 @@ public final class ExternalFleet implements Fleet {
   private static final String RUN_OF = "magpie-run-";
   private static final long RESERVE_BYTES = 64 << 20;
   private static final long TIMEOUT_MS = 5000;
+  private static final long RETRY_MS = 50;
+  // Far above what BookKeeper's counter gives its other users, and below the anchors.
+  private static final long FIRST_LEDGER = 1L << 61;
+  private static final int RANDOM_BITS = 24;
 
   private final String clusterId;
   private final BookKeeper bookKeeper;
   private final LedgerIdGenerator ids;
   private final ExternalBookies bookies;
   private final BookieRegistrations registrations;
+  private final ExternalTails tails;
   private final Loop loop;
   private final AtomicLong newestLedger = new AtomicLong(-1);
   // By bookie, the first of this node's ledgers since it last registered. Writers leave the others.
@@ -110,6 +120,7 @@ public final class ExternalFleet implements Fleet {
             driver.getZk(), ZKMetadataDriverBase.resolveZkLedgersRootPath(conf));
     bookies =
         new ExternalBookies(sockets, bookKeeper.getBookieAddressResolver(), key, registrations);
+    tails = new ExternalTails(bookKeeper.getLedgerManager(), clusterId, PASSWORD);
     RegistrationClient registry = bookKeeper.getMetadataClientDriver().getRegistrationClient();
     registry.watchWritableBookies(
         registered -> {
@@ -159,9 +170,9 @@ public final class ExternalFleet implements Fleet {
     calls.execute(
         () ->
             ids.generateLedgerId(
-                (code, ledger) -> {
+                (code, number) -> {
                   if (code == BKException.Code.OK) {
-                    id.complete(ledger);
+                    id.complete(ledgerOf(number));
                   } else {
                     id.completeExceptionally(BKException.create(code));
                   }
@@ -185,6 +196,67 @@ public final class ExternalFleet implements Fleet {
                       })
                   .thenApply(unused -> ledger);
             }));
+  }
+
+  /**
+   * If BookKeeper's metadata goes back, its counter repeats itself while the bookies still hold the
+   * entries of the ledgers that it has forgotten. So each id ends in random bits.
+   */
+  private static long ledgerOf(long number) {
+    return FIRST_LEDGER
+        + (number << RANDOM_BITS)
+        + ThreadLocalRandom.current().nextLong(1L << RANDOM_BITS);
+  }
+
+  @Override
+  public CompletableFuture<Void> deliverTail(
+      String log, Manifest manifest, @Nullable Segment former) {
+    CompletableFuture<Void> recorded = new CompletableFuture<>();
+    recordTail(log, manifest, recorded);
+    return recorded;
+  }
+
+  /** A writer whose segment has been succeeded is never told that it may go on. */
+  private void recordTail(String log, Manifest manifest, CompletableFuture<Void> recorded) {
+    if (!recorded.isDone()) {
+      loop.after(
+          inTime(supplyAsync(() -> tails.record(log, manifest), calls).thenCompose(call -> call)),
+          isNewest -> {
+            if (isNewest) {
+              recorded.complete(null);
+            }
+          },
+          failure -> loop.schedule(RETRY_MS, () -> recordTail(log, manifest, recorded)));
+    }
+  }
+
+  /** Corrects a manifest that is behind, and fails, so that the takeover begins again. */
+  @Override
+  public CompletableFuture<End> recover(
+      String log, Manifest manifest, Manifests manifests, Health health) {
+    return inTime(tails.correctionOf(log, manifest))
+        .thenCompose(
+            correction ->
+                correction.isEmpty()
+                    ? Fleet.super.recover(log, manifest, manifests, health)
+                    : correct(log, correction.get(), manifests)
+                        .thenCompose(done -> LogException.failed("its manifest has changed")));
+  }
+
+  /**
+   * Mostly there is nothing to correct, and the log's writer has only just changed the manifest.
+   */
+  private static CompletableFuture<Manifest> correct(
+      String log, UnaryOperator<Manifest> correction, Manifests manifests) {
+    return manifests
+        .readLatest(log)
+        .thenCompose(
+            latest -> {
+              if (!correction.apply(latest.manifest()).equals(latest.manifest())) {
+                LOG.error("The metadata of log {} had gone back; BookKeeper's record is used", log);
+              }
+              return manifests.update(log, correction);
+            });
   }
 
   /**
@@ -327,14 +399,14 @@ public final class ExternalFleet implements Fleet {
   }
 
   private void tidy() {
-    try {
-      for (Map.Entry<String, Manifest> change : Map.copyOf(untidy).entrySet()) {
+    for (Map.Entry<String, Manifest> change : Map.copyOf(untidy).entrySet()) {
+      try {
         if (tidy(change.getKey(), change.getValue())) {
           untidy.remove(change.getKey(), change.getValue());
         }
+      } catch (IOException | RuntimeException e) {
+        LOG.debug("Will try again to close and delete old ledgers", e);
       }
-    } catch (IOException | RuntimeException e) {
-      LOG.debug("Will try again to close and delete old ledgers", e);
     }
   }
 
@@ -343,6 +415,10 @@ public final class ExternalFleet implements Fleet {
     if (Futures.millisSince(scannedAt) > Duration.ofHours(1).toMillis()) {
       scan();
       scannedAt = System.nanoTime();
+    }
+    if (manifest.open() != null) {
+      // First, or an older manifest could come back that lists what is deleted here.
+      inTime(tails.record(log, manifest)).join();
     }
     manifest.segments().forEach(segment -> ours.put(segment.ledger(), log));
     LongPredicate garbage = manifest.garbage();
@@ -374,8 +450,9 @@ public final class ExternalFleet implements Fleet {
   }
 
   /**
-   * Puts a tombstone behind a closed ledger's end, where no reader looks. If the metadata goes back
-   * to when the segment was open, a takeover finds it, and knows that the log has gone on.
+   * Puts a tombstone behind a closed ledger's end, where no reader looks. If BookKeeper's metadata
+   * and ours both go back to when the segment was open, a takeover finds it, and knows that the log
+   * has gone on.
    */
   private void markContinued(Segment segment, long entries) {
     LedgerEntry tombstone = LedgerEntry.tombstone(segment.ledger(), entries);
