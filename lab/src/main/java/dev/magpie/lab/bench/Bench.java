@@ -193,7 +193,7 @@ public final class Bench {
   private @Nullable Verdict check(WindowResult result, ReceiptTally tally)
       throws InterruptedException {
     if (!result.complete()) {
-      tally.doubt(result.window());
+      tally.leaveOpen(result.window(), result.missingShards());
     }
     Optional<ExactTally> truth = tally.take(result.window(), result.complete() ? PATIENCE_MS : 0);
     if (result.complete() && truth.isPresent()) {

@@ -40,6 +40,7 @@ final class ReceiptTally implements BatchListener, AutoCloseable {
   private final Set<SentBatch> open = ConcurrentHashMap.newKeySet();
   // These may hold events for which no receipt came.
   private final Set<Long> doubtfulWindows = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Set<Integer>> openShards = new ConcurrentHashMap<>();
   private final LongAdder misplaced = new LongAdder();
 
   ReceiptTally(Layout layout, int threads) {
@@ -72,8 +73,8 @@ final class ReceiptTally implements BatchListener, AutoCloseable {
   }
 
   /** The shards that a partial result lacks may still take events into its window. */
-  void doubt(long window) {
-    doubtfulWindows.add(window);
+  void leaveOpen(long window, List<Integer> shards) {
+    openShards.put(window, Set.copyOf(shards));
   }
 
   /**
@@ -175,7 +176,9 @@ final class ReceiptTally implements BatchListener, AutoCloseable {
         Long moved = redated.isEmpty() ? null : redated.get(event.index());
         long window = moved == null ? layout.windowOf(event.timeMs()) : moved;
         if (window <= takenUpTo) {
-          misplaced.add(doubtfulWindows.contains(window) ? 0 : 1);
+          int shard = layout.shardOf(batch.id().source(), event.merchant());
+          boolean wasOpen = openShards.getOrDefault(window, Set.of()).contains(shard);
+          misplaced.add(wasOpen || doubtfulWindows.contains(window) ? 0 : 1);
           continue;
         }
         if (tally == null || window != tallyWindow) {

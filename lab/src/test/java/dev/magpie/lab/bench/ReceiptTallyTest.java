@@ -69,4 +69,15 @@ class ReceiptTallyTest {
     tally.take(window + 1, WAIT_MS);
     assertThat(tally.misplaced()).isEqualTo(1);
   }
+
+  @Test
+  void onlyTheShardsThatAPartialResultLacksMayTakeMoreEvents() throws InterruptedException {
+    assertThat(LAYOUT.shardOf("a", "m")).isNotEqualTo(LAYOUT.shardOf("b", "m"));
+    tally.leaveOpen(window, List.of(LAYOUT.shardOf("a", "m")));
+    tally.take(window, WAIT_MS);
+    save(send("a", window, window));
+    save(send("b", window));
+    tally.take(window + 1, WAIT_MS);
+    assertThat(tally.misplaced()).isEqualTo(1);
+  }
 }
