@@ -19,14 +19,18 @@ log over.
 That left a gap, which someone who did not write the fix then showed. A twin that stops within a minute withdraws its signature, so the first run counted as current again, although the twin
 might have published more. Now such a run first claims each log of its id once more, and withdraws only if that has succeeded. The first run then begins new tenures.
 
+The proof reads the record before the epoch. In the other order, a twin that went between the two reads left no trace in either.
+
 ## Cost
 
-Each such proof reads two entries from the voters side by side, not one. A node that stops within a minute of its start raises the epochs of the logs that it could not hand over, and waits up to a second for that.
+Each such proof reads two entries from the voters in turn, not one. A node that stops within a minute of its start raises the epochs of the logs that it could not hand over, and waits up to a second for that.
 
 ## Test
 
-`MetadataTest.aReplacedRunHoldsNoEpochThoughItsIdDoes` and `aRunHoldsNoEpochAfterATwinHasComeAndGone`.
+`MetadataTest.aReplacedRunHoldsNoEpochThoughItsIdDoes`, `aRunHoldsNoEpochAfterATwinHasComeAndGone` and `aRunHoldsNoEpochIfATwinGoesWhileItAsks`.
 
 ## Review
 
 A second engineer showed the gap above with a test, and then only read its fix. On real nodes, before that fix, a clone of a node ran beside it, ran while it was paused, and came and went. Every receipt held, and no result changed.
+
+A third showed with the last test that the two reads were in the wrong order, and changed it.

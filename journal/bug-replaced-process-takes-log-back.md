@@ -16,12 +16,17 @@ Only proofs asked whether the process [had been replaced](bug-epoch-of-a-replace
 
 Each tenure asks the voters first, and fences nothing if a later run has signed.
 
-A narrow race is left among [the suspicions](suspicions.md).
+That left a race: a process could stand still between the question and its fence. So it asks again after the fence, and writes nothing if it has been replaced. The successor is then fenced once, but its latest result stays the latest.
+A successor that signs after the second question fences later still.
 
 ## Cost
 
-Each takeover waits for one more round trip to the voters. We did not measure it.
+Each takeover waits for two more round trips to the voters. We did not measure it.
 
 ## Test
 
-`FailoverScenariosTest.aReplacedProcessDoesNotTakeItsLogBackFromItsSuccessor`.
+`FailoverScenariosTest.aReplacedProcessDoesNotTakeItsLogBackFromItsSuccessor` and `TenureTest.aProcessThatIsReplacedWhileItFencesWritesNothing`.
+
+## Review
+
+A second engineer showed the race with the second test, and added the second question. Neither was tried on real nodes.

@@ -13,8 +13,9 @@ The old process announced `LEAVING` in the member entry that both share, and no 
 
 ## Fix
 
-A process announces nothing once a later run has signed. It checks that between reading the entry and its compare-and-set, so a successor
-that signs in between registers over the write.
+A process announces nothing once a later run has signed. The write is one transaction with a check that the signed record has not changed.
+
+At first the check merely came before the write, on the grounds that a successor which signs in between would register over it. But a successor at the same address finds nothing to change, and does not write.
 
 ## Cost
 
@@ -22,4 +23,8 @@ One more read for each change of availability.
 
 ## Test
 
-`MetadataTest.aReplacedRunThatStopsDoesNotMarkItsSuccessorAsLeaving`.
+`MetadataTest.aReplacedRunThatStopsDoesNotMarkItsSuccessorAsLeaving` and `aRunThatIsReplacedWhileItAnnouncesDoesNotMarkItsSuccessorAsLeaving`.
+
+## Review
+
+A second engineer showed that race with the second test, and made the check and the write one step.

@@ -2,8 +2,6 @@
 
 Those who tried to break [the fixes](bugs.md) noted these by reading. None was reproduced, so none has a test. Each needs to be shown and fixed, or refuted.
 
-- A process that stands still just after a tenure has found it not replaced, and wakes after its replacement has taken the log over, fences that one within the same epoch. If each run claimed
-  its own logs anew when it starts, the old epoch would be refused.
 - With an external BookKeeper, a writer stands still between committing a segment and recording it in the log's anchor, while the metadata goes back. If it wakes just after a takeover has read the anchor,
   and before the new owner has written to it, both may be told that they can go on.
 

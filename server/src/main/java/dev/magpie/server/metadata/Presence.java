@@ -144,9 +144,29 @@ final class Presence {
 
   /** Whether a later run has signed. It does so before it writes or serves anything. */
   CompletableFuture<Boolean> isReplaced() {
+    return store.readLatest(recordPath()).thenApply(this::isOfALaterRun);
+  }
+
+  /**
+   * Changes an entry, but never after a later run has signed. False if it should be read and tried
+   * again.
+   */
+  CompletableFuture<Boolean> writeUnlessReplaced(String path, byte[] bytes, int version) {
     return store
         .readLatest(recordPath())
-        .thenApply(record -> record.version() > signed && record.bytes().length > 0);
+        .thenCompose(
+            record -> {
+              if (isOfALaterRun(record)) {
+                return CompletableFuture.completedFuture(true);
+              }
+              return record.exists()
+                  ? store.writeIf(recordPath(), record.version(), path, bytes, version)
+                  : store.write(path, bytes, version);
+            });
+  }
+
+  private boolean isOfALaterRun(Document record) {
+    return record.version() > signed && record.bytes().length > 0;
   }
 
   private String recordPath() {

@@ -160,6 +160,13 @@ final class Store {
             : Op.setData(absolute(path), bytes, version));
   }
 
+  /** Changes an entry only while another one still has that version too. */
+  CompletableFuture<Boolean> writeIf(
+      String other, int otherVersion, String path, byte[] bytes, int version) {
+    return transact(
+        Op.check(absolute(other), otherVersion), Op.setData(absolute(path), bytes, version));
+  }
+
   CompletableFuture<Boolean> overwrite(String path, byte[] bytes) {
     return transact(Op.setData(absolute(path), bytes, -1))
         .thenCompose(

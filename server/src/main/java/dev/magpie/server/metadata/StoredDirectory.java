@@ -77,10 +77,15 @@ final class StoredDirectory implements Directory {
   @Override
   public CompletableFuture<Boolean> isCurrent(String log, long epoch) {
     // An owner is named by its id, which a replaced run shares with its successor.
-    return store
-        .readLatest(OWNERS + "/" + log)
-        .thenCombine(
-            presence.isReplaced(), (entry, replaced) -> !replaced && entry.version() + 1L == epoch);
+    // One that withdraws has raised the epoch before, so the epoch is read last. The first read's
+    // vote makes both up to date.
+    return presence
+        .isReplaced()
+        .thenCompose(
+            replaced ->
+                store
+                    .read(OWNERS + "/" + log)
+                    .thenApply(entry -> !replaced && entry.version() + 1L == epoch));
   }
 
   @Override
@@ -99,15 +104,8 @@ final class StoredDirectory implements Directory {
               if (self == null || self.leaving() || self.availability() == availability) {
                 return completedFuture(true);
               }
-              // A successor that signs after this check registers later still, over this write.
               byte[] entry = Json.toBytes(self.with(availability));
-              return presence
-                  .isReplaced()
-                  .thenCompose(
-                      replaced ->
-                          replaced
-                              ? completedFuture(true)
-                              : store.write(path, entry, stored.version()));
+              return presence.writeUnlessReplaced(path, entry, stored.version());
             })
         .thenCompose(done -> done ? completedFuture(null) : announce(availability));
   }

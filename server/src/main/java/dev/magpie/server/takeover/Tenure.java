@@ -74,9 +74,28 @@ public final class Tenure {
     await(unlessReplaced(() -> logs.takeOver(log, epoch, pastLoss)), then);
   }
 
-  /** A successor that was fenced within its own epoch would still pass for the current writer. */
+  /**
+   * A successor that was fenced within its own epoch would still pass for the current writer, so
+   * nothing may be written after that. Only the check after the fence proves that it was not; the
+   * one before spares the successor needless takeovers.
+   */
   private CompletableFuture<LogWriter> unlessReplaced(
       Supplier<CompletableFuture<LogWriter>> takeover) {
+    return checkNotReplaced()
+        .thenCompose(checked -> takeover.get())
+        .thenCompose(
+            taken ->
+                checkNotReplaced()
+                    .thenApply(checked -> taken)
+                    .whenComplete(
+                        (proven, failure) -> {
+                          if (failure != null) {
+                            taken.close();
+                          }
+                        }));
+  }
+
+  private CompletableFuture<Void> checkNotReplaced() {
     return isReplaced
         .get()
         .thenCompose(
@@ -84,7 +103,7 @@ public final class Tenure {
                 replaced
                     ? CompletableFuture.failedFuture(
                         new LogException("another process has started with this node's id"))
-                    : takeover.get());
+                    : CompletableFuture.completedFuture(null));
   }
 
   private void await(CompletableFuture<LogWriter> takeover, Runnable then) {

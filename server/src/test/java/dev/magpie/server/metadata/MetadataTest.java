@@ -359,6 +359,68 @@ class MetadataTest {
   }
 
   @Test
+  void aRunHoldsNoEpochIfATwinGoesWhileItAsks() throws Exception {
+    SplitRun old = new SplitRun();
+    assertThat(old.directory.claim("log", 0).get()).isTrue();
+    Metadata twin = unreachableRun("n");
+
+    CompletableFuture<Void> woken = old.holdLaterAnswers();
+    CompletableFuture<Boolean> current =
+        old.directory.isCurrent("log", 1).exceptionally(noProof -> false);
+    old.prompt.readLatest(StoredDirectory.OWNERS).get();
+    twin.close();
+    woken.complete(null);
+    assertThat(current.get()).isFalse();
+  }
+
+  /** A successor at the same address has nothing to change in the entry that they share. */
+  @Test
+  void aRunThatIsReplacedWhileItAnnouncesDoesNotMarkItsSuccessorAsLeaving() throws Exception {
+    SplitRun old = new SplitRun();
+    old.directory.register(old.config.member()).get();
+
+    // The vote for the read of its record is answered, and the read itself is held up.
+    CompletableFuture<Void> voted = old.holdLaterAnswers();
+    CompletableFuture<Void> announced =
+        old.directory.announce(Availability.LEAVING).exceptionally(failure -> null);
+    old.prompt.readLatest(StoredDirectory.MEMBERS).get();
+    CompletableFuture<Void> woken = old.holdLaterAnswers();
+    voted.complete(null);
+    rig.closeLater(
+        Metadata.join(old.config, rig.startOther("n").peers, old.config::voters, () -> 0));
+    woken.complete(null);
+    announced.get();
+
+    byte[] entry = old.prompt.readLatest(StoredDirectory.MEMBERS + "/n").get().bytes();
+    assertThat(Json.read(entry, Member.class).leaving()).isFalse();
+  }
+
+  /** A run of "n" that reads its record through a session of its own, which can be held up. */
+  private final class SplitRun {
+    final NodeConfig config = rig.config(Rig.endpoint("n"));
+    final Store prompt = new Store(rig.closeLater(new StoreSession(config, config::voters)));
+    final Store held = new Store(rig.closeLater(new StoreSession(config, config::voters)));
+    final StoredDirectory directory;
+
+    SplitRun() throws Exception {
+      await("both connect", () -> prompt.session().connected() && held.session().connected());
+      Presence presence = new Presence(held, rig.startOther("n").peers, config.self());
+      presence.hold();
+      directory = new StoredDirectory(prompt, "n", presence);
+    }
+
+    /** Until the future that it returns is completed. */
+    CompletableFuture<Void> holdLaterAnswers() {
+      CompletableFuture<Void> woken = new CompletableFuture<>();
+      rig.closeLater(() -> woken.complete(null));
+      held.session()
+          .call(
+              (zk, result) -> zk.exists("/", false, (code, path, its, stat) -> woken.join(), null));
+      return woken;
+    }
+  }
+
+  @Test
   void aReplacedRunThatStopsDoesNotMarkItsSuccessorAsLeaving() throws Exception {
     Metadata old = unreachableRun("n");
     Metadata fresh = unreachableRun("n");

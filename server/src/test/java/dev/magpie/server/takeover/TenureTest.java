@@ -1,0 +1,46 @@
+package dev.magpie.server.takeover;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.server.log.LogStore;
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.runtime.DirectLoop;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TenureTest {
+  /** The process stands still before its fence, and meanwhile its successor takes the log over. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aProcessThatIsReplacedWhileItFencesWritesNothing(boolean replacedMeanwhile) {
+    AtomicBoolean replaced = new AtomicBoolean();
+    AtomicBoolean began = new AtomicBoolean();
+    AtomicBoolean closed = new AtomicBoolean();
+    CompletableFuture<LogWriter> fenced = new CompletableFuture<>();
+    Tenure tenure =
+        new Tenure("results", 1, new DirectLoop(), () -> completedFuture(replaced.get()));
+    tenure.takeOver(stub(LogStore.class, (self, method, given) -> fenced), () -> began.set(true));
+
+    replaced.set(replacedMeanwhile);
+    fenced.complete(
+        stub(
+            LogWriter.class,
+            (self, method, given) -> {
+              closed.compareAndSet(false, method.getName().equals("close"));
+              return method.getReturnType() == long.class ? (Object) 0L : (Object) 0;
+            }));
+
+    assertThat(began.get()).isEqualTo(!replacedMeanwhile);
+    assertThat(tenure.hasEnded()).isEqualTo(replacedMeanwhile);
+    assertThat(closed.get()).isEqualTo(replacedMeanwhile);
+  }
+
+  private static <T> T stub(Class<T> type, InvocationHandler answers) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, answers));
+  }
+}
