@@ -1,6 +1,6 @@
 # A node that stood still again and again held a window for as long as that went on
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -22,14 +22,22 @@ The real run has no record of the lengths that the groups measured. We infer tha
 `SealPolicy` keeps each long outage by itself, and one that began after a window was due counts for that window as if it had begun just then. So however many there are, they hold it for at most five times
 the longest. A later pause renews the wait for the next tries only while there are signs of a backlog: held-up events arrive, or punctual senders are refused.
 
-In 90 simulated runs with pauses of 0.3 to 1.45 s, the latest result came after 9.4 s. When the real run was repeated with its seed, the latest result under this fault came after 5.5 s.
+That was not enough once standbys on [full processors](bug-full-processors.md) bore stalls of up to 4.4 s, since five of those last 22 s. So where no outage was longer than 5 s, the wait for the next tries
+now ends 4.5 s after the grace, or when the longest outage alone would have ended it. Only a backlog that keeps arriving, or is refused, holds the window beyond that.
 
-A takeover at the very end of such a wait still adds up to 4.5 s if a sender's watermark is behind. By our arithmetic that can exceed 11 s with pauses of over 1.2 s. None of those runs met it.
+**Still open:** a new owner cannot tell why a window is overdue. It takes that for one long outage, and waits for up to 4.5 s more. So if the owner fails for good at the end of such stalls, or loses its logs one by one,
+a result can be later than 11 s. We saw 12.3 and 15.9 s, both on full processors. The log would have to tell the new owner that its predecessor served meanwhile, and that of an idle group does not. That was not tried.
 
 ## Cost
 
-A backlog that takes longer than that to get through a stuttering node is redated.
+A backlog that takes longer than that to get through a stuttering node is redated. So is a batch whose tries all miss the moments between the stalls.
 
 ## Test
 
 `FailoverScenariosTest.anOwnerThatStandsStillAgainAndAgainHoldsNoWindowForLong`. In `SealPolicyTest`, `longOutagesDoNotAddUp` and `laterPausesDoNotUseUpTheTimeForCatchingUpWhenNoBacklogComes`.
+In `StutterScenariosTest`, `stallsThatCostNoLogHoldNoWindowForLong`. Its `aHangAfterSuchStallsHoldsNoWindowForLong` is expected to fail.
+
+## Review
+
+A second engineer simulated 200 stuttering owners, most with patient standbys and half with a crash near the end of the wait. In 25 a result took over 11 s, and the worst 23 s. With the second part of the fix, which that engineer wrote,
+21 of those 25 keep the promise. Three others, in which a second node stalled too, took up to 11.3 s, and the last took 15.9 s.

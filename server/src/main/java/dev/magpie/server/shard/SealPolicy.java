@@ -51,6 +51,9 @@ final class SealPolicy {
   /** For so long after a failover, a node may be busy with replays and the senders' backlogs. */
   private static final long RECOVERY_MS = 10_000;
 
+  /** Above the longest stall that standbys bear with the default timeout. */
+  private static final long BORNE_STALL_MS = 5000;
+
   /** A backlog has ended when none of it has come for this long. */
   private static final long BACKLOG_GAP_MS = 500;
 
@@ -62,6 +65,15 @@ final class SealPolicy {
     /** One that began after the window was due counts as if it had begun just then. */
     long caughtUpMs(long dueMs) {
       return Math.min(beganMs, dueMs) + lengthMs + CATCH_UP_PER_OUTAGE * lengthMs;
+    }
+
+    /** A stall that costs the owner no log may come again and again, and results must go on. */
+    long lastTryMs(long dueMs, long graceMs) {
+      if (lengthMs > BORNE_STALL_MS) {
+        return caughtUpMs(dueMs);
+      }
+      long ownMs = Math.min(beganMs, dueMs) + lengthMs + Math.max(graceMs, lengthMs / 2);
+      return Math.min(caughtUpMs(dueMs), Math.max(dueMs + MAX_RETRIES_MS, ownMs));
     }
   }
 
@@ -79,6 +91,8 @@ final class SealPolicy {
   // Those that no sender could have caused, for as long as senders may be catching up with them.
   private final List<Outage> longOutages = new ArrayList<>();
   private final long takenOverMs;
+  // When its last pause ended.
+  private long wokeMs;
   private long refusedMs = Long.MIN_VALUE;
   private long failoverMs = Long.MIN_VALUE;
   // When a punctual sender was last seen to be behind although the grace had ended.
@@ -103,6 +117,7 @@ final class SealPolicy {
     catchUpEndMs = nowMs + Math.min(maxWaitMs, CATCH_UP_PER_OUTAGE * outageMs);
     longOutages.add(new Outage(nowMs - outageMs, outageMs));
     takenOverMs = nowMs;
+    wokeMs = nowMs;
   }
 
   /** They change when a member restarts with another file. */
@@ -114,12 +129,12 @@ final class SealPolicy {
   /** The group has turned punctual senders away since then. */
   void noteRefusals(long beganMs, long nowMs) {
     refusedMs = nowMs;
-    addOutage(beganMs, nowMs);
+    addOutage(Math.max(beganMs, resumedMs), nowMs);
   }
 
   /** The group has stood still since then. */
   void noteOutage(long beganMs, long nowMs) {
-    long lengthMs = addOutage(beganMs, nowMs);
+    long lengthMs = addPause(beganMs, nowMs);
     if (CATCH_UP_PER_OUTAGE * lengthMs > MAX_RETRY_MS) {
       longOutages.removeIf(outage -> outage.caughtUpMs(nowMs) < nowMs);
       longOutages.add(new Outage(nowMs - lengthMs, lengthMs));
@@ -135,18 +150,24 @@ final class SealPolicy {
     if (workedMs <= USUAL_WORK_MS || failoverMs > beganMs - RECOVERY_MS) {
       noteOutage(beganMs, nowMs);
     } else {
-      addOutage(beganMs, nowMs);
+      addPause(beganMs, nowMs);
     }
   }
 
-  /** Returns how much of it was not known yet. */
+  /** Returns how much of it was not known yet. Refusals that were noted on waking hide none. */
+  private long addPause(long beganMs, long nowMs) {
+    long lengthMs = addOutage(Math.max(beganMs, wokeMs), nowMs);
+    wokeMs = nowMs;
+    return lengthMs;
+  }
+
   private long addOutage(long beganMs, long nowMs) {
     if (beganMs > resumedMs + MAX_RETRY_MS) {
       firstResumedMs = nowMs;
       outageMs = 0;
       certainOutageMs = 0;
     }
-    long lengthMs = Math.max(0, nowMs - Math.max(beganMs, resumedMs));
+    long lengthMs = Math.max(0, nowMs - beganMs);
     outageMs += lengthMs;
     certainOutageMs += lengthMs;
     resumedMs = nowMs;
@@ -236,10 +257,11 @@ final class SealPolicy {
     long dueMs = layout.endOf(window) + graceMs;
     long latestMs = dueMs + MAX_RETRY_MS;
     // Each pause renews the wait for the next tries, but only while there are signs of a backlog.
-    long awaitedMs = Math.max(latestMs, Math.max(arrivalMs, refusedMs) + retryMs);
+    long awaitedMs = Math.max(latestMs, refusedMs + retryMs);
     for (Outage outage : longOutages) {
       latestMs = Math.max(latestMs, outage.caughtUpMs(dueMs));
-      awaitedMs = Math.max(awaitedMs, Math.min(outage.endMs() + retryMs, outage.caughtUpMs(dueMs)));
+      long triedMs = Math.max(outage.endMs(), arrivalMs) + retryMs;
+      awaitedMs = Math.max(awaitedMs, Math.min(triedMs, outage.lastTryMs(dueMs, graceMs)));
     }
     long heldMs = Math.max(Math.min(resumedMs + retryMs, awaitedMs), arrivalMs + BACKLOG_GAP_MS);
     heldMs = Math.min(heldMs, Math.min(catchUpEndMs, latestMs));

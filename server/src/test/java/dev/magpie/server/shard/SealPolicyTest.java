@@ -35,9 +35,26 @@ class SealPolicyTest {
     assertThat(waitWithOutagesOf(100, END_MS + 9000)).isEqualTo(4000 + 4 * 5000);
   }
 
+  /** Batches pile up during a pause, and a group that wakes may first see that it refused some. */
+  @Test
+  void refusalsThatAreNoticedFirstDoNotHideAPause() {
+    policy.noteRefusals(END_MS + 3900, END_MS + 4000);
+    policy.noteOutage(END_MS - 1000, END_MS + 4000);
+    assertThat(policy.sealAtMs(WINDOW, LATE, true)).isGreaterThanOrEqualTo(END_MS + 4000 + 2500);
+    assertThat(waitWithOutagesOf(100, END_MS + 4100)).isEqualTo(4000 + 4 * 5000);
+  }
+
   @Test
   void longOutagesDoNotAddUp() {
     assertThat(waitWithOutagesOf(1000, END_MS - 2500)).isEqualTo(500 + 5 * 1000);
+  }
+
+  /** The second pause is one that no standby would bear. */
+  @Test
+  void aMuchLongerPauseStillRenewsTheWaitForTheNextTries() {
+    policy.noteOutage(END_MS, END_MS + 2000);
+    policy.noteOutage(END_MS + 2100, END_MS + 22_000);
+    assertThat(policy.sealAtMs(WINDOW, LATE, true)).isEqualTo(END_MS + 22_000 + 4500);
   }
 
   @Test
