@@ -31,3 +31,7 @@ A node that is overloaded for seconds at a time redates the backlog of honest se
 
 `SealPolicyTest.aThreadThatASenderKeepsBusyForLongEarnsNoLongerWait` and `aThreadThatASenderKeepsBusyOnCrowdedProcessorsEarnsNoLongerWait`. In `WatermarkScenariosTest`,
 `threadsThatAreKeptBusyOnCrowdedProcessorsHoldAWindowForThreeSecondsAtMost` and `aProcessThatIsStoppedInTheMiddleOfItsWorkWaitsForTheBacklog` run whole nodes.
+
+## Review
+
+A second engineer only read the fix. Nobody has shown that a sender can cause a single task or a pause of the collector that is long enough to break the limit.

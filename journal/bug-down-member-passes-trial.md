@@ -22,3 +22,7 @@ None.
 ## Test
 
 `PartialResultScenariosTest.aMemberThatIsDownDoesNotPassItsTrial`.
+
+## Review
+
+A second engineer only read the fix, looking for a way in which a failed trial could put partial results off for ever, and found none.

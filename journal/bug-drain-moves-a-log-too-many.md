@@ -24,3 +24,7 @@ A drain may take one more result's time. The offers of a node that shuts down ar
 ## Test
 
 The scenario above.
+
+## Review
+
+A second engineer only read the fix, and found nothing. An offer is declined only while the two plans differ, and never that of a node that shuts down.

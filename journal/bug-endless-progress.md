@@ -24,3 +24,7 @@ None.
 ## Test
 
 `PartialResultScenariosTest.progressThatNeverEndsDelaysEachResultByNoMoreThanTheLongestWait`, with windows of 0.5, 2 and 5 s.
+
+## Review
+
+A second engineer only read the fix, with `partial_after = "never"` in mind too, and found nothing.

@@ -22,3 +22,7 @@ After a fault of its links, a node gets its share no sooner than nine seconds af
 ## Test
 
 `FailoverScenariosTest.aNodeOnAFlappingLinkGetsNoLogBackUntilTheLinkIsSteady`.
+
+## Review
+
+A second engineer only read the fix. A link that is steady for longer than the probation still gets logs back, and each relapse doubles the probation, up to three times.

@@ -35,3 +35,7 @@ a stall after 4.4 s, not 1.2 s.
 
 `FailoverScenariosTest.machinesThatStallInTurnsLoseNoLog`. In `OverloadScenariosTest`, `onFullProcessorsAnOwnerKeepsItsLogsThroughItsFirstStall` and
 `onFullProcessorsAnOwnerWhoseGroupsAreStarvedForAWhileKeepsThem`. The cost is bounded by `onFullProcessorsADeadOwnerIsStillReplacedWithinSeconds`.
+
+## Review
+
+A second engineer found that the longer patience let [a stuttering owner](bug-stutter-holds-window.md) delay results by up to 23 s, and mended most of that. The moved test is unchanged. Container quotas were not tried.

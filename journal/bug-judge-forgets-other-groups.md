@@ -22,3 +22,8 @@ None.
 ## Test
 
 `SimulationTest`, whose seeds all use that judge.
+
+## Review
+
+A second engineer held the change against `SealPolicy`, by reading. The old judge forbade a wait that the documents prescribe, and the new one excuses no more than its two limits, so the change is fair.
+Like the old one, it does not ask whether the sender had been punctual. An earlier change, by which only live sessions excuse a wait, made the judge stricter.

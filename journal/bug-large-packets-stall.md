@@ -28,3 +28,7 @@ Each heartbeat, probe and reply is 1.5 KB larger: about 30 KB a second for each 
 
 `PaddingTest` checks the sizes on the wire. The simulation has no packets, but its scenarios cover the cut link that such a fault now
 amounts to.
+
+## Review
+
+A second engineer only checked which messages are padded. The limits above stand.

@@ -22,3 +22,7 @@ For 12 s after a standby was paused, it always excuses a stall of up to four tim
 ## Test
 
 `FailoverScenariosTest.anOwnerThatWakesLastFromALongPauseOfAllKeepsItsLogs`, now with eight seeds.
+
+## Review
+
+A second engineer only read the fix, and found nothing. The test kept its assertions and gained seeds.

@@ -23,3 +23,7 @@ When a relay fails, its 16 children ask the publisher directly.
 ## Test
 
 The scenario above, which failed without this.
+
+## Review
+
+A second engineer only read the fix. It changes whom a node asks first, and every way still ends at the publisher's proof.

@@ -28,3 +28,5 @@ The members are sorted in each round of heartbeats while an owner is silent. A m
 ## Review
 
 A second engineer broke the first fix in the simulation. With seven nodes on three machines, the one with three nodes had three of five seats, and results took 8 s when it failed. The present way of dealing the seats was only read.
+
+A third engineer dealt out the seats by hand for several clusters of four to nine nodes. No machine with fewer than half of the nodes got most of them.

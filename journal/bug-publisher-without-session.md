@@ -24,3 +24,7 @@ a session that has expired.
 ## Test
 
 `FailoverScenariosTest.aPublisherThatHasLostItsSessionLosesItsLog`.
+
+## Review
+
+A second engineer only read the fix, and found nothing.

@@ -21,3 +21,7 @@ If a group gets over about 10,000 batches with refused regions a second, some ge
 ## Test
 
 `RegionScenariosTest.anOwnerThatCannotWriteKeepsOnlySoManyQuestionsAndCallsNothingSaved`.
+
+## Review
+
+A second engineer only read the fix, and found nothing. Requests for parts have no such limit, but callers cannot cause those.

@@ -1,6 +1,6 @@
 # A second hang of the compute threads is found late
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ A slow task raises the limit only as far as the compute threads really worked me
 
 A fixed limit would send a log round for ever if its lawful work takes longer. One that doubles with each slow task would find the third hang as late as this one.
 
-A thread that spins, or one that hangs while others work hard, still looks like slow work once it ends.
+**Still open:** a thread that spins, or one that hangs while others work hard, looks like slow work once it ends. The processor time of each task by itself would tell the second case apart. That was not tried.
 
 ## Cost
 
@@ -26,3 +26,8 @@ Each task reads the processor time of the compute threads twice. Slow work that 
 ## Test
 
 `WatchedExecutorTest.aSecondHangOfTheComputeThreadsIsFoundAsSoonAsTheFirst`, and beside it `slowWorkIsNotTakenForAHangTwiceEvenOnCrowdedProcessors`.
+`soIsOneAfterAHangOfOneThreadBesideOthersThatWorked` is expected to fail.
+
+## Review
+
+A second engineer read the fix, found the moved test stricter than before, and wrote the one that shows what is left.

@@ -23,3 +23,7 @@ For 12 s after such a struggle begins, a stall of up to 3.2 s is excused in any 
 ## Test
 
 `OverloadScenariosTest.aShortStruggleOfMostMachinesMovesNoLog` and `StandbyTest.theMarkOfADeposedOwnerIsNotFollowed`.
+
+## Review
+
+A second engineer only read the fix. The excuse ends although the struggle goes on, as it should.

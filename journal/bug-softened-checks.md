@@ -40,3 +40,7 @@ None.
 ## Test
 
 `LiveSendersTest`, and the tests that the table names.
+
+## Review
+
+Another engineer checked that the three restored tests of failover, and the torture's run with the default interval, are still in place with their limits. The verdicts were not judged again.

@@ -28,3 +28,7 @@ client that stays away for longer than the wait is still redated, which its rece
 
 `WatermarkScenariosTest.aWindowWaitsForPunctualSendersThatAreSlowToLeaveAnIsolatedNode`. The cost is bounded by
 `sendersThatDiedWithANodeHoldAWindowForThreeSecondsAtMost`.
+
+## Review
+
+A second engineer found that each further takeover renews this wait in a group whose new owner found a window overdue. That is part of [what is left of the stutter](bug-stutter-holds-window.md).

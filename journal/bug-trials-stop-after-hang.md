@@ -22,3 +22,7 @@ One small write a second to each member that is up, during such an outage.
 ## Test
 
 `PartialResultScenariosTest.disksThatHaveComeOutOfAHangDelayNoPartialResult`. One of its three seeds failed before the fix.
+
+## Review
+
+A second engineer only read the fix, and found nothing.

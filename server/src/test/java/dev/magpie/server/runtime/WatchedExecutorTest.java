@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WatchedExecutorTest {
   private final AtomicLong nowMs = new AtomicLong();
@@ -23,6 +24,24 @@ class WatchedExecutorTest {
     nowMs.addAndGet(60_000);
     compute.execute(() -> {});
     nowMs.addAndGet(4001);
+    assertThat(compute.overdueMs()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the work of the other threads makes a hang pass for slow work",
+      withExceptions = AssertionError.class)
+  void soIsOneAfterAHangOfOneThreadBesideOthersThatWorked() {
+    compute.execute(() -> {});
+    Runnable hung = tasks.remove();
+    for (int second = 0; second < 30; second++) {
+      runTask(1000, 500);
+    }
+    hung.run();
+
+    nowMs.addAndGet(60_000);
+    compute.execute(() -> {});
+    nowMs.addAndGet(11_000);
     assertThat(compute.overdueMs()).isPositive();
   }
 
