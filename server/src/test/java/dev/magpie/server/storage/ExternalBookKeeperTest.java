@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.magpie.protocol.Json;
 import dev.magpie.server.Folders;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.log.LogWriter;
@@ -164,11 +165,11 @@ class ExternalBookKeeperTest extends StorageFixture {
   }
 
   @Test
-  void entriesThatBookKeeperHasForgottenTooAreReportedAsLost() throws Exception {
+  void entriesThatTheBookiesHaveDroppedAreReportedAsLost() throws Exception {
     try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
       forgetTheSecondSegmentEverywhere(stock);
       try (LedgerLogStore store = open(stock)) {
-        await(() -> Stream.of("a", "b", "c").allMatch(node -> store.health().of(node).isUp()));
+        awaitBookies(store);
 
         assertThat(store.takeOver(LOG, 3, lost -> 100).join().start()).isEqualTo(100);
 
@@ -181,9 +182,9 @@ class ExternalBookKeeperTest extends StorageFixture {
 
   @Test
   @ExpectedToFail(
-      value = "BookKeeper gives up the ledgers that its own metadata has forgotten",
+      value = "bookies delete the ledgers that BookKeeper's own metadata has forgotten",
       withExceptions = AssertionError.class)
-  void entriesThatBookKeeperHasForgottenTooAreFoundAgain() throws Exception {
+  void entriesThatTheBookiesHaveDroppedAreFoundAgain() throws Exception {
     try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
       forgetTheSecondSegmentEverywhere(stock);
       try (LedgerLogStore store = open(stock)) {
@@ -192,10 +193,25 @@ class ExternalBookKeeperTest extends StorageFixture {
     }
   }
 
+  /** Nothing says that the last of them was the log's last, so a gap follows. */
+  @Test
+  void segmentsThatAllMetadataHasForgottenAreFoundWhileTheBookiesHoldThem() throws Exception {
+    try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
+      forgetAllButTheFirstOf(3, stock);
+      forgetUnlistedLedgers(stock);
+      try (LedgerLogStore store = open(stock)) {
+        assertThat(startOf(store, 4)).isGreaterThan(30);
+
+        written.check(store, 0);
+        assertThat(LostEntries.in(catchThrowable(store.read(LOG, 30, 31)::join))).isNotNull();
+      }
+    }
+  }
+
   @Test
   void entriesThatOldMetadataHasForgottenAreFoundAgain() throws Exception {
     try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
-      forgetTheSecondSegment(stock);
+      forgetAllButTheFirstOf(2, stock);
       try (LedgerLogStore store = open(stock)) {
         assertThat(StorageCluster.takeOver(store, LOG, 3).start()).isEqualTo(20);
         written.check(store, 0);
@@ -282,7 +298,7 @@ class ExternalBookKeeperTest extends StorageFixture {
 
         stock.startAutoRecovery("d");
 
-        for (long ledger : ledgersIn(other)) {
+        for (long ledger : List.of(ANCHOR, manifestIn(store).openLedger())) {
           await(() -> !bookiesOf(ledger, other).contains(dead));
         }
         written.append(StorageCluster.takeOver(store, LOG, 2), 10);
@@ -299,12 +315,27 @@ class ExternalBookKeeperTest extends StorageFixture {
         .toList();
   }
 
+  /** The bookies' garbage collection then deletes it. */
   private void forgetTheSecondSegmentEverywhere(StockBookies stock) throws Exception {
-    forgetTheSecondSegment(stock);
+    stock.putOffFlushes();
+    Manifest whole = forgetAllButTheFirstOf(2, stock);
+    forgetUnlistedLedgers(stock);
+    long second = whole.segments().get(whole.placeOf(10)).ledger();
+    try (LedgerLogStore store = open(stock)) {
+      awaitBookies(store);
+      for (String node : List.of("a", "b", "c")) {
+        stock.dropLedger(node, second);
+        await(() -> store.fleet().bookies().read(node, second, 1, 2).join().isEmpty());
+      }
+    }
+  }
+
+  private void forgetUnlistedLedgers(StockBookies stock) throws Exception {
     try (LedgerLogStore store = open(stock);
         BookKeeper client = stock.client()) {
       forgetAllBut(
           manifestIn(store).segments().stream().map(Segment::ledger).collect(toSet()), client);
+      StockBookies.resetLedgerIds(client);
     }
   }
 
@@ -320,22 +351,34 @@ class ExternalBookKeeperTest extends StorageFixture {
     await(() -> Stream.of("a", "b", "c").allMatch(node -> store.health().of(node).isUp()));
   }
 
-  /** Entries 10 to 19 go to a second segment. Then the manifest is put back to before it. */
-  private void forgetTheSecondSegment(StockBookies stock) throws Exception {
+  /**
+   * Each writer appends ten entries. Then the manifest is put back to before the second writer.
+   *
+   * @return the manifest as it was
+   */
+  private Manifest forgetAllButTheFirstOf(int writers, StockBookies stock) throws Exception {
     stock.start("a", "b", "c");
     try (LedgerLogStore store = open(stock)) {
       await(() -> Stream.of("a", "b", "c").allMatch(node -> store.health().of(node).isUp()));
-      written.append(StorageCluster.takeOver(store, LOG, 1), 10);
-      written.append(StorageCluster.takeOver(store, LOG, 2), 10);
+      for (int epoch = 1; epoch <= writers; epoch++) {
+        LogWriter writer = StorageCluster.takeOver(store, LOG, epoch);
+        written.append(writer, 10);
+        writer.close();
+      }
       Manifest whole = manifestIn(store);
       List<Segment> older = whole.segments().subList(0, whole.placeOf(9) + 1);
-      Segment last = older.get(older.size() - 1);
-      await(() -> Stream.of("a", "b", "c").allMatch(node -> endsInATombstone(store, node, last)));
+      for (int place = 0; place < whole.segments().size() - 1; place++) {
+        Segment closed = whole.segments().get(place);
+        Segment next = whole.segments().get(place + 1);
+        await(() -> Stream.of("a", "b", "c").allMatch(n -> pointsTo(next, store, n, closed)));
+      }
       store.manifests().update(LOG, now -> new Manifest(1, older, 0, 0)).join();
+      return whole;
     }
   }
 
-  private static boolean endsInATombstone(LedgerLogStore store, String node, Segment segment) {
+  private static boolean pointsTo(
+      Segment next, LedgerLogStore store, String node, Segment segment) {
     LedgerEntry last =
         store
             .fleet()
@@ -343,7 +386,9 @@ class ExternalBookKeeperTest extends StorageFixture {
             .fenceAndRead(node, segment.ledger(), Bookies.LAST_ENTRY)
             .join()
             .entry();
-    return last != null && last.isTombstone();
+    return last != null
+        && last.isTombstone()
+        && next.equals(Json.read(last.payload(), Segment.class));
   }
 
   @Test

@@ -3,15 +3,16 @@ package dev.magpie.server.storage;
 import static java.util.Objects.requireNonNull;
 
 import dev.magpie.server.FreePorts;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.bookkeeper.bookie.BookieException;
+import org.apache.bookkeeper.bookie.LedgerStorage;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
-import org.apache.bookkeeper.common.component.LifecycleComponentStack;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.MetadataDrivers;
@@ -29,8 +30,9 @@ final class StockBookies implements AutoCloseable {
   final String uri;
   private final Path folder;
   private final Map<String, Integer> ports = new HashMap<>();
-  private final Map<String, LifecycleComponentStack> running = new HashMap<>();
+  private final Map<String, EmbeddedServer> running = new HashMap<>();
   private @Nullable AutoRecoveryMain autoRecovery;
+  private int flushIntervalMs = new ServerConfiguration().getFlushInterval();
 
   StockBookies(Path folder, MetadataServer metadata) throws Exception {
     this.folder = folder;
@@ -54,21 +56,19 @@ final class StockBookies implements AutoCloseable {
       conf.setLedgerStorageClass(DbLedgerStorage.class.getName());
       conf.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 16);
       conf.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 16);
+      conf.setFlushInterval(flushIntervalMs);
       conf.setJournalRemovePagesFromCache(false).setServerNumIOThreads(2);
       conf.setDiskUsageThreshold(0.999f).setDiskUsageWarnThreshold(0.999f);
       conf.setDataIntegrityCheckingEnabled(true).setDataIntegrityStampMissingCookiesEnabled(true);
-      LifecycleComponentStack bookie =
-          EmbeddedServer.builder(new BookieConfiguration(conf))
-              .build()
-              .getLifecycleComponentStack();
+      EmbeddedServer bookie = EmbeddedServer.builder(new BookieConfiguration(conf)).build();
       running.put(name, bookie);
-      bookie.start();
+      bookie.getLifecycleComponentStack().start();
     }
   }
 
   void stop(String... names) {
     for (String name : names) {
-      requireNonNull(running.remove(name)).close();
+      requireNonNull(running.remove(name)).getLifecycleComponentStack().close();
     }
   }
 
@@ -80,6 +80,22 @@ final class StockBookies implements AutoCloseable {
     conf.setOpenLedgerRereplicationGracePeriod("0");
     autoRecovery = new AutoRecoveryMain(conf);
     autoRecovery.start();
+  }
+
+  /** Call it before the start. A ledger that is dropped from the write cache is gone at once. */
+  void putOffFlushes() {
+    flushIntervalMs = Integer.MAX_VALUE;
+  }
+
+  /** What a bookie's garbage collection does with a ledger that the metadata does not list. */
+  void dropLedger(String name, long ledger) throws IOException {
+    LedgerStorage storage =
+        requireNonNull(running.get(name))
+            .getBookieService()
+            .getServer()
+            .getBookie()
+            .getLedgerStorage();
+    storage.deleteLedger(ledger);
   }
 
   /** As when the ZooKeeper has gone back to before the first ledger. */

@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,6 +62,8 @@ public final class ExternalFleet implements Fleet {
   private static final String OWNER = "magpie-log";
   // Followed by a member, it names the run of that bookie in which the ledger was made.
   private static final String RUN_OF = "magpie-run-";
+  // On a ledger that was entered again, after BookKeeper had forgotten it.
+  private static final String FOUND = "magpie-found";
   private static final long RESERVE_BYTES = 64 << 20;
   private static final long TIMEOUT_MS = 5000;
   private static final long RETRY_MS = 50;
@@ -76,6 +77,7 @@ public final class ExternalFleet implements Fleet {
   private final ExternalBookies bookies;
   private final BookieRegistrations registrations;
   private final ExternalTails tails;
+  private final Signposts signposts;
   private final Loop loop;
   private final AtomicLong newestLedger = new AtomicLong(-1);
   // By bookie, the first of this node's ledgers since it last registered. Writers leave the others.
@@ -86,9 +88,10 @@ public final class ExternalFleet implements Fleet {
   private final ScheduledExecutorService calls = Threads.scheduler("log-external");
   private final ScheduledExecutorService chores = Threads.scheduler("log-chores");
   private final Map<String, Manifest> untidy = new ConcurrentHashMap<>();
-  // The ledgers of this cluster that are known to exist, by log, and those known to be closed.
+  // The ledgers of this cluster that are known to exist, by log.
   private final Map<Long, String> ours = new ConcurrentHashMap<>();
-  private final Set<Long> closed = new HashSet<>();
+  // Those known to be closed, each with the ledger that its signpost names.
+  private final Map<Long, Long> closed = new HashMap<>();
   private long scannedAt = System.nanoTime() - Duration.ofDays(1).toNanos();
 
   public ExternalFleet(EventLoopGroup sockets, String metadataUri, String clusterId, Loop loop)
@@ -121,6 +124,7 @@ public final class ExternalFleet implements Fleet {
     bookies =
         new ExternalBookies(sockets, bookKeeper.getBookieAddressResolver(), key, registrations);
     tails = new ExternalTails(bookKeeper.getLedgerManager(), clusterId, PASSWORD);
+    signposts = new Signposts(bookies);
     RegistrationClient registry = bookKeeper.getMetadataClientDriver().getRegistrationClient();
     registry.watchWritableBookies(
         registered -> {
@@ -200,11 +204,11 @@ public final class ExternalFleet implements Fleet {
 
   /**
    * If BookKeeper's metadata goes back, its counter repeats itself while the bookies still hold the
-   * entries of the ledgers that it has forgotten. So each id ends in random bits.
+   * entries of the ledgers that it has forgotten. So each id ends in random bits, and lies above
+   * those that this node has met.
    */
-  private static long ledgerOf(long number) {
-    return FIRST_LEDGER
-        + (number << RANDOM_BITS)
+  private long ledgerOf(long number) {
+    return Math.max(FIRST_LEDGER + (number << RANDOM_BITS), newestLedger.get() + 1)
         + ThreadLocalRandom.current().nextLong(1L << RANDOM_BITS);
   }
 
@@ -234,11 +238,14 @@ public final class ExternalFleet implements Fleet {
   @Override
   public CompletableFuture<End> recover(
       String log, Manifest manifest, Manifests manifests, Health health) {
+    newestLedger.accumulateAndGet(manifest.openLedger(), Math::max);
     return inTime(tails.correctionOf(log, manifest))
         .thenCompose(
             correction ->
                 correction.isEmpty()
-                    ? Fleet.super.recover(log, manifest, manifests, health)
+                    ? Fleet.super
+                        .recover(log, manifest, manifests, health)
+                        .thenCompose(end -> unlessContinued(end, log, manifest.open(), manifests))
                     : correct(log, correction.get(), manifests)
                         .thenCompose(done -> LogException.failed("its manifest has changed")));
   }
@@ -253,10 +260,63 @@ public final class ExternalFleet implements Fleet {
         .thenCompose(
             latest -> {
               if (!correction.apply(latest.manifest()).equals(latest.manifest())) {
-                LOG.error("The metadata of log {} had gone back; BookKeeper's record is used", log);
+                LOG.error(
+                    "The metadata of log {} had gone back, and is corrected from BookKeeper", log);
               }
               return manifests.update(log, correction);
             });
+  }
+
+  /** If the bookies still hold a segment that all metadata has forgotten, lists it and fails. */
+  private CompletableFuture<End> unlessContinued(
+      End end, String log, @Nullable Segment open, Manifests manifests) {
+    if (open == null || !end.mayHaveGoneOn()) {
+      return completedFuture(end);
+    }
+    return signposts
+        .successorOf(open)
+        .thenCompose(
+            next ->
+                next.isEmpty()
+                    ? completedFuture(end)
+                    : listAgain(log, open, next.get(), manifests)
+                        .thenCompose(
+                            listed ->
+                                listed
+                                    ? LogException.failed("its manifest has changed")
+                                    : completedFuture(end)));
+  }
+
+  private CompletableFuture<Boolean> listAgain(
+      String log, Segment open, Segment next, Manifests manifests) {
+    LedgerMetadata entered = metadataOf(next.ledger(), log, next.members(), Map.of());
+    Map<String, byte[]> custom = new HashMap<>(entered.getCustomMetadata());
+    custom.put(FOUND, new byte[0]);
+    LedgerMetadata found = LedgerMetadataBuilder.from(entered).withCustomMetadata(custom).build();
+    // An earlier try may have entered it already.
+    return inTime(
+            bookKeeper
+                .getLedgerManager()
+                .createLedgerMetadata(next.ledger(), found)
+                .handle((made, failure) -> next.ledger())
+                .thenCompose(bookKeeper::getLedgerMetadata))
+        .thenCompose(
+            stored ->
+                wasFound(stored)
+                    ? correct(log, now -> continued(now, open, next), manifests)
+                        .thenApply(now -> true)
+                    : completedFuture(false));
+  }
+
+  private static Manifest continued(Manifest manifest, Segment open, Segment next) {
+    return manifest.openLedger() == open.ledger()
+        ? manifest.continuedBy(next, manifest.epoch())
+        : manifest;
+  }
+
+  /** Its bookies may have begun to delete it, so nothing says where it ended. */
+  private static boolean wasFound(LedgerMetadata ledger) {
+    return ledger.getCustomMetadata().containsKey(FOUND);
   }
 
   /**
@@ -266,22 +326,22 @@ public final class ExternalFleet implements Fleet {
   @Override
   public CompletableFuture<End> recover(Segment open) {
     CompletableFuture<WriteOffs.Listing> notAwaited = decommissioned(open.members());
+    CompletableFuture<LedgerMetadata> stored = inTime(bookKeeper.getLedgerMetadata(open.ledger()));
     return inTime(
-            bookKeeper
-                .getLedgerMetadata(open.ledger())
-                .thenCombine(
-                    notAwaited,
-                    (metadata, writeOffs) ->
-                        new Recovery(
-                                bookies,
-                                loop,
-                                open,
-                                writeOffs,
-                                (node, claim) -> weigh(node, claim, metadata))
-                            .beyond(metadata.isClosed() ? metadata.getLastEntryId() : -1)))
+            stored.thenCombine(
+                notAwaited,
+                (metadata, writeOffs) ->
+                    new Recovery(
+                            bookies,
+                            loop,
+                            open,
+                            writeOffs,
+                            (node, claim) -> weigh(node, claim, metadata))
+                        .beyond(metadata.isClosed() ? metadata.getLastEntryId() : -1)))
         .thenCompose(Recovery::run)
-        .thenCompose(
-            end -> closeLedger(open.ledger()).thenApply(n -> end.atLeast(open.indexOf(n))));
+        .thenCompose(end -> closeLedger(open.ledger()).thenApply(n -> end.atLeast(open.indexOf(n))))
+        .thenCombine(
+            stored, (end, metadata) -> wasFound(metadata) ? new End(end.index(), true) : end);
   }
 
   /** To decommission a bookie is the operator's way of giving it up. */
@@ -433,30 +493,21 @@ public final class ExternalFleet implements Fleet {
     boolean done = true;
     for (int place = 0; place < manifest.segments().size() - 1; place++) {
       Segment segment = manifest.segments().get(place);
-      if (closed.contains(segment.ledger())) {
+      Segment next = manifest.segments().get(place + 1);
+      if (closed.getOrDefault(segment.ledger(), -1L) == next.ledger()) {
         continue;
       }
       long entries = segment.entryOf(manifest.endOf(place));
       long known = closeLedger(segment.ledger()).join();
       if (known >= entries || lengthen(segment, entries)) {
-        markContinued(segment, Math.max(known, entries));
-        closed.add(segment.ledger());
+        signposts.put(segment, Math.max(known, entries), next);
+        closed.put(segment.ledger(), next.ledger());
         bookies.forget(segment.ledger());
       } else {
         done = false;
       }
     }
     return done;
-  }
-
-  /**
-   * Puts a tombstone behind a closed ledger's end, where no reader looks. If BookKeeper's metadata
-   * and ours both go back to when the segment was open, a takeover finds it, and knows that the log
-   * has gone on.
-   */
-  private void markContinued(Segment segment, long entries) {
-    LedgerEntry tombstone = LedgerEntry.tombstone(segment.ledger(), entries);
-    segment.members().forEach(node -> bookies.restore(node, tombstone));
   }
 
   /**
