@@ -22,7 +22,7 @@ A pointer from each ledger to the next would not do alone, since it breaks when 
 A takeover that finds one in a segment which the manifest calls open knows that the log has gone on. If two members still have the next segment's first entry, it enters that ledger in both metadata again, and goes on from there.
 After the last one it records a gap, as after `give-up`, since the bookies may have begun to delete. So no window is published again. New ledgers [do not take the ids of forgotten ones](bug-external-ledger-id-reused.md).
 
-If the metadata goes back within about a second of the end of the segment that it then calls open, or if that segment had stayed empty, there is no tombstone and so no sign. To wait for the tombstone would stop a log whose writer is leaving two dead bookies behind.
+If the segment that the old metadata calls open had ended only about a second before the step back, or had stayed empty, there is no tombstone and so no sign. To wait for the tombstone would stop a log whose writer is leaving two dead bookies behind.
 If the bookies delete a ledger just as it is entered again, its log says that every copy is lost, and waits.
 
 ## Why no fix is possible
