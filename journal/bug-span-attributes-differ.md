@@ -1,6 +1,6 @@
 # An export counted twice through nodes with different `[otlp]` settings
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -26,9 +26,21 @@ Leaving the attributes out of a span's fingerprint would not have helped, since 
 - A change takes effect up to five minutes after most nodes have it. One span that is dated ahead delays it until that span's time, which is a day at most.
 - While spans flow, the metadata gets one write every two and a half minutes. The first export after a pause waits for it. If the metadata is out of reach, exports get 503 after two and a half to five minutes, or at once after a pause.
 - The schedule keeps 16 periods, and older spans are rejected. The guidance has a new field.
-- Metadata that is restored from before a change has forgotten that change.
+
+## What is left
+
+Metadata that is restored from before a change has forgotten when that change took effect. The nodes then decide the time since the backup anew, by the new attributes.
+A span of that time which was saved by the old ones counts again if it is sent again (P80).
+
+No fix was built. Rejecting all spans from before a restore would cost every exporter its backlog, and miss those that were dated ahead. What is left to try is a copy of the schedule outside the metadata, in the nodes' folders or in a log.
 
 ## Test
 
 `SpanAttributeScenariosTest` retries spans across a rolling change, with crashes and stale views. `OpenTelemetryIT.spansCountOnceThoughAllNodesRestartWithOtherAttributes` and `OddFileIT` use real nodes.
 `TracesTest.anExportKeepsItsNameWhenTheAttributesAreChanged` holds the reader to the schedule.
+`SpanAttributeScenariosTest.aSpanCountsOnceThoughTheMetadataIsRestoredFromBeforeTheChange` shows what is left, and is expected to fail.
+
+## Review
+
+Someone who did not write the fix found that [a sender could move the schedule's end without limit](bug-sender-freezes-span-attributes.md), mended that, and showed the double count after a restore.
+Stale views, lost answers and an outage of the voters were only read: they give 503, and no second reading of a saved span.

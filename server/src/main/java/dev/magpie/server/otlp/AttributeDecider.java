@@ -57,8 +57,10 @@ public final class AttributeDecider {
   public CompletableFuture<Void> confirm(AttributeSchedule proposal, long timeMs) {
     AttributeSchedule known = decided();
     CompletableFuture<AttributeSchedule> decision = CompletableFuture.completedFuture(known);
-    if (isRunningOut(known, timeMs)) {
-      latestSpanMs.accumulateAndGet(timeMs, Math::max);
+    // Or a span just before the schedule's end would move that end, again and again.
+    long wantedMs = Math.min(timeMs, context.timeMs() + MAX_AHEAD_MS);
+    if (isRunningOut(known, wantedMs)) {
+      latestSpanMs.accumulateAndGet(wantedMs, Math::max);
       CompletableFuture<AttributeSchedule> extended =
           extension.ask().thenApply(Guidance::spanAttributes);
       decision = timeMs < known.decidedBelowMs() ? decision : extended;

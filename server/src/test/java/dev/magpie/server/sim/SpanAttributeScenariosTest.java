@@ -1,9 +1,11 @@
 package dev.magpie.server.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
@@ -17,14 +19,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator changes the attribute that names a span's source, and with it the span's group. */
 @Tag("slow")
 class SpanAttributeScenariosTest {
   private static final SpanAttributes BY_HOST =
       new SpanAttributes("merchant.id", "cloud.region", "host.name");
+  private static final long DAY_MS = 24 * Scenario.HOUR_MS;
   private static final String EXPORT =
       """
       {"resourceSpans": [{
@@ -46,12 +51,8 @@ class SpanAttributeScenariosTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void spansThatAreSentAgainAcrossTheChangeCountOnce(long seed) {
-    Seeds.silenceNodes();
-    Scheduler dice = new Scheduler(seed, line -> {});
-    Simulation world = new Simulation(dice, Plan.of(3, 10_000, 8000));
-    world.hosts.forEach(host -> host.tell(world.plan, SpanAttributes.DEFAULT));
-    world.hosts.forEach(world::start);
-    world.demandRecovery();
+    Simulation world = started(seed);
+    Scheduler dice = world.scheduler;
     dice.every(
         1000, () -> send(world, newExport(dice.timeOfDayMs() + dice.between(-20_000, 20_000))));
     dice.every(
@@ -82,6 +83,55 @@ class SpanAttributeScenariosTest {
         .startsWith("api")
         .endsWith("host")
         .hasSizeGreaterThan(exports.size() * 9 / 10);
+  }
+
+  @Test
+  void noSenderCanPutOffAChangeForMuchMoreThanADay() {
+    Simulation world = started(1);
+
+    for (int i = 0; i < 20; i++) {
+      Core core = requireNonNull(world.hosts.get(0).core());
+      send(world, newExport(core.spanAttributes().proposal().decidedBelowMs() - 1));
+      world.scheduler.runFor(1000);
+    }
+
+    assertThat(scheduleOf(world).decidedBelowMs() - world.scheduler.timeOfDayMs())
+        .isBetween(DAY_MS, DAY_MS + 6 * 60_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Metadata from before a change of the attributes has forgotten when it took effect",
+      withExceptions = AssertionError.class)
+  void aSpanCountsOnceThoughTheMetadataIsRestoredFromBeforeTheChange() {
+    Simulation world = started(1);
+    AttributeSchedule backup = scheduleOf(world);
+    int export = newExport(world.scheduler.timeOfDayMs());
+    send(world, export);
+    world.scheduler.runFor(2000);
+
+    world.hosts.forEach(Host::crash);
+    world.metadata.amend(guidance -> guidance.withSpanAttributes(backup));
+    world.hosts.forEach(host -> host.tell(world.plan, BY_HOST));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    send(world, export);
+    world.scheduler.runFor(2000);
+
+    assertThat(readings.get(export).values()).filteredOn(Sent::isSaved).hasSize(1);
+  }
+
+  private static Simulation started(long seed) {
+    Seeds.silenceNodes();
+    Simulation world = new Simulation(new Scheduler(seed, line -> {}), Plan.of(3, 10_000, 8000));
+    world.hosts.forEach(host -> host.tell(world.plan, SpanAttributes.DEFAULT));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    return world;
+  }
+
+  private static AttributeSchedule scheduleOf(Simulation world) {
+    return world.metadata.amend(unchanged -> unchanged).spanAttributes();
   }
 
   private int newExport(long timeMs) {
