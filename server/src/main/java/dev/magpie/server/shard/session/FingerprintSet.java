@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 
 /**
  * A set of fingerprints, each with a tag of one byte. They lie end to end in small sorted pages, so
@@ -80,15 +79,6 @@ final class FingerprintSet {
     }
     if (kept.size() > 0) {
       load(kept.toBytes());
-    }
-  }
-
-  /** Gives each in a form that {@link #add} takes for the same. */
-  void forEach(Consumer<byte[]> action) {
-    for (byte[] page : pages) {
-      for (int at = 0; at < page.length; at += RECORD_BYTES) {
-        action.accept(Arrays.copyOfRange(page, at, at + RECORD_BYTES));
-      }
     }
   }
 

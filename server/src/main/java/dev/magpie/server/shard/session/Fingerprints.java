@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * The fingerprints of the spans that a group saved lately. They are forgotten a generation at a
- * time, and then leave a bound on their times. A span that is dated ahead joins a generation only
- * when its time has come, since it would otherwise move that bound into the future. Not
+ * time, and then leave a bound on their times. A span that is dated ahead is kept apart, and begins
+ * to age only when its time has come, since it would otherwise move that bound into the future. Not
  * thread-safe.
  */
 public final class Fingerprints {
@@ -54,7 +54,7 @@ public final class Fingerprints {
    * The map's entry, key and value, a set with one page, and the item in a checkpoint without its
    * token.
    */
-  private static final int EARLY_BYTES = 40 + 40 + 32 + 168 + 32;
+  private static final int EARLY_BYTES = 40 + 40 + 40 + 168 + 34;
 
   /**
    * What a minute of one source's distant spans counts for, beside its fingerprints. That is far
@@ -96,12 +96,17 @@ public final class Fingerprints {
     }
   }
 
-  /** The spans of one exporter that are dated in one minute which has yet to come. */
+  /**
+   * The spans of one exporter that are dated in one minute, and came well before it. They never
+   * join a generation, since a sender could then leave the work of a whole table to one seal.
+   */
   private static final class Early {
     final Exporter exporter;
     final boolean distant;
     final FingerprintSet spans = new FingerprintSet();
     long newestMs;
+    // Since the time of the newest has passed.
+    long seals;
 
     Early(Exporter exporter, boolean distant) {
       this.exporter = exporter;
@@ -243,8 +248,9 @@ public final class Fingerprints {
   void age(long sealedMs) {
     for (Iterator<Early> all = early.values().iterator(); all.hasNext(); ) {
       Early minute = all.next();
-      if (minute.newestMs < sealedMs) {
-        minute.spans.forEach(fingerprint -> add(fingerprint, minute.exporter, minute.newestMs));
+      minute.seals = minute.newestMs < sealedMs ? minute.seals + 1 : 0;
+      if (minute.seals >= forgetAfterSeals) {
+        forgotten.add(minute.exporter.source, minute.newestMs);
         chargeEarly(minute, -1, -minute.spans.size());
         all.remove();
       }
@@ -271,7 +277,8 @@ public final class Fingerprints {
     for (Early minute : early.values()) {
       for (byte[] page : minute.spans.pages()) {
         ByteSink out = write(minute.exporter, checkpoint.begin(Checkpoint.Item.EARLY_SPANS));
-        out.unsigned(minute.newestMs).unsigned(minute.distant ? 1 : 0).sized(page);
+        out.unsigned(minute.newestMs).unsigned(minute.distant ? 1 : 0);
+        out.unsigned(minute.seals).sized(page);
       }
     }
     live.forEach(
@@ -312,6 +319,7 @@ public final class Fingerprints {
 
   void loadEarly(ByteSource in, Function<String, Account> accounts) {
     Early minute = earlyOf(readExporter(in, accounts), in.unsigned(), in.unsigned() == 1);
+    minute.seals = in.unsigned();
     int before = minute.spans.size();
     minute.spans.load(in.sized());
     chargeEarly(minute, 0, minute.spans.size() - before);

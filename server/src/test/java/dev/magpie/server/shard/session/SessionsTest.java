@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchHead;
@@ -20,6 +21,7 @@ import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.Spans;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -851,6 +853,27 @@ class SessionsTest {
     }
 
     assertThat(sent).allMatch(batch -> datingOf(batch) != null);
+  }
+
+  /** The bytes that a thread allocates measure its work, and a busy machine adds none. */
+  @Test
+  void spansThatAreDatedAheadCostNoSealMuchWorkAndAreForgottenInTheirTurn() {
+    for (int i = 0; i < 100; i++) {
+      offer(thousandSpans("api-" + i % 10, i, oldestOpen + 5));
+    }
+    Batch first = thousandSpans("api-0", 0, oldestOpen + 5);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    for (int minute = 0; minute < 5 + 8; minute++) {
+      assertThat(datingOf(first)).isNotNull();
+      long before = threads.getCurrentThreadAllocatedBytes();
+      pass(1);
+      assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(budgetBytes);
+      reload();
+    }
+
+    assertRefused(() -> offer(first), Reason.TOO_OLD);
+    assertThat(sessions.usage().fullness()).isZero();
   }
 
   private static String hexOf(List<byte[]> parts) {
