@@ -26,3 +26,5 @@ Such spans are recognised only if all those of their source come again together.
 ## Review
 
 A second engineer only read this fix: for entries that mix spans with and without ids, for a trace's id without a span's, and for the limit on separate batches. Nothing was found beyond the cost above.
+
+It was read again after each span had got its own fingerprint. A span without an id is now known by its place among its source's, so equal ones in one export still count each.

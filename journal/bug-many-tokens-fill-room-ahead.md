@@ -24,3 +24,7 @@ Many sources of one token can still use up that token's room. Forwarded batches 
 ## Test
 
 `SessionsTest.allOtherTokensTogetherCannotUseUpTheRoomForWhatIsDatedAhead`, `SessionsTest.aSourceCannotUseUpTheRoomForWhatIsDatedAhead` and `GrantTest.aGroupIsToldHowManyTokensMaySend`.
+
+## Review
+
+Someone else only read this fix, with its tests, and found nothing beyond the cost above.

@@ -35,8 +35,8 @@ Spans without an id are invalid in OpenTelemetry, and are still known only in th
 
 | Senders | Spans a second |
 |---|---|
-| 40 sources without tokens | 1,845 |
-| 40 sources of one token | 1,476 |
+| 40 sources without tokens | 1,797 |
+| 40 sources of one token | 1,431 |
 | One source without a token | 1,255 |
 | One source with a token | 1,004 |
 
@@ -54,3 +54,12 @@ So the default 16 groups take about 29,000 spans a second, a hundredth of the de
 
 `TracesTest.aSpanCountsOnceThoughItsExportIsCutUpAndSentAgain` and `aSpanCountsOnceHoweverItIsRegrouped`. `ExportScenariosTest.spansThatAreRegroupedThroughRandomFaultsAreSavedOnce` follows each span through the simulation's faults,
 and `OpenTelemetryIT.spansThatAreCutUpAndRegroupedCountOnce` through kills of real nodes. No Collector was run.
+
+## Review
+
+Someone who did not write the fix filled all 16 tables on three real nodes that shared three cores, with 11 million spans. Every result was complete. They came 0.6 s after their window's end with full tables, 5 s at most during the flood, and about 3 s when a node was killed just before it.
+By reading, no way was found to count a span with an id twice across rounds, takeovers, checkpoints or the end of the six minutes. Three new faults were found, and mended wholly or in part:
+[a stalled seal](bug-spans-dated-ahead-stall-a-seal.md), [light sources that were locked out](bug-heavy-exporters-lock-out-light-ones.md) and [a missing alert](bug-no-alert-before-spans-are-refused.md).
+
+The capacity was not raised. On three nodes with 2 GB a group has 77 MB for everything, of which this table and the sessions have 21 MB and the reference load needs 30 to 53 MB.
+More memory could therefore give back a factor of two or three out of 500, and each takeover would have that much more to read. Only the index over the log, above, could give back much.

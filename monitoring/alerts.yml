@@ -171,7 +171,7 @@ groups:
         expr: max by (cluster) (magpie_sessions_fullness) > 0.7
         labels: {severity: warning}
         annotations:
-          summary: "A group has used 70% of its memory for sessions, and refuses new senders when it is full."
+          summary: "A group, or one sender in it, has used 70% of its memory for sessions and spans. New ones are refused when it is full."
           runbook: docs/operations.md#magpiesessionsfilling
 
       - alert: MagpieSendersLockedOut

@@ -239,7 +239,7 @@ tests:
         eval_time: 9m
         exp_alerts:
           - exp_labels: {cluster: main, severity: warning}
-            exp_annotations: {summary: "A group has used 70% of its memory for sessions, and refuses new senders when it is full.", runbook: "docs/operations.md#magpiesessionsfilling"}
+            exp_annotations: {summary: "A group, or one sender in it, has used 70% of its memory for sessions and spans. New ones are refused when it is full.", runbook: "docs/operations.md#magpiesessionsfilling"}
 
   - interval: 1m
     input_series:

@@ -173,7 +173,7 @@ final class NodeMetrics {
     page.gauge("sessions", "Senders' sessions that a group remembers.", usage.all(), "log", log);
     page.gauge(
         "sessions_fullness",
-        "How much of its room for sessions and exports is used. At 1 it refuses new ones.",
+        "How much of its room for sessions and spans is used, or of one sender's share for spans.",
         usage.fullness(),
         "log",
         log);

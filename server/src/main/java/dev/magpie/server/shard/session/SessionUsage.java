@@ -3,7 +3,7 @@ package dev.magpie.server.shard.session;
 /**
  * How many sessions a group remembers, and which source has the most of them.
  *
- * @param fullness from 0 to 1, where new sessions or exports are refused
+ * @param fullness from 0 to 1, where new sessions or some source's spans are refused
  * @param bytes of the heap, for everything by which the group recognises retries
  * @param budgetBytes the most that this may be
  */

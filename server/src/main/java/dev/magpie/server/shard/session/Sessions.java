@@ -67,6 +67,10 @@ public final class Sessions {
   private static final double EXPORTER_PER_FREE = 2;
   private static final double TOKEN_PER_FREE = 4;
 
+  // Parts of the room for spans: from where on a source's share shrinks faster, and how far.
+  private static final double LITTLE_FREE = 1.0 / 8;
+  private static final double LEAST_SHARE = 1.0 / 4096;
+
   private static final long UNCOUNTED = -1;
   static final long NOT_LIVE = Long.MIN_VALUE;
 
@@ -285,7 +289,7 @@ public final class Sessions {
     BatchId id = batch.id();
     BatchLabel label = batch.label();
     if (Fingerprint.namesSpans(id)) {
-      checkRoomForSpans(id.source(), label.token());
+      checkRoomForSpans(batch);
       return;
     }
     Session session = sessions.get(new Key(id));
@@ -364,23 +368,49 @@ public final class Sessions {
   }
 
   /**
-   * A source's share is measured by what its token can still take, so it leaves some of that too.
+   * Nothing is forgotten to make room, so heavy sources that come in turn must leave some to light
+   * ones. A share that is a fixed multiple of what is free would leave them a third at each turn.
+   * So when little is free, that multiple shrinks with it.
    */
-  private void checkRoomForSpans(String source, String token) {
-    long free = freeFor(fingerprints.bytes());
-    checkShare(token, free, "spans", Reason.EXPORTS_FULL);
+  private void checkRoomForSpans(Batch batch) {
+    String token = batch.label().token();
+    checkShare(token, freeFor(fingerprints.bytes()), "spans", Reason.EXPORTS_FULL);
     Account account = accountOrEmpty(token);
-    double freeForToken =
-        token.equals(BatchLabel.NO_TOKEN)
-            ? free
-            : (TOKEN_PER_FREE * free - account.sessionBytes - account.exportBytes)
-                / (TOKEN_PER_FREE + 1);
-    Account.Exporter exporter = account.exporters.get(ForgottenTimes.hashOf(source));
-    if (exporter != null && exporter.bytes >= EXPORTER_PER_FREE * freeForToken) {
+    Account.Exporter exporter = account.exporters.get(ForgottenTimes.hashOf(batch.id().source()));
+    double room = SHARE_OF_EACH * budgetBytes;
+    double free = freeForSpansOf(account);
+    double share = EXPORTER_PER_FREE * free * Math.min(1, free / (LITTLE_FREE * room));
+    // However small the room is, an empty one takes any batch.
+    double added = Math.min(FingerprintSet.BYTES_EACH * batch.size(), LITTLE_FREE * room);
+    if ((exporter == null ? 0 : exporter.bytes) + added > Math.max(share, LEAST_SHARE * room)) {
       throw Refusal.overloaded(
               "this source's spans have filled its share of a group's memory until old ones expire")
           .because(Reason.SOURCE_LIMIT);
     }
+  }
+
+  /**
+   * A source's share is measured by what its token can still take, so it leaves some of that too.
+   */
+  private double freeForSpansOf(Account account) {
+    long free = freeFor(fingerprints.bytes());
+    return account.token.equals(BatchLabel.NO_TOKEN)
+        ? free
+        : (TOKEN_PER_FREE * free - account.sessionBytes - account.exportBytes)
+            / (TOKEN_PER_FREE + 1);
+  }
+
+  /**
+   * What a token's spans, or those of its largest source, hold of about the most they could get.
+   */
+  private double fullnessOfSpans(Account account) {
+    long largest = account.exporters.values().stream().mapToLong(one -> one.bytes).max().orElse(0);
+    if (largest == 0) {
+      return 0;
+    }
+    double free = Math.max(0, freeForSpansOf(account));
+    double mostOfSource = (largest + free) * EXPORTER_PER_FREE / (EXPORTER_PER_FREE + 1);
+    return Math.max(largest / mostOfSource, account.exportBytes / (account.exportBytes + free));
   }
 
   private void checkShare(String token, long free, String what, Reason whenFull) {
@@ -685,11 +715,12 @@ public final class Sessions {
             .max(Comparator.comparingInt(source -> source.sessions))
             .orElse(null);
     long free = freeFor(Math.max(sessionBytes, fingerprints.bytes()));
+    double ofSpans = accounts.values().stream().mapToDouble(this::fullnessOfSpans).max().orElse(0);
     return new SessionUsage(
         sessions.size(),
         largest == null ? "" : largest.name,
         largest == null ? 0 : largest.sessions,
-        Math.min(1, 1 - free / Math.floor(SHARE_OF_EACH * budgetBytes)),
+        Math.min(1, Math.max(ofSpans, 1 - free / Math.floor(SHARE_OF_EACH * budgetBytes))),
         heapBytes(),
         budgetBytes);
   }

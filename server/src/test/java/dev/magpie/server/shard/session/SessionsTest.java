@@ -2,6 +2,7 @@ package dev.magpie.server.shard.session;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionsTest {
   private static final long WINDOW_MS = 60_000;
@@ -874,6 +876,66 @@ class SessionsTest {
 
     assertRefused(() -> offer(first), Reason.TOO_OLD);
     assertThat(sessions.usage().fullness()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "fleet"})
+  void heavySourcesThatComeInTurnLeaveRoomForLightOnes(String token) {
+    floodInTurn(30, token);
+
+    for (int i = 0; i < 1000; i++) {
+      offer(spans("light-" + i % 20, i, 10).sentWith(token, TokenLimits.NONE));
+    }
+  }
+
+  /** It wants about a fiftieth of the room, which is a quarter of an equal share. */
+  @Test
+  @ExpectedToFail(
+      value = "The spans of heavy sources cannot be forgotten early to make room for a lighter one",
+      withExceptions = AssertionError.class)
+  void heavySourcesThatComeInTurnLeaveALighterOneAllThatItNeeds() {
+    floodInTurn(10, "");
+
+    for (int i = 0; i < 3; i++) {
+      Batch batch = thousandSpans("lighter", i, 10);
+      assertThatCode(() -> offer(batch)).doesNotThrowAnyException();
+    }
+  }
+
+  /** In a small table, each source sends until it is refused. */
+  private void floodInTurn(int sources, String token) {
+    budgetBytes = 4 << 20;
+    reload();
+    for (int heavy = 0; heavy < sources; heavy++) {
+      String source = "heavy-" + heavy;
+      assertRefused(
+          () -> {
+            for (int i = 0; ; i++) {
+              offer(thousandSpans(source, i, 10).sentWith(token, TokenLimits.NONE));
+            }
+          },
+          Refusal.OVERLOADED);
+    }
+  }
+
+  /** The alert is raised at 0.7. */
+  @ParameterizedTest
+  @CsvSource({"'', 1", "fleet, 1", "fleet, 2", "fleet, 10"})
+  void theFullnessWarnsBeforeAnySpanIsRefused(String token, int sources) {
+    budgetBytes = 4 << 20;
+    reload();
+    List<Double> fullness = new ArrayList<>();
+
+    int taken =
+        fill(
+            i -> {
+              fullness.add(sessions.usage().fullness());
+              return thousandSpans("api-" + i % sources, i, 10).sentWith(token, TokenLimits.NONE);
+            },
+            Reason.SOURCE_LIMIT);
+
+    assertThat(fullness.get(taken / 2)).isLessThan(0.7);
+    assertThat(fullness.get(taken * 9 / 10)).isGreaterThan(0.7);
   }
 
   private static String hexOf(List<byte[]> parts) {
