@@ -21,3 +21,8 @@ None.
 ## Test
 
 `CollidingNamesTest`.
+
+## Review
+
+Someone who did not write the fix read the forced count and the new tables for spans, whose keys can all be ordered. On three secured nodes the first attack was run again:
+other senders got 300 of 300 receipts, and every result was complete within 0.6 s.
