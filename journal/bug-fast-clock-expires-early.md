@@ -24,3 +24,8 @@ Data is kept for a second longer, and does not age while its owner hears no quor
 ## Test
 
 `ClockRateScenariosTest.aFastClockSourceExpiresNothingEarly`, `norDoesItWhileAVoterIsDown` and `aClockSourceThatJumpsAgainAndAgainGainsNothingInAll`.
+
+## Review
+
+Someone else read it, looking for data that no longer expires, and found [one case](bug-nothing-expires-without-first-members.md), which is fixed.
+An owner whose polls of most voters take over 500 ms, or are cut off, keeps its data for as long as that lasts.

@@ -1,6 +1,8 @@
 package dev.magpie.cli.e2e;
 
+import static dev.magpie.cli.e2e.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.lab.local.PortRange;
@@ -24,8 +26,21 @@ import org.junit.jupiter.api.io.TempDir;
 class ExternalServicesIT {
   private static final int BOOKIES = 3;
 
+  private interface Story {
+    void play(String zooKeeper, String ledgers) throws Exception;
+  }
+
   @Test
   void nodesRunOnAnExistingZooKeeperAndBookKeeper(@TempDir Path dir) throws Exception {
+    withServices(dir, ExternalServicesIT::runCluster);
+  }
+
+  @Test
+  void dataExpiresWhileMostNodesAreDown(@TempDir Path dir) throws Exception {
+    withServices(dir, ExternalServicesIT::loseTwoNodes);
+  }
+
+  private static void withServices(Path dir, Story story) throws Exception {
     try (PortRange ports = PortRange.reserve(1 + BOOKIES)) {
       ZooKeeperServer zooKeeper = new ZooKeeperServer(dir.toFile(), dir.toFile(), 500);
       ServerCnxnFactory listener =
@@ -43,7 +58,7 @@ class ExternalServicesIT {
         for (int i = 1; i <= BOOKIES; i++) {
           bookies.add(startBookie(ledgers, ports.first() + i, dir.resolve("bookie-" + i)));
         }
-        runCluster(address + "/magpie", ledgers);
+        story.play(address + "/magpie", ledgers);
       } finally {
         bookies.forEach(LifecycleComponent::close);
         listener.shutdown();
@@ -55,14 +70,7 @@ class ExternalServicesIT {
   /** With all state outside the nodes, they can all lose their disks at once. */
   private static void runCluster(String zooKeeper, String ledgers) throws Exception {
     try (Rig rig = new Rig(3, 16)) {
-      for (LocalNode node : rig.cluster.nodes()) {
-        Rig.edit(
-            node,
-            toml ->
-                toml.substring(0, toml.indexOf("[[voters]]"))
-                    .replaceFirst("(?m)^roles = .*$", "zookeeper = \"" + zooKeeper + "\"")
-                    .replace("[storage]", "[storage]\nbookkeeper = \"" + ledgers + "\""));
-      }
+      useExternal(rig, zooKeeper, ledgers);
       rig.cluster.start();
       rig.awaitWhole();
       try (Senders senders = new Senders(rig)) {
@@ -77,6 +85,34 @@ class ExternalServicesIT {
         senders.awaitProgress();
         senders.finishAndAudit();
       }
+    }
+  }
+
+  /** Those two are most of the nodes that keep the time. */
+  private static void loseTwoNodes(String zooKeeper, String ledgers) throws Exception {
+    try (Rig rig = new Rig(3, 16, 3000)) {
+      useExternal(rig, zooKeeper, ledgers);
+      rig.cluster.start();
+      rig.awaitWhole();
+      rig.node(1).kill();
+      rig.node(2).kill();
+      long window = rig.now() + 1;
+
+      eventually(
+          () ->
+              assertThatThrownBy(() -> rig.node(3).api().replay(0, window, window, saved -> {}))
+                  .hasMessageContaining("expired"));
+    }
+  }
+
+  private static void useExternal(Rig rig, String zooKeeper, String ledgers) throws Exception {
+    for (LocalNode node : rig.cluster.nodes()) {
+      Rig.edit(
+          node,
+          toml ->
+              toml.substring(0, toml.indexOf("[[voters]]"))
+                  .replaceFirst("(?m)^roles = .*$", "zookeeper = \"" + zooKeeper + "\"")
+                  .replace("[storage]", "[storage]\nbookkeeper = \"" + ledgers + "\""));
     }
   }
 

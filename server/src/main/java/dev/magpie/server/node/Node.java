@@ -3,6 +3,7 @@ package dev.magpie.server.node;
 import dev.magpie.server.Context;
 import dev.magpie.server.api.port.ApiServer;
 import dev.magpie.server.cluster.Availability;
+import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
@@ -89,6 +90,7 @@ public final class Node implements AutoCloseable {
               config.settings().layout().windowMs(),
               TimeFile.read(config.dataDir()),
               this::timeReferences,
+              this::timeDeputies,
               this::stretch);
       seatKeeper = own(new SeatKeeper(config, peers, seating));
       backend = new NodeBackend(config, peers, seatKeeper);
@@ -219,6 +221,20 @@ public final class Node implements AutoCloseable {
     int odd = Math.min(5, (members.size() - 1) | 1);
     return members.stream()
         .limit(odd)
+        .map(one -> new ClusterClock.Voter(one.id(), one.peerAddress()))
+        .toList();
+  }
+
+  /** With an external ZooKeeper the cluster works without its first members, so data must age. */
+  private List<ClusterClock.Voter> timeDeputies() {
+    Metadata member = metadata;
+    if (member == null || !config.voters().isEmpty()) {
+      return List.of();
+    }
+    ClusterView view = member.directory().view();
+    return view.members().values().stream()
+        .filter(one -> view.present().contains(one.id()))
+        .limit(5)
         .map(one -> new ClusterClock.Voter(one.id(), one.peerAddress()))
         .toList();
   }

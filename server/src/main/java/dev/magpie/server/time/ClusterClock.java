@@ -129,6 +129,7 @@ public final class ClusterClock implements TimeOfDay {
   private final long windowMs;
   private final @Nullable Long rememberedMs;
   private final Supplier<List<Voter>> voters;
+  private final Supplier<List<Voter>> deputies;
   private final CompletableFuture<Void> agreed = new CompletableFuture<>();
   private final Stopwatch stopwatch;
   private final AtomicReference<@Nullable String> keeper = new AtomicReference<>();
@@ -137,6 +138,7 @@ public final class ClusterClock implements TimeOfDay {
   private volatile @Nullable Kept kept;
   private volatile Poll lastPoll = Poll.NONE;
   private volatile double pace;
+  private Poll lastDeputiesPoll = Poll.NONE;
   // For how long all clocks have agreed on one that the time does not follow, and on which.
   private volatile long agreedForMs;
   private long agreedClock;
@@ -151,6 +153,8 @@ public final class ClusterClock implements TimeOfDay {
    *
    * @param rememberedMs the cluster's time when this node last ran, if it knows
    * @param voters an odd number of nodes, the same on every node
+   * @param deputies those that measure the {@link #pace} while no quorum of the voters answers, if
+   *     the cluster can work without one. They have no say in the time
    * @param stretch by how much to lengthen the pause between polls
    */
   public ClusterClock(
@@ -161,6 +165,7 @@ public final class ClusterClock implements TimeOfDay {
       long windowMs,
       @Nullable Long rememberedMs,
       Supplier<List<Voter>> voters,
+      Supplier<List<Voter>> deputies,
       IntSupplier stretch) {
     this.loop = loop;
     this.peers = peers;
@@ -169,6 +174,7 @@ public final class ClusterClock implements TimeOfDay {
     this.windowMs = windowMs;
     this.rememberedMs = rememberedMs;
     this.voters = voters;
+    this.deputies = deputies;
     this.startMs = loop.nowMs();
     this.stopwatch = new Stopwatch(loop::nowMs);
     peers.serve(TimeQuery.class, query -> CompletableFuture.completedFuture(answer(query)));
@@ -302,7 +308,7 @@ public final class ClusterClock implements TimeOfDay {
     afterPoll(
         this::pollVoters,
         poll -> {
-          pace = poll.paceSince(lastPoll);
+          measurePace(poll);
           lastPoll = poll;
           if (kept == null) {
             start(poll);
@@ -319,6 +325,20 @@ public final class ClusterClock implements TimeOfDay {
     if (other != null) {
       afterPoll(() -> poll(List.of(other)), this::learnFromKeeper);
     }
+  }
+
+  private void measurePace(Poll ofVoters) {
+    List<Voter> asked = ofVoters.hasQuorum() ? List.of() : deputies.get();
+    if (asked.isEmpty()) {
+      pace = ofVoters.paceSince(lastPoll);
+      return;
+    }
+    afterPoll(
+        () -> poll(addressesOf(asked), new TimeQuery(null, null)),
+        poll -> {
+          pace = poll.from(asked).paceSince(lastDeputiesPoll);
+          lastDeputiesPoll = poll.from(asked);
+        });
   }
 
   private void afterPoll(Supplier<CompletableFuture<Poll>> polling, Consumer<Poll> then) {
@@ -370,7 +390,11 @@ public final class ClusterClock implements TimeOfDay {
 
   private CompletableFuture<Poll> pollVoters() {
     List<Voter> asked = voters.get();
-    return poll(asked.stream().map(Voter::address).toList()).thenApply(poll -> poll.from(asked));
+    return poll(addressesOf(asked)).thenApply(poll -> poll.from(asked));
+  }
+
+  private static List<String> addressesOf(List<Voter> nodes) {
+    return nodes.stream().map(Voter::address).toList();
   }
 
   /** Never fails. */
@@ -381,6 +405,10 @@ public final class ClusterClock implements TimeOfDay {
             voters.get().stream().anyMatch(voter -> voter.id().equals(self.id()))
                 ? wall.millis()
                 : null);
+    return poll(addresses, query);
+  }
+
+  private CompletableFuture<Poll> poll(List<String> addresses, TimeQuery query) {
     return Futures.valuesOf(addresses.stream().map(address -> ask(address, query)).toList())
         .thenApply(all -> new Poll(all.stream().flatMap(Optional::stream).toList(), all.size()));
   }

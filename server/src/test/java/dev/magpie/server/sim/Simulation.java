@@ -177,6 +177,7 @@ final class Simulation {
             plan.layout().windowMs(),
             host.rememberedMs,
             () -> voters,
+            List::of,
             () -> life.core == null ? 1 : Crowd.stretch(life.core.context().directory().view()));
     clocks.noteStart();
     clock

@@ -108,6 +108,7 @@ class StrangersTimeTest {
                           voter ->
                               new ClusterClock.Voter(voter.equals(ELSEWHERE) ? id : voter, voter))
                       .toList(),
+              List::of,
               () -> 1);
     }
 
