@@ -214,7 +214,7 @@ public final class Export {
   }
 
   /** A source only picks the shards, so a bad one is no reason to lose the span. */
-  private static String sourceOf(@Nullable String value) {
+  static String sourceOf(@Nullable String value) {
     try {
       return value == null ? UNNAMED : Names.check("source", value);
     } catch (Refusal invalid) {

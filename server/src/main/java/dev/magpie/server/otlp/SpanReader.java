@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the server spans of one export. */
@@ -88,16 +89,38 @@ final class SpanReader {
         resourceSpans -> {
           Map<String, String> resource = new HashMap<>();
           List<Span> spans = new ArrayList<>();
-          in.message(
-              RESOURCE_SPANS,
-              field -> {
-                if (field == Field.RESOURCE) {
-                  in.message(RESOURCE, attribute -> readAttribute(resource));
-                } else {
-                  in.message(SCOPE_SPANS, span -> readSpan(spans));
-                }
-              });
+          readResource(resource, span -> readSpan(spans));
           spans.forEach(span -> sink.accept(resource, span));
+        });
+  }
+
+  /** The same walk, but it skips the spans, and gives only how many each resource has. */
+  void count(ObjIntConsumer<Map<String, String>> sink) throws IOException {
+    in.message(
+        EXPORT,
+        resourceSpans -> {
+          Map<String, String> resource = new HashMap<>();
+          int[] spans = {0};
+          readResource(
+              resource,
+              span -> {
+                spans[0]++;
+                in.message(List.of(), none -> {});
+              });
+          sink.accept(resource, spans[0]);
+        });
+  }
+
+  private void readResource(Map<String, String> resource, Decoder.Visitor spans)
+      throws IOException {
+    in.message(
+        RESOURCE_SPANS,
+        field -> {
+          if (field == Field.RESOURCE) {
+            in.message(RESOURCE, attribute -> readAttribute(resource));
+          } else {
+            in.message(SCOPE_SPANS, spans);
+          }
         });
   }
 

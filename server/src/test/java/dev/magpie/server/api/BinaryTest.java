@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BinaryTest extends ServedApi {
   private static final Receipt ONE = new Receipt(1, List.of());
@@ -184,6 +185,29 @@ class BinaryTest extends ServedApi {
     }
 
     assertThat(takenBeforeTheTask.join()).isLessThanOrEqualTo(Limits.MAX_IN_FLIGHT);
+  }
+
+  /** The same flood in JSON is taken one body at a time, with 2.5 s for each. */
+  @Test
+  @ExpectedToFail(
+      value = "A source's large frames are not paced, so a flood of them delays results",
+      withExceptions = AssertionError.class)
+  void aSourceWithManyLargeFramesIsPaced() throws Exception {
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver = batch -> slow;
+    Event event = new Event(0, "m".repeat(128), "r", 1);
+    int flood = 30;
+    long endNanos = System.nanoTime() + 45_000_000_000L;
+    for (int i = 0; i < flood; i++) {
+      Batch batch = Batch.of(new BatchId("a", "s", i), Collections.nCopies(4000, event));
+      say(open(), frame(batch.bytes()));
+      int sent = i + 1;
+      await(() -> backend.received.size() == sent || System.nanoTime() > endNanos);
+    }
+    int taken = backend.received.size();
+    slow.complete(ONE);
+
+    assertThat(taken).isLessThan(flood);
   }
 
   private Socket open() throws IOException {

@@ -173,13 +173,14 @@ class LimitsTest extends ServedApi {
   }
 
   @Test
-  void bodiesWhoseSourcesCannotBeToldApartDoNotWaitForEachOther() throws Exception {
+  void sourcesThatStandDeepInTheirBodiesDoNotWaitForEachOther() throws Exception {
     restartWith(new Limits(1000, 1, 64 << 20, LONG_MS, LONG_MS, LONG_MS));
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
     backend.saver = batch -> slow;
     int bodies = 100;
     for (int i = 0; i < bodies; i++) {
-      connectAndSay(rawPost(" ".repeat(70_000) + batchJson(i, 1) + " ".repeat(2000)));
+      String batch = batchJson(i, 1).replace("\"a\"", "\"source-" + i + "\"");
+      connectAndSay(rawPost(" ".repeat(70_000) + batch + " ".repeat(2000)));
     }
 
     await(() -> backend.received.size() == bodies);

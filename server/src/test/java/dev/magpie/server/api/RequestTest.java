@@ -62,7 +62,9 @@ class RequestTest {
     Request request = requestFor("/v1/events", gzip("first, " + numbers));
     request.headers().set("Content-Encoding", "gzip");
 
-    assertThat(request.ends(1024)).startsWith("first, ").hasSizeLessThanOrEqualTo(1024);
+    assertThat(new String(request.start(1024), UTF_8))
+        .startsWith("first, ")
+        .hasSizeLessThanOrEqualTo(1024);
   }
 
   private static byte[] gzip(String text) throws IOException {

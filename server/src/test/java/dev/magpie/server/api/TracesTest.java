@@ -36,6 +36,7 @@ import java.lang.ref.WeakReference;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -438,6 +439,35 @@ class TracesTest extends ServedApi {
 
     assertThat(messageOf(post(PROTOBUF, ONE_SPAN), 503)).isEqualTo("changed");
     assertThat(backend.received).isEmpty();
+  }
+
+  @Test
+  void aSourceWithManyLargeExportsIsPacedAndKeepsOutNoOther() throws Exception {
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver =
+        batch ->
+            batch.id().source().equals("heavy") ? slow : completedFuture(new Receipt(1, List.of()));
+    Span.Builder large = span(1, "acct").setName("x".repeat(600_000));
+    int flood = 10;
+    long beganNanos = System.nanoTime();
+    for (int i = 0; i < flood; i++) {
+      byte[] body = export(resource("decoy-" + i, "eu"), resource("heavy", "eu", large));
+      HTTP.sendAsync(
+          at("/v1/traces")
+              .header("Content-Type", PROTOBUF)
+              .POST(BodyPublishers.ofByteArray(body))
+              .build(),
+          BodyHandlers.discarding());
+    }
+    for (int i = 0; i < flood; i++) {
+      bodyOf(post(PROTOBUF, export(resource("light", "eu", large))), 200, PROTOBUF);
+    }
+
+    long taken =
+        backend.received.stream().filter(batch -> batch.id().source().equals("heavy")).count();
+    long turnsBegun = 1 + Duration.ofNanos(System.nanoTime() - beganNanos).toMillis() / 2500;
+    slow.complete(new Receipt(1, List.of()));
+    assertThat(taken).isLessThanOrEqualTo(turnsBegun);
   }
 
   private static Export read(byte[] body) {

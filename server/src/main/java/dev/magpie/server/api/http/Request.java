@@ -1,7 +1,5 @@
 package dev.magpie.server.api.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.google.common.base.Utf8;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Limits;
@@ -138,21 +136,17 @@ public record Request(
     };
   }
 
-  /**
-   * So many bytes from each end of the content, a character for each. Of a compressed body it gives
-   * only the start, or less if that would be dear to find.
-   */
-  public String ends(int bytes) {
-    int length = Math.min(bytes, body.length);
+  /** So many of the content's first bytes, or fewer if those would be dear to find. */
+  public byte[] start(int bytes) {
+    byte[] head = Arrays.copyOf(body, Math.min(bytes, body.length));
     if (!gzipped()) {
-      return new String(body, 0, length, ISO_8859_1)
-          + new String(body, body.length - length, length, ISO_8859_1);
+      return head;
     }
     byte[] start = new byte[bytes];
-    try (InputStream in = new GzipMembers(Arrays.copyOf(body, length))) {
-      return new String(start, 0, Math.max(0, in.read(start)), ISO_8859_1);
+    try (InputStream in = new GzipMembers(head)) {
+      return Arrays.copyOf(start, Math.max(0, in.read(start)));
     } catch (IOException cutShortOrMalformed) {
-      return "";
+      return new byte[0];
     }
   }
 

@@ -15,11 +15,13 @@ import java.util.concurrent.Future;
  * it, so a sender may have only a window of them between parsing and answer. The others wait
  * unparsed, which costs no processor and keeps their sender from trying again. Thread-safe.
  *
- * <p>The window grows by one with each prompt answer, and is halved by a slow one or by
- * backpressure. A sender that waits for each answer before its next body is never held up.
+ * <p>The window grows by a body's weight with each prompt answer, and is halved by a slow one or by
+ * backpressure. It counts bytes, so a light sender with many bodies gets as much through as a heavy
+ * one with few. A sender that waits for each answer before its next body is never held up.
  */
 final class Pacer {
-  private static final int FIRST_WINDOW = 1;
+  /** No window is smaller, and no body weighs more. */
+  static final int FULL_BYTES = 512 << 10;
 
   /** An answer that takes longer shows that the cluster is behind. */
   private static final long SLOW_MS = 500;
@@ -39,8 +41,8 @@ final class Pacer {
   /** It exists only while its sender has a turn, or waits for one. */
   private static final class Lane {
     final Queue<Turn> waiting = new ArrayDeque<>();
-    int window = FIRST_WINDOW;
-    int running;
+    long windowBytes = FULL_BYTES;
+    long runningBytes;
   }
 
   /** One body's place in its sender's window. */
@@ -50,12 +52,14 @@ final class Pacer {
     private final CompletableFuture<Turn> begun = new CompletableFuture<>();
     // Ends the wait, and later the turn.
     private Future<?> timer = CompletableFuture.completedFuture(null);
+    private int bytes;
     private long begunMs;
     private boolean ended;
 
-    private Turn(String sender, Lane lane) {
+    private Turn(String sender, Lane lane, int bytes) {
       this.sender = sender;
       this.lane = lane;
+      this.bytes = bytes;
     }
 
     /** Only the first call counts. */
@@ -67,8 +71,10 @@ final class Pacer {
         }
         long tookMs = timers.nowMs() - begunMs;
         boolean congested = backpressure || tookMs > SLOW_MS;
-        lane.window =
-            congested ? Math.max(1, lane.window / 2) : Math.min(mostWaiting, lane.window + 1);
+        lane.windowBytes =
+            congested
+                ? Math.max(FULL_BYTES, lane.windowBytes / 2)
+                : Math.min((long) mostWaiting * FULL_BYTES, lane.windowBytes + bytes);
         // Even one body at a time can be all that the cluster does, so the others get as long.
         boolean pause = congested && !lane.waiting.isEmpty();
         pauseMs = pause ? Math.min(Math.max(tookMs, SLOW_MS), LONGEST_TURN_MS - tookMs) : 0;
@@ -78,6 +84,17 @@ final class Pacer {
       } else {
         free();
       }
+    }
+
+    /** For a compressed body, once its size is known. */
+    void weigh(int contentBytes) {
+      synchronized (Pacer.this) {
+        if (!ended) {
+          lane.runningBytes += weightOf(contentBytes) - bytes;
+          bytes = weightOf(contentBytes);
+        }
+      }
+      advance(lane);
     }
 
     /** The body has turned out to be small, so its answer is not waited for. */
@@ -98,7 +115,8 @@ final class Pacer {
 
     private void free() {
       synchronized (Pacer.this) {
-        if (--lane.running == 0 && lane.waiting.isEmpty()) {
+        lane.runningBytes -= bytes;
+        if (lane.runningBytes == 0 && lane.waiting.isEmpty()) {
           lanes.remove(sender);
         }
       }
@@ -110,7 +128,7 @@ final class Pacer {
         if (!lane.waiting.remove(this)) {
           return;
         }
-        if (lane.running == 0 && lane.waiting.isEmpty()) {
+        if (lane.runningBytes == 0 && lane.waiting.isEmpty()) {
           lanes.remove(sender);
         }
       }
@@ -131,14 +149,14 @@ final class Pacer {
   }
 
   /** Completes when the body may be parsed, or fails with a {@link Refusal}. */
-  CompletableFuture<Turn> await(String sender) {
+  CompletableFuture<Turn> await(String sender, int bytes) {
     Turn turn;
     synchronized (this) {
       Lane lane = lanes.computeIfAbsent(sender, first -> new Lane());
       if (lane.waiting.size() >= mostWaiting) {
         return CompletableFuture.failedFuture(tooMuch());
       }
-      turn = new Turn(sender, lane);
+      turn = new Turn(sender, lane, weightOf(bytes));
       turn.timer = timers.schedule(patienceMs, turn::giveUp);
       lane.waiting.add(turn);
     }
@@ -149,16 +167,20 @@ final class Pacer {
   private void advance(Lane lane) {
     List<Turn> due = new ArrayList<>();
     synchronized (this) {
-      while (lane.running < lane.window && !lane.waiting.isEmpty()) {
+      while (lane.runningBytes < lane.windowBytes && !lane.waiting.isEmpty()) {
         Turn turn = lane.waiting.remove();
         turn.begunMs = timers.nowMs();
         turn.timer.cancel(false);
         turn.timer = timers.schedule(LONGEST_TURN_MS, () -> turn.end(true));
-        lane.running++;
+        lane.runningBytes += turn.bytes;
         due.add(turn);
       }
     }
     due.forEach(turn -> turn.begun.complete(turn));
+  }
+
+  private static int weightOf(int bytes) {
+    return Math.max(1, Math.min(FULL_BYTES, bytes));
   }
 
   private static Refusal tooMuch() {

@@ -1,5 +1,6 @@
 package dev.magpie.server.api.routes;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -21,8 +22,6 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +56,6 @@ final class Parsers {
   private static final int INLINE_BYTES = 64 << 10;
 
   private static final int PREVIEW_BYTES = 1024;
-  private static final Pattern SOURCE = Pattern.compile("\"source\"\\s*+:\\s*+\"([^\"]*+)\"");
 
   private final ThreadPoolExecutor threads;
   private final FairBudget places;
@@ -89,41 +87,57 @@ final class Parsers {
     if (!request.gzipped() && request.body().length <= INLINE_BYTES) {
       return completedFuture(BatchJson.parse(request.body())).thenCompose(action);
     }
-    String source = sourceOf(request);
-    if (source == null) {
-      // Behind a proxy these are many senders, and one whose group is down must not hold up all.
-      return run(request, () -> BatchJson.parse(request.content())).thenCompose(action);
-    }
+    Function<byte[], CompletableFuture<T>> work = content -> action.apply(BatchJson.parse(content));
+    String source = SourceFinder.find(request.start(PREVIEW_BYTES));
+    return source != null
+        ? paced(request, source, work)
+        : pacedBySource(request, SourceFinder::find, work);
+  }
+
+  /**
+   * Hands the content to the work on one of these threads. If it is large, its source is looked for
+   * first, which must be cheap, and it waits for that source's turn. Those without one share
+   * theirs.
+   */
+  <T> CompletableFuture<T> pacedBySource(
+      Request request,
+      Function<byte[], @Nullable String> finder,
+      Function<byte[], CompletableFuture<T>> work) {
+    return run(
+            request,
+            () -> {
+              byte[] content = request.content();
+              return content.length <= INLINE_BYTES
+                  ? work.apply(content)
+                  : paced(request, requireNonNullElse(finder.apply(content), ""), work);
+            })
+        .thenCompose(Function.identity());
+  }
+
+  private <T> CompletableFuture<T> paced(
+      Request request, String source, Function<byte[], CompletableFuture<T>> work) {
     Caller caller = Caller.of(request.grant().token(), request.caller());
     String sender = String.join("\n", caller.token(), caller.host(), source);
     // They have places of their own, or a flood that is not paced could keep them all out.
     Caller paced = new Caller(caller.token(), caller.host() + " paced");
     return pacer
-        .await(sender)
+        .await(sender, request.gzipped() ? Pacer.FULL_BYTES : request.body().length)
         .thenCompose(
             turn ->
                 completedFuture(request)
-                    .thenCompose(same -> run(paced, () -> action.apply(parse(request, turn))))
+                    .thenCompose(same -> run(paced, () -> work.apply(contentOf(request, turn))))
                     .thenCompose(Function.identity())
                     .whenComplete((answer, failure) -> turn.end(isBackpressure(failure))));
   }
 
-  private static Batch parse(Request request, Pacer.Turn turn) {
+  private static byte[] contentOf(Request request, Pacer.Turn turn) {
     byte[] content = request.content();
-    Batch batch = BatchJson.parse(content);
     if (content.length <= INLINE_BYTES) {
       turn.cancel();
+    } else {
+      turn.weigh(content.length);
     }
-    return batch;
-  }
-
-  /**
-   * A guess from the two ends of the body, where JSON has the source unless it is padded. It only
-   * tells apart senders that share a token and an address, so a wrong one does no harm.
-   */
-  private static @Nullable String sourceOf(Request request) {
-    Matcher source = SOURCE.matcher(request.ends(PREVIEW_BYTES));
-    return source.find() ? source.group(1) : null;
+    return content;
   }
 
   private static boolean isBackpressure(@Nullable Throwable failure) {

@@ -14,6 +14,7 @@ import dev.magpie.server.api.http.Response;
 import dev.magpie.server.ingest.Rounds;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
+import dev.magpie.server.otlp.MainSource;
 import dev.magpie.server.security.Grant;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -39,11 +40,14 @@ public record Traces(Backend backend, Parsers parsers) {
           415, "Content-Type", "Content-Type must be application/x-protobuf or application/json");
     }
     request.grant().checkRate();
-    return parsers
-        .run(request, () -> Export.read(encoding, request.content(), backend.proposeAttributes()))
-        .thenCompose(
-            export ->
-                saveAll(export, request.grant()).thenApply(saved -> success(encoding, export)));
+    Grant grant = request.grant();
+    return parsers.pacedBySource(
+        request,
+        content -> MainSource.of(encoding, content, backend.proposeAttributes()),
+        content -> {
+          Export export = Export.read(encoding, content, backend.proposeAttributes());
+          return saveAll(export, grant).thenApply(saved -> success(encoding, export));
+        });
   }
 
   private CompletableFuture<Void> saveAll(Export export, Grant grant) {

@@ -68,7 +68,7 @@ class PacerTest {
   void aSenderThatWaitsForEachAnswerIsNeverHeldUp() {
     offer(50);
     for (int i = 0; i < 5; i++) {
-      CompletableFuture<Pacer.Turn> turn = pacer.await("light");
+      CompletableFuture<Pacer.Turn> turn = pacer.await("light", Pacer.FULL_BYTES);
       assertThat(turn).isCompleted();
       pass(1000);
       turn.join().end(i % 2 == 0);
@@ -92,6 +92,20 @@ class PacerTest {
   }
 
   @Test
+  void aCompressedBodyMakesRoomOnceItsSizeIsKnown() {
+    offer(20);
+    List<Pacer.Turn> weighed = new ArrayList<>();
+    for (Pacer.Turn turn; (turn = running.poll()) != null; ) {
+      turn.weigh(Pacer.FULL_BYTES / 8);
+      weighed.add(turn);
+    }
+    assertThat(weighed).hasSize(8);
+
+    weighed.forEach(Pacer.Turn::cancel);
+    assertThat(running).as("bodies of full weight").hasSize(1);
+  }
+
+  @Test
   void anAnsweredBodyLeavesNoTimerBehind() {
     offer(2);
     running.remove().cancel();
@@ -103,7 +117,7 @@ class PacerTest {
   private void offer(int bodies) {
     for (int i = 0; i < bodies; i++) {
       pacer
-          .await("heavy")
+          .await("heavy", Pacer.FULL_BYTES)
           .thenAccept(running::add)
           .whenComplete((begun, failure) -> refused += failure == null ? 0 : 1);
     }

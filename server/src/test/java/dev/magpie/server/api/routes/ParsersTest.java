@@ -1,7 +1,9 @@
 package dev.magpie.server.api.routes;
 
+import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,10 +15,17 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParsersTest {
+  private static final String REST = "\"session\":\"s\",\"sequence\":0,\"events\":[]";
+
   private final Parsers parsers = new Parsers(new Limits(200, 1, 1 << 20, 600_000, 1, 1));
 
   @Test
@@ -41,6 +50,63 @@ class ParsersTest {
     }
 
     assertThat(light.join()).isEqualTo("light");
+  }
+
+  /** The percent sign takes a number that differs from body to body. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"source\":\"heavy\",PAD,PAD",
+        "PAD,\"source\":\"heavy\",PAD",
+        "PAD,PAD,\"\\u0073ource\":\"heavy\"",
+        "\"decoy\":{\"source\":\"light-%d\"},PAD,\"source\":\"heavy\",PAD"
+      })
+  void aSourceIsPacedHoweverItsBodiesHideIt(String fields) {
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    AtomicInteger taken = new AtomicInteger();
+    String pad = "\"pad\":\"" + "x".repeat(300_000) + "\"";
+    int bodies = 12;
+    long beganNanos = System.nanoTime();
+    for (int i = 0; i < bodies; i++) {
+      parsers.withBatch(
+          requestWith("{" + REST + "," + fields.formatted(i).replace("PAD", pad) + "}"),
+          batch -> {
+            taken.incrementAndGet();
+            return answer;
+          });
+    }
+    // Each of these is taken up after all bodies of the flood that were free to go.
+    for (int i = 0; i < bodies; i++) {
+      parsers.withBatch(requestWith(modestBatch()), CompletableFuture::completedFuture).join();
+    }
+
+    int count = taken.get();
+    long turnsBegun = 1 + NANOSECONDS.toMillis(System.nanoTime() - beganNanos) / 2500;
+    answer.complete(true);
+    assertThat((long) count).isLessThanOrEqualTo(turnsBegun);
+  }
+
+  /** Together they are smaller than one body of a flood, which would be taken at once. */
+  @Test
+  void aLightSourcesBodiesDoNotWaitForEachOthersAnswers() {
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    CountDownLatch taken = new CountDownLatch(7);
+    for (int i = 0; i < 7; i++) {
+      parsers.withBatch(
+          requestWith(modestBatch()),
+          batch -> {
+            taken.countDown();
+            return answer;
+          });
+    }
+
+    // One at a time, they would take 15 s.
+    assertThat(awaitUninterruptibly(taken, Duration.ofSeconds(14))).isTrue();
+    answer.complete(true);
+  }
+
+  private static String modestBatch() {
+    return "{\"source\":\"light\"," + REST + "}" + " ".repeat(70_000);
   }
 
   private static Request requestWith(String body) {

@@ -1,0 +1,31 @@
+package dev.magpie.server.api.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SourceFinderTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"source\":\"a\"",
+        "\"source\" \n : \"é \\\" \\\\\"",
+        "\"sourc\\u0065\":\"\\u0061\"",
+        "\"x\":\"source\",\"y\":\"b\",\"source\":\"a\"",
+        "\"x\":[\"source\",{\"source\":\"b\"},{\"y\":[]}],\"source\":\"a\"",
+        "\"x\":\"\\\"source\\\":\\\"b\\\" ] } { \\\\\",\"source\":\"a\""
+      })
+  void itFindsWhatTheParserReadsAndNothingElseInAnyStart(String fields) {
+    byte[] json =
+        ("{\"session\":\"s\",\"sequence\":0," + fields + ",\"events\":[]}").getBytes(UTF_8);
+    String source = BatchJson.parse(json).id().source();
+
+    assertThat(SourceFinder.find(json)).isEqualTo(source);
+    for (int length = 0; length < json.length; length++) {
+      assertThat(SourceFinder.find(Arrays.copyOf(json, length))).isIn(source, null);
+    }
+  }
+}
