@@ -22,3 +22,7 @@ In that state the node also refuses HTTP batches for groups that are well. Their
 ## Test
 
 `LimitsTest.sendersThatGiveUpDuringAnOutageLeaveRoomForOperators`.
+
+## Review
+
+Someone else read it. Each connection is counted at most once, and is taken off again when its work has ended.

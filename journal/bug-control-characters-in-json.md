@@ -21,3 +21,7 @@ For such names, the output is no longer the very bytes that the API gave.
 ## Test
 
 `ScriptOutputTest.jsonHasNoControlCharactersAndMeansTheSame`.
+
+## Review
+
+Someone else read it, and looked for commands that print senders' names in JSON by another way. None was found.

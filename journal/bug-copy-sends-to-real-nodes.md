@@ -24,3 +24,8 @@ The frame of a request has one more field. A node that has just joined or moved 
 ## Test
 
 `CopyOfTheClusterIT.aRealNodeDoesNothingForIt`.
+
+## Review
+
+Someone else read it. A node that has just joined or moved starts no takeover by being refused, since it hears the owner through witnesses, or hears most of the panel no better.
+That a copy can still name a real node to its clients is [a suspicion](suspicions.md).

@@ -21,3 +21,7 @@ A tooltip no longer says "exact" even for a complete window.
 ## Test
 
 `DashboardIT.aPartialWindowIsNotCalledExact` now reads the table too.
+
+## Review
+
+Someone else read every place where the page says "exact". No count of a partial answer is called so. The tile for percentiles can say it, above the words "for the included events only".

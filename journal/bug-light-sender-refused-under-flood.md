@@ -26,3 +26,7 @@ While a flood's backlog drains, a slow group can have up to half its limit more 
 
 `InboxTest.aLightSenderGetsInThoughTheLimitHasFallenBelowWhatAFloodHolds`, `aLightSendersLargerBatchGetsInToo` and `aLightSenderGetsInBesideAFloodOfBatchesThatAreEachAsLargeAsTheLimit`.
 The drill that found it, `glutton`, also showed [another bug](bug-flood-of-large-bodies.md).
+
+## Review
+
+Someone else read it, and found no place that is kept or given back twice.

@@ -21,3 +21,7 @@ A node that has not yet learnt of a handover hears one voter fewer until it does
 ## Test
 
 `StrangersTimeTest.aMemberAtAVotersAddressDoesNotMakeAQuorumForALeap`.
+
+## Review
+
+Someone else read it, and found no honest voter whose answers it drops, but for the moment after a handover.

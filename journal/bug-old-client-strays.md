@@ -43,3 +43,7 @@ It also no longer moves to its group's owner, so most of its batches are forward
 `FramesTest.noFieldThatTheOldClientReadsHasAnAddress`, and on a real node `OldClientIT.itIsGreetedAndItsBatchIsSavedOnce`.
 The case that first showed the bug was run with thirty real clients of 0.2. Before the fix, 2,720 of their 12,600 events went to the other cluster, and after it none did.
 What remains is shown by `OldClientIT.itGetsNoReceiptFromAnotherCluster`, which is expected to fail.
+
+## Review
+
+Someone else read the fix and the argument, and found no hole in either.

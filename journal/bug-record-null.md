@@ -21,3 +21,7 @@ None.
 ## Test
 
 `MagpieClientTest.aNullEventIsInvalid`.
+
+## Review
+
+Someone else read it, and found nothing wrong.

@@ -21,3 +21,7 @@ With the default retention, the publisher reads four manifests and two results t
 ## Test
 
 `RetentionScenariosTest.theLogsOfResultsAndSummariesStopGrowingAfterOneRetention`.
+
+## Review
+
+Someone else read it. Only the pause between trims has changed, and not the bound up to which they delete.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `MetadataTest.retiredRegionsCountForAsLongAsAnyMemberMayKeepAWindowOpen`.
+
+## Review
+
+Someone else read it, and found nothing wrong.

@@ -21,3 +21,7 @@ Such an answer takes up to twice as long.
 ## Test
 
 `RetentionScenariosTest.aRollupWhoseWindowExpiresMeanwhileSaysSoAndIsNotRefused`.
+
+## Review
+
+Someone else ran its scenario with ranges of two to four windows at the oldest edge, and none was refused. By reading, the second try can still fail if yet another window expires during it.

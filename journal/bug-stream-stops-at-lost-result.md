@@ -29,3 +29,8 @@ A long run of lost windows is read one by one. A range of results that includes 
 `ResultsTest.aStreamThatIsResumedAtALostResultGoesOnAfterIt`, `aStreamNamesEachLostResultInItsPlace` and `aResultThatIsOutOfReachIsNotCalledLost`;
 `ClusterApiTest.aFeedGoesOnAfterResultsThatAreCalledLostAndAfterNoOtherGap`; and on real nodes `DamagedJournalIT.noWindowIsPublishedAgainAfterEveryCopyOfTheResultsIsGivenUp`
 and `DashboardIT.lostResultsAreNamedAndTheOthersAreShown`.
+
+## Review
+
+Someone else read every way to a 410. A result that is trimmed, out of reach or later in the same page is not called lost. One that returns with a node that was given up can be read again, though a stream has called it lost.
+The messages of `top` and `verify --follow` now have tests, in `VerifyCommandTest`, and were right.

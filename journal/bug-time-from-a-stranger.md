@@ -27,3 +27,7 @@ A cluster that is founded with a voter absent may start up to three seconds late
 ## Test
 
 `StrangersTimeTest`. The condition in `Node` that keeps an empty voter from asking has no test of its own.
+
+## Review
+
+Someone else read it, and found no way for a node without a cluster to give a timeline, or to take one from a node that asks it.

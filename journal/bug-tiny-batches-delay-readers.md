@@ -36,3 +36,7 @@ HTTP requests are still taken 4 KiB at a time, so a flood of pipelined ones on 3
 ## Test
 
 `BinaryTest.aFloodOfTinyBatchesLetsOtherWorkIn`. The first case, with three nodes, was not run again.
+
+## Review
+
+Someone else read it. A connection that waits for its turn is always called again, and its input counts as held meanwhile.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `BoringSslTest`, and `SocketLinkTest.aCertificateIsNamedAlsoWhereItIsOnlyTheCause`.
+
+## Review
+
+Someone else read the loop that makes the further call. It goes on only while bytes come out, so it cannot spin.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `SocketLinkTest.anOlderNettyWorksAndTheNameIsStillChecked` takes that method and its default out of Netty.
+
+## Review
+
+Someone else read it. Each engine is made in one place, which always sets the check of the name.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `OpenApiIT` sends such an id to each, and holds the answer to the description.
+
+## Review
+
+Someone else read it, and found nothing wrong.

@@ -89,6 +89,58 @@ class VerifyCommandTest {
     assertThat(out.toString()).containsSubsequence("FAILED", "not checked: window 3");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {5, 6, 7})
+  void aFollowerNamesTheLostResultsOfItsRangeAndDoesNotPass(long to) throws IOException {
+    streamWithTwoLost();
+
+    assertThat(verify(2, to, "--follow")).isEqualTo(1);
+    assertThat(out.toString())
+        .containsSubsequence(
+            "window 2 ok",
+            "window 4 ok",
+            to == 5 ? "window 5 NOT CHECKED" : "windows 5 to 6 NOT CHECKED",
+            "lost",
+            "FAILED: " + (to == 7 ? 4 : 3) + " windows");
+  }
+
+  @Test
+  void topNamesThemToo() throws IOException {
+    streamWithTwoLost();
+    documents.put("/v1/windows/latest", documents.get("/v1/windows/2"));
+    StringWriter err = new StringWriter();
+    // As a pipe whose reader leaves after the last result.
+    PrintWriter pipe =
+        new PrintWriter(out) {
+          @Override
+          public boolean checkError() {
+            return out.toString().contains("\"window\":7");
+          }
+        };
+
+    Magpie.commandLine()
+        .setOut(pipe)
+        .setErr(new PrintWriter(err))
+        .execute("top", "--json", "--url", "http://127.0.0.1:" + node.getAddress().getPort());
+
+    assertThat(err.toString()).containsOnlyOnce("are lost").contains("windows 5 to 6 are lost");
+  }
+
+  /** Windows 2 to 7, of which 5 and 6 are lost. */
+  private void streamWithTwoLost() throws IOException {
+    StringBuilder events = new StringBuilder();
+    for (long window = 2; window <= 7; window++) {
+      publishEmpty(window, 0);
+      String result = Json.MAPPER.writeValueAsString(documents.get("/v1/windows/" + window));
+      events.append(
+          window == 5 || window == 6
+              ? "event: lost\nid: %1$d\ndata: {\"lost_window\":%1$d}\n\n".formatted(window)
+              : "id: %d\ndata: %s\n\n".formatted(window, result));
+    }
+    node.createContext(
+        "/v1/stream", request -> send(request, 200, events.toString().getBytes(UTF_8)));
+  }
+
   private void publishRollup(long to, List<Rollup.Missing> missing) {
     documents.put(
         "/v1/rollup",
