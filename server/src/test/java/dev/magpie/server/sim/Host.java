@@ -32,6 +32,9 @@ final class Host {
   final Spell noDirectory;
   final Spell wrongClock;
 
+  /** As when it can open no new connection, while its old ones still answer. */
+  boolean takeoversFail;
+
   /** Of its next life. */
   HeapShares heap = new HeapShares(2L << 30);
 

@@ -49,6 +49,9 @@ final class WatchedLogStore implements LogStore {
 
   private CompletableFuture<LogWriter> watch(
       String log, long epoch, Supplier<CompletableFuture<LogWriter>> takeover) {
+    if (life.host.takeoversFail) {
+      return LogException.failed("no new connection");
+    }
     Manifest before = checker.manifestOf(log);
     long committedBefore = checker.committedIn(log);
     if (epoch < before.epoch()) {
