@@ -7,32 +7,30 @@ The README lists what is still broken, worst first, among its [known issues](../
 ## Open
 
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
+- [A new owner whose takeover keeps failing holds its log for 12 s](bug-failing-takeover-keeps-log.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
-- [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
-- [Seals and results can use up the reserve](bug-reserve-used-up.md)
-- [A restore of the metadata can lack the newest segment](bug-restore-lacks-last-segment.md)
-- [Retired founders that all return from backups revive the past](bug-restored-founders-revive-past.md)
-- [A second hang of the compute threads is found late](bug-second-hang-found-late.md)
-- [A stream never gets past a result that was given up](bug-stream-stops-at-lost-result.md)
-- [Erased founders that the cluster does not reach found another](bug-unreached-founders-refound.md)
 
 ## Partly fixed
 
-- [A sender could hold a window for long by keeping its group's thread busy](bug-busy-thread-earns-long-wait.md)
-- [Erased founders founded a second cluster, whose nodes then entered the first](bug-erased-founders-refound.md)
-- [An old disk in an external BookKeeper or ZooKeeper lost acknowledged entries](bug-external-old-disk.md)
-- [On full processors live owners lost their logs](bug-full-processors.md)
-- [A light sender got 429 while another source flooded its group](bug-light-sender-refused-under-flood.md)
-- [A retired founder's old disk revived the past under the cluster's id](bug-old-founder-revives-past.md)
-- [A retry could save events in any region](bug-region-limit-bypass.md)
+- [One disk from a drill won, if the cluster had stood still meanwhile](bug-drill-beside-stopped-cluster.md)
+- [A drill at other addresses took the seats of the running cluster](bug-drill-takes-running-seats.md)
+- [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
+- [One source's large bodies starved light senders and results](bug-flood-of-large-bodies.md)
+- [A crash of all in the middle of a handover stopped the metadata for good](bug-handover-known-only-to-leaver.md)
+- [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
+- [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
+- [Seals and results could use up the reserve](bug-reserve-used-up.md)
+- [Retired founders that all return from backups revive the past](bug-restored-founders-revive-past.md)
 - [A bookie that was put back with its memory denied entries that it had taken](bug-reverted-bookie.md)
 - [A machine that is resumed from a snapshot stays trusted](bug-reverted-machine-stays-proven.md)
+- [A second hang of the compute threads is found late](bug-second-hang-found-late.md)
 - [Storage believed metadata that had gone back in time](bug-second-line.md)
 - [An export counted twice through nodes with different `[otlp]` settings](bug-span-attributes-differ.md)
-- [Spans that come again in other company count again](bug-spans-in-other-company.md)
+- [A node that stood still again and again held a window for as long as that went on](bug-stutter-holds-window.md)
 - [The time went back after the voters were suspended](bug-time-leaps-back.md)
-- [Tombstones hid the entries of a node that returned](bug-tombstone-hides-entry.md)
 - [Two disks that go back together lose events without a sign](bug-two-bad-disks.md)
+- [A node that older metadata did not know was told to empty its folder](bug-unknown-node-told-to-erase.md)
+- [Erased founders that the cluster does not reach found another](bug-unreached-founders-refound.md)
 
 ## Fixed
 
@@ -41,30 +39,41 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [The audit's judges did not know `not_stored`](bug-audit-not-stored.md)
 - [The audit broke its table, and blamed the cluster for a suspended machine](bug-audit-report.md)
 - [A long backlog of results could fail to shrink](bug-backlog-does-not-shrink.md)
+- [The backlog of a window that was published as partial was redated](bug-backlog-of-partial-window-redated.md)
+- [A large disk that another program had filled was rationed at once](bug-ballast-counts-as-spent.md)
 - [After a gap of 15 minutes the Kafka bridge stopped, and the way on lost or doubled records](bug-bridge-doubt.md)
 - [A 502 or 504 from a proxy ended the Kafka bridge](bug-bridge-ends-on-502.md)
 - [Records with odd region names stopped the Kafka bridge at every start](bug-bridge-poison-regions.md)
 - [With a wrong clock, --in-doubt skip discarded the whole topic](bug-bridge-skip-discards-all.md)
 - [In an outage the client's buffer took four times its size](bug-buffer-heap.md)
+- [A sender could hold a window for long by keeping its group's thread busy](bug-busy-thread-earns-long-wait.md)
 - [A voter that stopped as it caught up counted as damaged](bug-catch-up-counts-as-damage.md)
+- [Overdue results took the last room on the disks](bug-catch-up-takes-last-room.md)
 - [The client's README gave its timeout as 600 ms](bug-client-timeout-in-readme.md)
 - [One valid batch of colliding merchant names stopped a group's thread](bug-colliding-merchants-stall.md)
 - [A limited token could freeze a group's thread with colliding names](bug-colliding-names-stall-groups.md)
 - [--json printed control characters as they were](bug-control-characters-in-json.md)
 - [A disk from a restore drill overwrote the good voters](bug-copied-cluster-disk-wins.md)
 - [All copies of a segment could come to lie on one machine](bug-copies-on-one-machine.md)
+- [A copy of the cluster saved its events in the real one](bug-copy-sends-to-real-nodes.md)
 - [The dashboard called the counts of a partial result exact](bug-dashboard-calls-partial-exact.md)
 - [Different batches had the same digest, and the second got a false receipt](bug-digest-shared-by-construction.md)
 - [Three sentences in the documents were wrong](bug-documents-slips-api.md)
+- [A storage node that was down passed the publisher's trial write](bug-down-member-passes-trial.md)
 - [Draining several nodes at once could move one log more than it had to](bug-drain-moves-a-log-too-many.md)
+- [A drill's disk served its own entries under the cluster's ledger id](bug-drill-ledger-has-same-id.md)
 - [Any node could pass the seats of a restore drill to the real voters](bug-drill-seats-from-another-node.md)
+- [A drill wrote into the real cluster's ledgers](bug-drill-writes-to-real-bookie.md)
 - [A jump of one clock source sealed the future](bug-elapsed-time-jump.md)
 - [Empty batches got 409 once a group had forgotten old sessions](bug-empty-batch-refused-for-good.md)
 - [A publisher that could store nothing gave up on every shard](bug-empty-results-after-outage.md)
 - [A group that always reported progress delayed results beyond the longest wait](bug-endless-progress.md)
 - [A replaced process could prove that it owned a log](bug-epoch-of-a-replaced-process.md)
 - [Equal entries of a trace export counted once if their spans had no ids](bug-equal-entries-without-ids.md)
+- [Erased founders founded a second cluster, whose nodes then entered the first](bug-erased-founders-refound.md)
+- [A new ledger in an external BookKeeper inherited a forgotten one's entries](bug-external-ledger-id-reused.md)
 - [Ledgers that an external BookKeeper had moved were reported lost](bug-external-moved-ledgers.md)
+- [An old disk in an external BookKeeper lost acknowledged entries](bug-external-old-disk.md)
 - [A fast clock source expired data early](bug-fast-clock-expires-early.md)
 - [A voter that listed five voters in a cluster of three exited](bug-five-voters-listed-exits.md)
 - [A node on a flapping link was given logs back](bug-flapping-link.md)
@@ -72,30 +81,43 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A voter with another cluster's disk replaced the metadata](bug-foreign-disk-replaces-metadata.md)
 - [A node served the result of another cluster as its own](bug-foreign-node-answers.md)
 - [A full manifest ended its log for good](bug-full-manifest.md)
+- [On full processors live owners lost their logs](bug-full-processors.md)
 - [`give-up` made the damaged voter trust its own disk](bug-give-up-trusts-bad-disk.md)
 - [Giving up a voter could not revive two whose clocks disagreed](bug-give-up-with-clocks-apart.md)
 - [A gzip body with very many members got 503](bug-gzip-many-members.md)
 - [`replace-voter` took a lagging voter for one that had caught up](bug-handover-drops-needed-copy.md)
+- [A hole in a voter's log went unnoticed after 255 elections](bug-hole-after-many-elections.md)
 - [A host name with _ was accepted by the node, and by no caller](bug-host-with-underscore.md)
 - [A node whose compute threads hung kept its logs, and took more](bug-hung-compute-keeps-logs.md)
+- [The simulation's judge let only a new owner wait after a takeover](bug-judge-forgets-other-groups.md)
+- [A lagging voter passed on the seats of a drill](bug-lagging-voter-passes-drill-seats.md)
 - [A large trace export got 429 at every try](bug-large-export-never-saved.md)
 - [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
 - [A large result could not be read from a node with a small heap](bug-large-result-unreadable.md)
+- [After a pause of all machines, the last to wake could lose a log](bug-last-to-wake-loses-log.md)
 - [A sender with a slow clock counted as punctual after an outage](bug-late-seeds.md)
 - [`latest` could take over three seconds behind a relay that was cut off](bug-latest-behind-a-cut-relay.md)
 - [The launcher trusted a cache that other users could fill](bug-launcher-cache.md)
 - [The time leapt against a live voter whose clock was right](bug-leap-despite-live-voter.md)
+- [A light sender got 429 while another source flooded its group](bug-light-sender-refused-under-flood.md)
 - [One lost entry stopped its group for good](bug-lost-entry-no-way-out.md)
 - [After the loss of a node's folder, cluster start turned TLS off and reset the retention](bug-lost-folder-resets-config.md)
+- [Many tokens, or one source, could use up the room for what is dated far ahead](bug-many-tokens-fill-room-ahead.md)
+- [A member at a voter's address counted as that voter's clock](bug-member-counts-as-a-voters-clock.md)
 - [A session with a missing batch counted as done](bug-missing-batch-counts-as-done.md)
 - [A merchant's name in a URL could be taken for another](bug-name-of-another-merchant.md)
 - [Replacing the authority locked out every running client](bug-new-authority-locks-out.md)
 - [A voter with a new epoch and an old log overwrote the good voters](bug-new-epoch-old-log.md)
+- [Spans were refused before the alert that should warn of it](bug-no-alert-before-spans-are-refused.md)
+- [A store that was out of inodes kept what had expired](bug-no-inodes-keeps-garbage.md)
+- [With an external ZooKeeper, nothing expired while the first members were down](bug-nothing-expires-without-first-members.md)
+- [A retired founder's old disk revived the past under the cluster's id](bug-old-founder-revives-past.md)
 - [A node with one copy could join a cluster that keeps three](bug-one-copy-node-joins.md)
 - [One node's shorter retention deleted everybody's events](bug-one-node-shortens-retention.md)
 - [A configuration could change the number of voters](bug-one-voter-forks-cluster.md)
 - [A rollup of one window differed from its result](bug-one-window-rollup-differs.md)
 - [Receipts came from a node of another cluster](bug-other-cluster-at-address.md)
+- [Pacing held up a light sender with several bodies](bug-pacing-refuses-light-sender.md)
 - [One machine could hold most of the failure detector's panel](bug-panel-on-one-machine.md)
 - [One peer's word could make the publisher delete all old results](bug-peer-expiry-trims-results.md)
 - [A read could return an entry of another cluster's log](bug-plain-reads-name-no-addressee.md)
@@ -105,13 +127,22 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Questions piled up at an owner that could not write](bug-questions-pile-up-at-owner.md)
 - [status said "ready" while the cluster refused every event](bug-ready-while-full.md)
 - [record(null) threw](bug-record-null.md)
+- [Refusals that a group noticed on waking hid its pause](bug-refusals-hide-a-pause.md)
 - [One event with a refused region could cost its whole batch](bug-refused-region-costs-batch.md)
 - [Each batch with a refused region cost the voters a vote](bug-refused-region-floods-voters.md)
+- [A retry could save events in any region](bug-region-limit-bypass.md)
+- [A replaced process took its logs back from its successor](bug-replaced-process-takes-log-back.md)
 - [A replay that was cut short looked whole over HTTP/1.0](bug-replay-cut-silently.md)
+- [A restore of the metadata can lack the newest segment](bug-restore-lacks-last-segment.md)
+- [The documented restore could replace the true manifests](bug-restore-replaces-true-manifests.md)
+- [With a short retention, results and summaries were trimmed late](bug-results-trimmed-late.md)
+- [More regions could be retired in a window's life than a result has room for](bug-retiring-limit-by-own-file.md)
 - [A sender that tried the failed node again missed its window](bug-retry-after-failover-redated.md)
 - [A very old retry in the other protocol counted twice](bug-retry-in-other-protocol-counts-twice.md)
 - [A revoked token still saved batches on an open connection](bug-revoked-token-still-saves.md)
+- [A rollup got 410 if its window expired while it was read](bug-rollup-refused-as-it-expires.md)
 - [A page on another port of the same host could administer a cluster](bug-same-site-page-administers.md)
+- [A sender could put off a change of the span attributes for ever](bug-sender-freezes-span-attributes.md)
 - [An entry with a damaged slot could pass its check](bug-short-read-passes.md)
 - [A short struggle of most machines moved all their logs](bug-short-struggle-moves-logs.md)
 - [One window with many regions ended small publishers](bug-small-publisher-out-of-memory.md)
@@ -119,12 +150,15 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Some checks had been loosened since 0.2.0](bug-softened-checks.md)
 - [The number of sources that were behind was wrong](bug-sources-behind-miscounted.md)
 - [Two sources could count as one](bug-sources-reporting-not-exact.md)
+- [Spans that were dated ahead could stall a seal](bug-spans-dated-ahead-stall-a-seal.md)
+- [Spans that come again in other company count again](bug-spans-in-other-company.md)
 - [Bad links made standbys take logs from healthy owners](bug-split-fight.md)
 - [magpie status always exited with 0](bug-status-exit-code.md)
 - [`status` showed no short segments while nodes gave up the role storage](bug-status-hides-dropped-storage.md)
 - [A store that stopped on a full disk never deleted what had expired](bug-stopped-store-keeps-garbage.md)
 - [Senders that were slow to leave an isolated node missed their window](bug-stranded-senders-redated.md)
 - [Clients moved to another cluster, and counted their events as saved](bug-strays-to-other-cluster.md)
+- [A stream never got past a result that was given up](bug-stream-stops-at-lost-result.md)
 - [A replaced process marked its successor as leaving](bug-successor-marked-as-leaving.md)
 - [A summary was dropped because its result was large too](bug-summary-crowded-out.md)
 - [A step of the machine's clock failed the end-to-end tests](bug-tests-need-a-steady-clock.md)
@@ -136,9 +170,14 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A token file that was cut short was believed](bug-token-file-cut-short.md)
 - [One token could use up the room for batches that are dated ahead](bug-token-fills-room-for-batches-ahead.md)
 - [A token could run far ahead of its rate](bug-token-runs-ahead-of-rate.md)
+- [Tombstones hid the entries of a node that returned](bug-tombstone-hides-entry.md)
 - [The torture failed by its own fault for about half of all seeds](bug-torture-regions-stay-full.md)
+- [A publisher did not notice that hung disks worked again](bug-trials-stop-after-hang.md)
+- [A twin's objection left the real node written off](bug-twins-objection-stays.md)
 - [The documents described `copies = 2`, which no node accepts](bug-two-copies-documented.md)
+- [A storage node copied another branch's manifests over its own](bug-unchecked-manifest-copy.md)
 - [Five routes gave a status that their description lacked](bug-undocumented-400.md)
 - [One unreadable block kept a node's store down for good](bug-unreadable-index.md)
 - [verify --rollup passed windows that it did not check](bug-verify-rollup-passes-unchecked.md)
 - [On busy processors the voters kept deposing their leader](bug-voters-churn-under-load.md)
+- [`give-up` could make another cluster's voter trust its disk](bug-vouch-reaches-other-cluster.md)
