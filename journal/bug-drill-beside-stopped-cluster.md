@@ -16,8 +16,8 @@ The copy's history went on from the cluster's, so the two did not conflict. The 
 Each voter notes the last epoch in which it has seen each of the others, and tells them. A voter that lacks such an epoch does not merely lag: its disk has gone back. The copy's disk says that of both real voters.
 A quorum plus one allows for one bad disk, so all three wait, and `magpie status` names the two. Once the wrong disk is erased, they go on by themselves.
 
-One case is left that could be fixed, and was not tried. If the drill passed a seat on, the real voters take its seats before they find that they must wait. The leaver then stays out after the wrong disk
-is erased, and `give-up` would go on without its writes. First delete the file `voters` on every node, and the leaver's `.retired` note. A voter that is said to have gone back should believe a handover only from two tellers.
+At first, if the drill had passed a seat on, the real voters took its seats before they found that they must wait, and `give-up` would have gone on without the leaver's writes.
+Now a voter that is said to have gone back believes a handover only from a proven voter or from two tellers. No node believes one from a node that has never served, such as a real heir that has listened to the drill's disk.
 
 ## Why no fix is possible
 
@@ -30,4 +30,5 @@ One more small file, written once in each epoch. Two voters that really were res
 
 ## Test
 
-`BranchTest.theDiskOfADrillBesideAStoppedClusterIsNotFollowed`. `norAreItsSeatsTaken` and `norIsThatOfADrillWithTwoVoters` show what is left, and are expected to fail.
+In `BranchTest`, `theDiskOfADrillBesideAStoppedClusterIsNotFollowed`, `norAreItsSeatsTaken`, `andTheClusterGoesOnOnceThatDiskIsErased` and `theHeirOfSuchADrillIsNeitherBelievedNorIgnored`.
+`aVoterWhoseDiskIsFromBeforeAHandoverBelievesTwoOthers` shows that one old disk still heals. `norIsThatOfADrillWithTwoVoters` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # A drill at other addresses took the seats of the running cluster
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -12,20 +12,26 @@ The copies' files of seats outranked their configurations, so they called the re
 
 ## Fix
 
-A voter refuses the questions of a node that has served, and claims a seat from another address, if that seat's holder has answered within five seconds. A replacement with an empty disk is still heard at once.
-A real voter that is down during the drill can still lose its seat to its copy, since that is just how a move looks. So keep a drill off the cluster's network.
+The first attempt refused a node that had served and claimed its own seat from another address. The review below broke that, and it [refused an honest voter](bug-renamed-voter-taken-for-copy.md) too.
+
+Now a voter looks at every seat in what it is told, in questions and in answers. It ignores the teller altogether if that would move a voter which has answered within five seconds, or if the teller is in touch with another process in that seat at another address.
+Ignoring a teller is the same as losing its message, so the argument for twins, which rests on passing runs on, still holds. A voter's own answer may move its seat, and an empty replacement may claim its own.
+
+## Why no fix is possible
+
+A drill's voter still gets the seat of its original if that is down, or if it starts empty and keeps no company with other copies. Compare a run in which an operator moves that voter to this machine with its data, or replaces it with an empty one there.
+The real voters get the same messages in both runs, and must accept the second. The node then is a real voter with one bad disk, which is allowed, and it ignores the rest of the drill.
 
 ## Cost
 
-A voter that moves with its data waits for up to five seconds.
+A voter that moves with its data waits for up to five seconds, and so may an old process before it hears from the voters that it is replaced.
 
 ## Test
 
-`BranchTest.aDrillAtOtherAddressesDoesNotTakeTheSeatsOfTheRunningCluster`.
+In `BranchTest`, `aDrillAtOtherAddressesDoesNotTakeTheSeatsOfTheRunningCluster`, `norDoesOneInWhichAVoterStartsEmpty` and `aDrillTakesOnlyTheSeatOfAVoterThatIsDown`. The last also shows that no write is lost in what is left.
 
 ## Review
 
-The engineer who had found the bug broke this fix in two ways. It judges only the asker's own seat, but an asker that is let in is believed about all seats.
-So if one real voter has been down for five seconds, or one voter of the drill starts empty, the real voters again list the drill's addresses for every seat. In the second case all three also took themselves for replaced, and stopped serving.
-Each seat would have to be judged by itself, and so would each run that is passed on. That was not tried, since the proof for twins among five voters rests on passing runs on.
-`BranchTest.norDoesOneInWhichAVoterStartsEmpty` is expected to fail.
+The engineer who had found the bug broke the first fix in two ways. It judged only the asker's own seat, but an asker that was let in was believed about all seats.
+So if one real voter had been down for five seconds, or one voter of the drill started empty, the real voters again listed the drill's addresses for every seat. In the second case all three also took themselves for replaced, and stopped serving.
+Both ways were tried again after the second fix, by its author. The real voters that ran kept their seats.

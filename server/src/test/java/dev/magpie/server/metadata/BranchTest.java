@@ -114,18 +114,8 @@ class BranchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The real voters take the drill's seats before they find that they must wait",
-      withExceptions = AssertionError.class)
   void norAreItsSeatsTaken() throws Throwable {
-    giveV2TheDiskOfADrillBesideAStoppedCluster(
-        () -> {
-          cluster.restart(ALL);
-          cluster.awaitAttendance("v2");
-          cluster.handOver("v0", "x");
-          cluster.write("v2", 1);
-          cluster.awaitNoted("v2", "x");
-        });
+    giveV2TheDiskOfADrillInWhichXReplacedV0();
 
     cluster.start(ALL);
     await(
@@ -133,6 +123,67 @@ class BranchTest {
         () -> Voter.hasDatabase(cluster.endpoint("v2"), cluster.node("v2").peers).get());
     Thread.sleep(2 * SEARCH_MS);
     assertThat(cluster.node("v0").hasSeat()).isTrue();
+  }
+
+  /** The real x has an empty disk, and believes the drill's that it is an heir. */
+  @Test
+  void andTheClusterGoesOnOnceThatDiskIsErased() throws Throwable {
+    giveV2TheDiskOfADrillInWhichXReplacedV0();
+    Rig.delete(cluster.dataDir("x"));
+    cluster.start("v2", "x");
+    cluster.awaitNoted("x", "x");
+    cluster.start(ALL);
+    cluster.awaitWaiting("v0", "went back in time");
+
+    cluster.stop("v2");
+    Rig.delete(cluster.dataDir("v2"));
+    cluster.start("v2");
+    await("x has given the seat back", () -> !cluster.node("x").hasSeat());
+    cluster.assertNothingLost(ALL);
+  }
+
+  @Test
+  void theHeirOfSuchADrillIsNeitherBelievedNorIgnored() throws Throwable {
+    cluster.found().start("x");
+    cluster.node("x").join();
+    cluster.stopAll();
+    List<Path> backups = new ArrayList<>();
+    for (String voter : ALL) {
+      backups.add(cluster.backUp(voter));
+    }
+    cluster.restart(ALL);
+    cluster.handOver("v0", "x");
+    cluster.awaitAttendance("x", "voter-1");
+    cluster.stopAll();
+    for (int voter = 0; voter < ALL.length; voter++) {
+      Rig.copy(backups.get(voter), cluster.dataDir(ALL[voter]));
+    }
+    Rig.delete(cluster.retirement("v0"));
+    cluster.start("x");
+    await("x is up", () -> Voter.hasDatabase(cluster.endpoint("x"), cluster.node("x").peers).get());
+
+    cluster.start(ALL);
+    cluster.awaitWaiting("v1", "says that a seat has passed on");
+    assertThat(cluster.node("v1").seatKeeper.seating().isVoter("v0")).isTrue();
+    cluster.stop("x");
+    cluster.assertNothingLost(ALL);
+  }
+
+  /** One old disk must still heal without an operator. */
+  @Test
+  void aVoterWhoseDiskIsFromBeforeAHandoverBelievesTwoOthers() throws Exception {
+    cluster.found().stopAll();
+    Path old = cluster.backUp("v1");
+    cluster.restart(ALL);
+    cluster.handOver("v0", "x");
+    cluster.write("x", 5);
+    cluster.awaitAttendance("x", "voter-1");
+    cluster.awaitNoted("v2", "x");
+    cluster.stopAll();
+    Rig.copy(old, cluster.dataDir("v1"));
+
+    cluster.start("v1", "v2", "x");
+    cluster.assertNothingLost("v1", "v2", "x");
   }
 
   @Test
@@ -209,6 +260,8 @@ class BranchTest {
     cluster.write("v0", 20);
     cluster.stop("v2");
     Rig.copy(drill, cluster.dataDir("v2"));
+    // Or v1 would not believe the drill's disk in the first place.
+    cluster.forgetAttendance("v2");
 
     cluster.start("v2", "v1");
     cluster.awaitNoted("v1", "x");
@@ -244,11 +297,8 @@ class BranchTest {
     }
   }
 
-  /** The copy of v2 is refused, but the empty v1 is heard, and tells where that copy is. */
+  /** An empty voter may replace a live one, but this one keeps company with a copy of v2. */
   @Test
-  @ExpectedToFail(
-      value = "A voter that is let in is believed about the addresses of all seats",
-      withExceptions = AssertionError.class)
   void norDoesOneInWhichAVoterStartsEmpty() throws Exception {
     String[] seated = {"v1", "v2", "x"};
     cluster.found().handOver("v0", "x");
@@ -267,7 +317,50 @@ class BranchTest {
       await(
           "the copy has had its chance",
           () -> !real.holders().contains(cluster.endpoint("v2")) || System.nanoTime() > endNanos);
-      assertThat(real.holders()).contains(cluster.endpoint("v2"));
+      assertThat(real.holders()).contains(cluster.endpoint("v2"), cluster.endpoint("v1"));
+      cluster.assertNothingLost(seated);
+    }
+  }
+
+  /** The copy of v1 looks like v1 at a new address, and is let in. The other two must not be. */
+  @Test
+  void aDrillTakesOnlyTheSeatOfAVoterThatIsDown() throws Exception {
+    String[] seated = {"v1", "v2", "x"};
+    cluster.found().handOver("v0", "x");
+    for (String voter : seated) {
+      cluster.awaitNoted(voter, "x");
+    }
+    cluster.stopAll();
+    try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
+      for (String voter : seated) {
+        Rig.copy(cluster.dataDir(voter), drill.dataDir(voter));
+      }
+      cluster.restart(seated);
+      cluster.write("x", 20);
+      cluster.stop("v1");
+      drill.startListing("v1", seated);
+      drill.awaitServing("v1");
+      drill.startListing("v2", seated);
+      drill.startListing("x", seated);
+
+      Thread.sleep(3 * SEARCH_MS);
+      for (String voter : List.of("v2", "x")) {
+        assertThat(cluster.node(voter).seatKeeper.seating().holders())
+            .contains(cluster.endpoint("v2"), cluster.endpoint("x"));
+      }
+      cluster.assertNothingLost("v2", "x");
+    }
+  }
+
+  /** Each restarts with a name where there was a number, and the old address still reaches it. */
+  @Test
+  void aVoterWhoseHostGetsAnotherNameIsNotTakenForACopy() throws Exception {
+    cluster.found().write("v0", 5);
+    for (String voter : ALL) {
+      cluster.stop(voter);
+      cluster.rename(voter);
+      cluster.start(voter);
+      cluster.assertNothingLost(ALL);
     }
   }
 
@@ -329,6 +422,17 @@ class BranchTest {
     resumeV1FromASnapshotBesideTheLaggingV0();
 
     cluster.assertNothingLost("v0", "v1");
+  }
+
+  private void giveV2TheDiskOfADrillInWhichXReplacedV0() throws Throwable {
+    giveV2TheDiskOfADrillBesideAStoppedCluster(
+        () -> {
+          cluster.restart(ALL);
+          cluster.awaitAttendance("v2");
+          cluster.handOver("v0", "x");
+          cluster.writeInACopy("v2");
+          cluster.awaitNoted("v2", "x");
+        });
   }
 
   /** The drill's history continues the cluster's, so the two do not conflict. */

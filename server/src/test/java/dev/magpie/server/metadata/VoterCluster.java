@@ -182,6 +182,11 @@ final class VoterCluster implements AutoCloseable {
     return requireNonNull(running.remove(id));
   }
 
+  /** Configurations made from now on have another name for that node's host. */
+  void rename(String id) {
+    endpoints.put(id, new Endpoint(id, "localhost", endpoint(id).ports()));
+  }
+
   /** Starts a node whose configuration lists these voters. */
   Node startListing(String id, String... voters) throws IOException {
     List<Endpoint> listed = Stream.of(voters).map(this::endpoint).toList();
@@ -263,7 +268,11 @@ final class VoterCluster implements AutoCloseable {
 
   /** Returns once that founder's disk says that both others have been in its present epoch. */
   void awaitAttendance(String id) throws Exception {
-    Path database = dataDir(id).resolve("voter");
+    awaitAttendance(id, "voter");
+  }
+
+  void awaitAttendance(String id, String databaseFolder) throws Exception {
+    Path database = dataDir(id).resolve(databaseFolder);
     String epoch =
         "\"epoch\":" + Files.readString(database.resolve("version-2/currentEpoch")).strip() + "}";
     Path attendance = database.resolve("attendance");
@@ -288,6 +297,12 @@ final class VoterCluster implements AutoCloseable {
             committed.add(name);
           }
         });
+  }
+
+  /** Makes a write that the real cluster need not keep. */
+  void writeInACopy(String through) throws Exception {
+    write(through, 1);
+    committed.remove(committed.size() - 1);
   }
 
   /** Notes one more write as committed, if that process takes it. */

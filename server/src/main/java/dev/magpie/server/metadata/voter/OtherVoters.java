@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.runtime.Peers;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -192,9 +194,10 @@ final class OtherVoters {
    * Voters that all start may all be from before their seats passed on. So they first ask the other
    * members, and those that vote now answer. One that is silent delays them for a moment only.
    */
-  void askForHeirs(List<String> members) throws InterruptedException {
+  void askForHeirs(List<String> members) throws IOException, InterruptedException {
     List<String> seated = seating.holders().stream().map(Endpoint::peerAddress).toList();
-    Standing.Ask ask = new Standing.Ask(clusterId, List.of(), 0, List.of(), history.get(), 0);
+    Standing.Ask ask = Standing.Ask.tellingNothing(clusterId, history.get());
+    Map<String, Long> heirs = new ConcurrentHashMap<>();
     Semaphore done = new Semaphore(0);
     List<String> others = members.stream().filter(member -> !seated.contains(member)).toList();
     for (String member : others) {
@@ -204,11 +207,18 @@ final class OtherVoters {
               its -> {
                 if (its.history().hasServed() && isOurs(its.clusterId(), its.history())) {
                   seating.learnFrom(its);
+                  heirs.put(member, its.recordedHandover());
                 }
               })
           .whenComplete((answered, silent) -> done.release());
     }
     done.acquire(others.size());
+    heirs.values().removeIf(handover -> handover <= Seating.lastHandover(seating.seats()));
+    if (!heirs.isEmpty()) {
+      throw new IOException(
+          "only %s says that a seat has passed on; see \"Histories that conflict\" in docs/metadata.md"
+              .formatted(heirs.keySet()));
+    }
   }
 
   /** Keeps the {@link Witness} in touch. Call often, on one thread. Never blocks. */
@@ -230,38 +240,50 @@ final class OtherVoters {
 
   /** Takes in what a node that asks us knows, unless it is of another history. */
   CompletableFuture<Boolean> learn(Standing.Ask ask) {
-    if (isFromACopy(ask)) {
+    // An empty replacement may take the seat of a process that is still alive.
+    if (isOfACopy(ask, ask.history().hasServed() ? 0 : ask.number())) {
       return CompletableFuture.failedFuture(
-          Refusal.conflict("the voter whose disk that node has is running elsewhere"));
+          Refusal.conflict("a voter is running at another address than that node says"));
     }
     if (ask.number() > 0) {
       witness.askedBy(ask.number());
     }
     return isOurs(ask.clusterId(), ask.history())
-        ? learnRoster(
-            seating.learnFrom(
-                ask.history(), ask.recordedHandover(), !ask.roster().isEmpty(), ask.seats(), false),
-            ask.roster())
+        ? learnRoster(seating.learnFrom(ask, !ask.roster().isEmpty(), false), ask.roster())
         : CompletableFuture.completedFuture(false);
   }
 
   /**
-   * Whether the asker has a voter's data and claims its seat, while that voter answers where we
-   * know it. The first moments of a restore drill look so, and its history conflicts with nothing
-   * yet.
+   * Whether the teller has any voter at another address, although that voter answers where we know
+   * it. The first moments of a restore drill look so, and its history conflicts with nothing yet.
+   * Such a teller is ignored altogether, which is as safe as a lost message.
+   *
+   * @param itsToMove the seat about which the teller is believed all the same, or 0
    */
-  private boolean isFromACopy(Standing.Ask ask) {
-    return ask.history().hasServed()
-        && seating.isClaimedElsewhere(ask.number(), ask.seats())
-        && (ask.number() == number || witness.isInTouchWith(ask.number()));
+  boolean isOfACopy(Standing.Ask teller, long itsToMove) {
+    return LongStream.rangeClosed(1, teller.seats().size())
+        .filter(seat -> seat != itsToMove && seating.isClaimedElsewhere(seat, teller.seats()))
+        .anyMatch(seat -> displacesHolder(teller, seat));
   }
 
-  private CompletableFuture<Boolean> learn(String voter, Standing its) {
+  /** Two configurations may only have two names for one host, so an address alone says nothing. */
+  private boolean displacesHolder(Standing.Ask teller, long seat) {
+    Long holder = witness.holderOf(seat, teller.number()).orElse(null);
+    return holder != null
+        && (seating.isNewer(seat, teller.seats())
+            || teller.company().stream()
+                .anyMatch(seen -> seen.seat() == seat && seen.process() != holder));
+  }
+
+  private CompletableFuture<Boolean> learn(long seat, String voter, Standing its) {
     if (!isOurs(its.clusterId(), its.history())) {
       conflicting.put(voter, its);
       return CompletableFuture.completedFuture(false);
     }
     conflicting.remove(voter);
+    if (isOfACopy(its.told(), seat)) {
+      return CompletableFuture.completedFuture(false);
+    }
     return learnRoster(seating.learnFrom(its), its.roster());
   }
 
@@ -288,9 +310,11 @@ final class OtherVoters {
                 seating.recordedHandover(),
                 roster.runs(),
                 history.get(),
-                number),
+                number,
+                witness.testify().company(),
+                attendance.entries()),
             ASK_MS)
-        .thenCompose(its -> learn(voter.id(), its).thenApply(ours -> ours ? its : null))
+        .thenCompose(its -> learn(seat, voter.id(), its).thenApply(ours -> ours ? its : null))
         .thenAccept(
             standing -> {
               if (standing != null && standing.loaded() && standing.number() == seat) {

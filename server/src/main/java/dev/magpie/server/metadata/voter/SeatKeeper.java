@@ -246,10 +246,14 @@ public final class SeatKeeper implements AutoCloseable {
     History ours = now == null ? History.EMPTY : now.history();
     List<Seat> seats = seating.seats();
     long number = Seating.indexOf(config.id(), seats) + 1L;
+    // One that serves has a quorum behind it, so it gives no cause to doubt its disk.
+    List<Attendance.Entry> attendance = now == null || serves() ? List.of() : now.attendance();
+    long recorded = seating.recordedHandover();
     return peers
         .ask(
             address,
-            new Standing.Ask(clusterId, seats, seating.recordedHandover(), List.of(), ours, number),
+            new Standing.Ask(
+                clusterId, seats, recorded, List.of(), ours, number, List.of(), attendance),
             ASK_MS)
         .thenApply(Optional::of)
         .exceptionally(silence -> Optional.empty())
@@ -258,7 +262,7 @@ public final class SeatKeeper implements AutoCloseable {
                 answer.filter(
                     its ->
                         !OtherVoters.isStranger(clusterId, its.clusterId())
-                            && !ours.conflictsWith(its.history())
+                            && (now == null || !now.disowns(its))
                             && (!its.proven() || seating.learnFrom(its))));
   }
 

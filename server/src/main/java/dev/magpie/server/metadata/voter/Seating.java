@@ -7,9 +7,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +48,9 @@ public final class Seating {
   // How many seats this node's voter has served among; 0 if it never has. That never changes.
   private volatile int fixedCount;
   private volatile Supplier<List<Seat>> recorded = List::of;
+  private volatile Supplier<History> history = () -> History.EMPTY;
+  // By seat: the last handover that its holder has said to be in its database.
+  private final Map<Long, Long> recordedByOthers = new HashMap<>();
 
   public Seating(NodeConfig config) throws IOException {
     self = config.self();
@@ -98,8 +104,9 @@ public final class Seating {
   }
 
   /** {@code recorded}: the seats in the database of this node's voter. */
-  void checkAgainst(Supplier<List<Seat>> recorded) {
+  void checkAgainst(Supplier<List<Seat>> recorded, Supplier<History> history) {
     this.recorded = recorded;
+    this.history = history;
   }
 
   long recordedHandover() {
@@ -107,32 +114,55 @@ public final class Seating {
   }
 
   /**
-   * Like {@link #learn}, for what a node with that history says. Its seats may be from a copy of
-   * the cluster, and its history speaks only for the handovers in its database. So a new handover
-   * needs that database, or ours. A node that has never served moves the seats of a voter that has
-   * only if it votes.
+   * Like {@link #learn}, for what another node says. Its seats may be from a copy of the cluster,
+   * and its history speaks only for the handovers in its database. So a new handover needs that
+   * database, or ours. A node that has never served moves the seats of a voter that has only if it
+   * votes.
    */
-  synchronized boolean learnFrom(
-      History teller, long itsRecorded, boolean votes, List<Seat> heard, boolean inForce) {
+  synchronized boolean learnFrom(Standing.Ask teller, boolean votes, boolean inForce) {
+    List<Seat> heard = teller.seats();
     if (!hasHandoversOf(heard, seats) && hasHandoversOf(heard, recorded.get())) {
       // Our log may end with a handover that was never committed, but nobody has heard of that.
       learn(recorded.get(), true);
     }
     boolean known = hasHandoversOf(heard, seats);
-    boolean credible =
-        teller.hasServed()
-            ? known || itsRecorded >= lastHandover(heard)
-            : fixedCount == 0 || (votes && known);
+    boolean credible = known && (fixedCount == 0 || votes);
+    if (teller.history().hasServed()) {
+      recordedByOthers.put(teller.number(), teller.recordedHandover());
+      long databases =
+          recordedByOthers.values().stream().filter(last -> last >= lastHandover(heard)).count();
+      credible =
+          known
+              || (teller.recordedHandover() >= lastHandover(heard)
+                  && (inForce || databases > 1 || !hasSeenUsLater(teller)));
+    }
     return credible ? learn(heard, inForce) : agree(seats, heard);
   }
 
   boolean learnFrom(Standing voter) {
-    return learnFrom(
-        voter.history(),
-        voter.recordedHandover(),
-        voter.run() != null,
-        voter.seats(),
-        voter.proven());
+    return learnFrom(voter.told(), voter.run() != null, voter.proven());
+  }
+
+  /**
+   * Whether our seat has been in a later epoch than our database, by the teller's disk. Then ours
+   * may have gone back, or the teller's may be from a copy, so its word alone is not enough.
+   */
+  private boolean hasSeenUsLater(Standing.Ask teller) {
+    long own = indexOf(self.id(), seats) + 1L;
+    long epoch = history.get().lastEpoch();
+    Attendance.Entry itself = new Attendance.Entry(teller.number(), teller.history().lastEpoch());
+    return own > 0
+        && epoch > 0
+        && Stream.concat(Stream.of(itself), teller.attendance().stream())
+            .anyMatch(seen -> seen.seat() == own && seen.epoch() > epoch);
+  }
+
+  /** Whether we would take that list's word for the seat, if we believed the list. */
+  boolean isNewer(long number, List<Seat> heard) {
+    List<Seat> now = seats;
+    int index = (int) number - 1;
+    return index < Math.min(now.size(), heard.size())
+        && AGE.compare(heard.get(index), now.get(index)) > 0;
   }
 
   /** Whether that list has the seat's holder at another address, and is not older than ours. */

@@ -58,6 +58,7 @@ record Standing(
    * Tells a voter what we know and asks for its standing.
    *
    * @param number that of the asker's seat, or 0 if it does not ask as a voter
+   * @param company the asker's process, and those with which it is in touch
    */
   record Ask(
       @Nullable String clusterId,
@@ -65,8 +66,15 @@ record Standing(
       long recordedHandover,
       List<VoterRun> roster,
       History history,
-      long number)
+      long number,
+      List<Witness.Sighting> company,
+      List<Attendance.Entry> attendance)
       implements Peers.Request<Standing> {
+    /** From a node that only wants the answer. */
+    static Ask tellingNothing(@Nullable String clusterId, History history) {
+      return new Ask(clusterId, List.of(), 0, List.of(), history, 0, List.of(), List.of());
+    }
+
     @Override
     public boolean crossesClusters() {
       return clusterId != null;
@@ -93,6 +101,19 @@ record Standing(
   }
 
   record Vouched(boolean accepted) {}
+
+  /** The part of this answer that a question would tell too. */
+  Ask told() {
+    return new Ask(
+        clusterId,
+        seats,
+        recordedHandover,
+        roster,
+        history,
+        number,
+        testimony.company(),
+        attendance);
+  }
 
   /** Whether its database is known to hold that position. */
   boolean holds(long committed) {

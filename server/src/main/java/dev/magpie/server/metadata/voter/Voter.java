@@ -113,7 +113,7 @@ public final class Voter implements AutoCloseable {
     otherVoters =
         new OtherVoters(seating, place.number(), peers, this::history, roster, new Attendance(dir));
     fitness = new LeaderFitness(otherVoters, peers, this::isProven, this::resign);
-    seating.checkAgainst(this::recordedSeats);
+    seating.checkAgainst(this::recordedSeats, this::history);
     noteMembership();
   }
 
@@ -181,7 +181,7 @@ public final class Voter implements AutoCloseable {
     return peers
         .ask(
             voter.peerAddress(),
-            new Standing.Ask(null, List.of(), 0, List.of(), History.EMPTY, 0),
+            Standing.Ask.tellingNothing(null, History.EMPTY),
             OtherVoters.ASK_MS)
         .handle((its, silent) -> its != null && its.loaded());
   }
@@ -234,6 +234,16 @@ public final class Voter implements AutoCloseable {
 
   History history() {
     return history.get();
+  }
+
+  /** Whether that answer is of another history, or of a copy that has only just started. */
+  boolean disowns(Standing its) {
+    return history().conflictsWith(its.history())
+        || otherVoters.isOfACopy(its.told(), its.number());
+  }
+
+  List<Attendance.Entry> attendance() {
+    return otherVoters.attendance().entries();
   }
 
   /** A founder, or a voter that began with an empty disk, learns these only as it runs. */

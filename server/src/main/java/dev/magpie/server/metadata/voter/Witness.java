@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -32,7 +33,11 @@ final class Witness {
    * @param others the last answer of each voter with which this one is in touch
    * @param committed the latest position that it has heard to be committed
    */
-  record Testimony(Sighting own, List<Sighting> others, long committed) {}
+  record Testimony(Sighting own, List<Sighting> others, long committed) {
+    List<Sighting> company() {
+      return Stream.concat(Stream.of(own), others.stream()).toList();
+    }
+  }
 
   /** A question that is on its way, and what its answer must not be older than. */
   record Question(long seat, long askedMs, List<Sighting> known) {}
@@ -102,9 +107,23 @@ final class Witness {
         .ifPresent(withAQuorumMs -> inTouchMs = Math.max(inTouchMs, withAQuorumMs));
   }
 
-  synchronized boolean isInTouchWith(long other) {
-    Answer last = answers.get(other);
-    return last != null && elapsedMs.getAsLong() - last.askedMs() <= OUT_OF_TOUCH_MS;
+  /**
+   * The process in that seat, as a voter other than the teller confirms it. For our own seat, that
+   * takes one which still sees us there, or we could never learn that we are replaced.
+   */
+  synchronized Optional<Long> holderOf(long other, long teller) {
+    long nowMs = elapsedMs.getAsLong();
+    return answers.values().stream()
+        .filter(answer -> nowMs - answer.askedMs() <= OUT_OF_TOUCH_MS)
+        .map(Answer::testimony)
+        .flatMap(
+            its ->
+                other == seat && its.own().seat() != teller
+                    ? its.others().stream().filter(seen -> seen.process() == process)
+                    : Stream.of(its.own()))
+        .filter(seen -> seen.seat() == other)
+        .map(Sighting::process)
+        .findAny();
   }
 
   synchronized long committed() {

@@ -99,10 +99,16 @@ class GuardTest {
     List<Seat> real = voters.seating().seats();
     List<Seat> moved = Seating.with(real, 1, new Seat("v2", "drill", real.get(1).ports(), 0, 1));
 
-    voters.learn(new Standing.Ask(null, moved, 0, List.of(), History.EMPTY, 0)).get();
+    voters
+        .learn(new Standing.Ask(null, moved, 0, List.of(), History.EMPTY, 0, List.of(), List.of()))
+        .get();
     assertThat(voters.seating().seats()).isEqualTo(real);
 
-    voters.learn(new Standing.Ask(null, moved, 0, List.of(run(2)), History.EMPTY, 0)).get();
+    voters
+        .learn(
+            new Standing.Ask(
+                null, moved, 0, List.of(run(2)), History.EMPTY, 0, List.of(), List.of()))
+        .get();
     assertThat(voters.seating().seats()).isEqualTo(moved);
   }
 

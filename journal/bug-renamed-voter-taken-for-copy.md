@@ -1,0 +1,25 @@
+# A voter whose host got another name was taken for a copy
+
+Status: fixed.
+
+## How it showed
+
+A voter was restarted with a name for its host where its configuration had had a number. Both others refused its questions, so it waited for them for ever.
+Doing the same to the next voter would have stopped the metadata.
+
+## Cause
+
+The first fix for [a drill that took the running cluster's seats](bug-drill-takes-running-seats.md) refused a node that gave its seat another address while the old address answered.
+Here the old address went on answering, since it led to the very same process.
+
+## Fix
+
+Two addresses alone no longer make a copy. The asker must be another process than the one that answers, or must want the seat moved. A voter's own answer may always move its seat, so the others take the new name when they next ask it.
+
+## Cost
+
+None.
+
+## Test
+
+`BranchTest.aVoterWhoseHostGetsAnotherNameIsNotTakenForACopy`.
