@@ -19,16 +19,26 @@ A quorum plus one allows for one bad disk, so all three wait, and `magpie status
 At first, if the drill had passed a seat on, the real voters took its seats before they found that they must wait, and `give-up` would have gone on without the leaver's writes.
 Now a voter that is said to have gone back believes a handover only from a proven voter or from two tellers. No node believes one from a node that has never served, such as a real heir that has listened to the drill's disk.
 
+A drill of only two voters makes just one real voter seem to have gone back. So each voter keeps a second copy of its notes beside its data folder. If the folder is ahead of that copy, it has run on another machine,
+and beside a voter that seems to have gone back it counts as a second bad disk.
+
 ## Why no fix is possible
 
-If the copy ran with only two of its three voters, or for under a second, the voters cannot notice. Compare a run without any copy, in which the same two voters ran on the real machines, and then one of them got an old disk.
-The three disks are the same in both runs. In the second, the voter that is ahead has the only copy of committed writes, and one bad disk must heal without an operator. So it leads in the first run too.
+What is left is a copy that ran with only two of its three voters, either on the real machines or on one that then takes a real machine's place. Compare a run without any copy, in which the same two voters went on after `give-up`, and then one of those machines was restored from a backup.
+The three machines have the same files in both runs. In the second, the voter that is ahead has the only copy of committed writes, and one bad disk must heal without an operator. So it leads in the first run too.
+A copy that ran for under a second has made no notes yet, and looks like a cluster that crashed in an election.
 
 ## Cost
 
-One more small file, written once in each epoch. Two voters that really were restored from earlier epochs now wait for `give-up`, where they used to follow the third.
+Two more small files, written once in each epoch, one of them outside the data folder. Two voters that really were restored from earlier epochs now wait for `give-up`, where they used to follow the third.
+So does one, if another's data was just moved to a machine that had run that voter before. A voter with an old disk from before a handover needs two others to tell it of that.
 
 ## Test
 
-In `BranchTest`, `theDiskOfADrillBesideAStoppedClusterIsNotFollowed`, `norAreItsSeatsTaken`, `andTheClusterGoesOnOnceThatDiskIsErased` and `theHeirOfSuchADrillIsNeitherBelievedNorIgnored`.
+In `BranchTest`, `theDiskOfADrillBesideAStoppedClusterIsNotFollowed`, `norIsThatOfADrillWithTwoVotersOnOtherMachines`, `norAreItsSeatsTaken`, `andTheClusterGoesOnOnceThatDiskIsErased` and `theHeirOfSuchADrillIsNeitherBelievedNorIgnored`.
 `aVoterWhoseDiskIsFromBeforeAHandoverBelievesTwoOthers` shows that one old disk still heals. `norIsThatOfADrillWithTwoVoters` shows what is left, and is expected to fail.
+
+## Review
+
+Another engineer looked for ways in which good disks could seem to have gone back, by reading, and found none. The first argument that no fix is possible compared only the data folders, although a machine can remember more.
+That engineer added the copy beside the folder and the rule for handovers, which nobody else has attacked yet.

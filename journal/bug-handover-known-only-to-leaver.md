@@ -24,3 +24,8 @@ None.
 ## Test
 
 `FormerVotersTest.aHandoverThatOnlyTheLeaverHasNotedIsFinishedAfterACrashOfAll`. `aHandoverOfWhichOnlyTheLeaverKnowsLeavesNoSeatEmpty` is expected to fail, and `theLeaverOfSuchAHandoverCanBeGivenItsSeatBack` shows the way on.
+
+## Review
+
+Another engineer read the fix and found no fault in it, but did not fix the case that is left. Believing the leaver would end the wait, and lose the writes that only its database has.
+The heir would have to begin with a copy of that database, or the leaver vote on, and both need a new step in the protocol.

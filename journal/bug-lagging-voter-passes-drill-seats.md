@@ -22,3 +22,7 @@ The lagging voter still believes the drill's disk, so it looks for the wrong vot
 ## Test
 
 `BranchTest.aLaggingVoterDoesNotPassOnTheSeatsOfADrill`.
+
+## Review
+
+Another engineer read the fix, and found no way round it. A lagging voter that the drill has seen in a later epoch [no longer believes its disk](bug-drill-beside-stopped-cluster.md) at all.

@@ -35,3 +35,7 @@ A start of all voters takes up to a second longer if another member is silent.
 
 In `FormerVotersTest`, `restoredFoundersThatTheClusterDoesNotReachDoNotReviveThePast` and `restoredMachinesAskTheMembersThatTheyKnowBeforeTheyServe`.
 `restoredMachinesThatTheClusterDoesNotReachDoNotReviveThePast` shows what is left, and is expected to fail. `foundersThatHaveGoneTheirOwnWayDoTheRealVotersNoHarm` shows that the real voters then keep their writes.
+
+## Review
+
+Another engineer read the fix and the argument, which holds. The note is written only once, so it is missing for good if that write fails, and then only the log warns.

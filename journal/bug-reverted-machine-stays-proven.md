@@ -44,3 +44,8 @@ The same holds if an election falls within about four seconds of a step of a clo
 
 `BranchTest.aMachineThatIsResumedFromASnapshotLosesNoWrite`, `WitnessTest`, and in `GuardTest` `aBareQuorumDoesNotGoOnWithoutAWriteThatOneOfItHasHeardOf`, `aVoterThatHasGoneBackSinceItsLastAnswerMakesNoBareQuorum` and `aClockThatStepsForwardEndsTheProof`.
 `BranchTest.aMachineThatIsResumedBesideOneThatWasFrozenLosesNoWrite` shows what is left, and is expected to fail. `aVoterKeepsCommittedWritesThatTheOthersHaveGoneOnWithout` shows that C then keeps the writes. No real virtual machine was tried.
+
+## Review
+
+Another engineer read the witness for false alarms, and found none that a single fault causes. One voter that is down and another that is paused for five seconds do need the first one back, or an operator.
+The argument for the first case holds. That for the second shows only that the limit cannot be zero, and five seconds is a choice. The new test stands in for a resumed memory with an overrule, so it covers the voters and not storage.

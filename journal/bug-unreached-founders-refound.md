@@ -28,3 +28,7 @@ One small file outside the data folder. To found a new cluster with the same con
 
 `FormerVotersTest.erasedFoundersThatTheClusterDoesNotReachFoundNoOther`. `foundersOnNewMachinesThatTheClusterDoesNotReachFoundNoOther` shows what is left, and is expected to fail.
 `foundersThatHaveGoneTheirOwnWayDoTheRealVotersNoHarm` shows that the real voters then keep their id and their writes.
+
+## Review
+
+Another engineer read the fix and the argument, which holds, and looked for a note that could keep a rightful voter from its seat. A later handover outranks the note, so none was found.

@@ -21,3 +21,7 @@ The vouch is now a request of its own. It names the voter, and lists all voters 
 ## Test
 
 `BranchTest.theGiveUpOfAnotherClusterVouchesForNoVoterOfThisOne`.
+
+## Review
+
+Another engineer only read the fix, and found no fault.

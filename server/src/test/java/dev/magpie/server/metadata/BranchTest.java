@@ -98,6 +98,34 @@ class BranchTest {
   }
 
   @Test
+  void norIsThatOfADrillWithTwoVotersOnOtherMachines() throws Exception {
+    cluster.found().write("v0", 5);
+    cluster.awaitAttendance("v2");
+    cluster.stopAll();
+    try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
+      Rig.copy(cluster.dataDir("v1"), drill.dataDir("v1"));
+      Rig.copy(cluster.dataDir("v2"), drill.dataDir("v2"));
+      drill.start("v1", "v2");
+      drill.overrule("v1", "v2");
+      drill.awaitServing("v1", "v2");
+      drill.awaitAttendance("v2", "voter", 1);
+      drill.stopAll();
+      Rig.copy(drill.dataDir("v2"), cluster.dataDir("v2"));
+    }
+
+    cluster.start(ALL);
+    for (String voter : ALL) {
+      cluster.awaitWaiting(voter, "v1 went back in time");
+    }
+
+    cluster.stop("v2");
+    Rig.delete(cluster.dataDir("v2"));
+    cluster.start("v2");
+    cluster.assertNothingLost(ALL);
+  }
+
+  /** This drill runs on the cluster's own machines. */
+  @Test
   @ExpectedToFail(
       value = "The real voters then look like one old disk and one that lags",
       withExceptions = AssertionError.class)
@@ -153,7 +181,7 @@ class BranchTest {
     }
     cluster.restart(ALL);
     cluster.handOver("v0", "x");
-    cluster.awaitAttendance("x", "voter-1");
+    cluster.awaitAttendance("x", "voter-1", 2);
     cluster.stopAll();
     for (int voter = 0; voter < ALL.length; voter++) {
       Rig.copy(backups.get(voter), cluster.dataDir(ALL[voter]));
@@ -177,7 +205,7 @@ class BranchTest {
     cluster.restart(ALL);
     cluster.handOver("v0", "x");
     cluster.write("x", 5);
-    cluster.awaitAttendance("x", "voter-1");
+    cluster.awaitAttendance("x", "voter-1", 2);
     cluster.awaitNoted("v2", "x");
     cluster.stopAll();
     Rig.copy(old, cluster.dataDir("v1"));
@@ -401,6 +429,7 @@ class BranchTest {
       beyondTheCut.write("v2", 20);
       beyondTheCut.stopAll();
       Rig.copy(beyondTheCut.dataDir("v2"), cluster.dataDir("v2"));
+      Rig.delete(cluster.attendanceBeside("v2"));
       cluster.expectWritesOf(beyondTheCut);
     }
     await("v0 has been cut off for a while", () -> System.nanoTime() - cutNanos > CUT_NANOS);

@@ -160,6 +160,11 @@ final class VoterCluster implements AutoCloseable {
     return Path.of(dataDir(id) + ".retired");
   }
 
+  /** The copy of its attendance that a voter keeps beside its data folder. */
+  Path attendanceBeside(String id) {
+    return Path.of(dataDir(id) + ".attendance");
+  }
+
   void start(String... ids) throws IOException {
     for (String id : ids) {
       if (!running.containsKey(id)) {
@@ -268,10 +273,10 @@ final class VoterCluster implements AutoCloseable {
 
   /** Returns once that founder's disk says that both others have been in its present epoch. */
   void awaitAttendance(String id) throws Exception {
-    awaitAttendance(id, "voter");
+    awaitAttendance(id, "voter", 2);
   }
 
-  void awaitAttendance(String id, String databaseFolder) throws Exception {
+  void awaitAttendance(String id, String databaseFolder, int others) throws Exception {
     Path database = dataDir(id).resolve(databaseFolder);
     String epoch =
         "\"epoch\":" + Files.readString(database.resolve("version-2/currentEpoch")).strip() + "}";
@@ -281,7 +286,7 @@ final class VoterCluster implements AutoCloseable {
         () ->
             Files.exists(attendance)
                 && Files.readString(attendance, ISO_8859_1).split(Pattern.quote(epoch)).length
-                    == 3);
+                    == others + 1);
   }
 
   /** Makes some writes through that voter, and notes them as committed. */

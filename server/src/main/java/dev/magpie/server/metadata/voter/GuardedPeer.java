@@ -254,7 +254,8 @@ final class GuardedPeer extends QuorumPeer {
         promisedEpoch,
         term,
         otherVoters.witness().testify(),
-        otherVoters.attendance().entries());
+        otherVoters.attendance().entries(),
+        otherVoters.attendance().isFromElsewhere());
   }
 
   /** ZooKeeper calls this when, and only when, it promises an epoch that it never has before. */

@@ -19,6 +19,13 @@ final class ListFile {
     DurableFiles.replace(file, contentOf(items));
   }
 
+  /** For where the node may have leave to write the file but not its folder. Not one step. */
+  static void writeInPlace(Path file, List<?> items) throws IOException {
+    contentOf(items).writeTo(file);
+    DurableFiles.sync(file);
+    DurableFiles.sync(file.resolveSibling(""));
+  }
+
   static DurableFiles.Content contentOf(List<?> items) {
     byte[] json = Json.toBytes(items);
     byte[] bytes = ByteBuffer.allocate(4 + json.length).putInt(checksum(json)).put(json).array();

@@ -8,8 +8,10 @@ import dev.magpie.server.runtime.Peers;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -115,9 +117,25 @@ final class OtherVoters {
    */
   int count(Map<String, Standing> heard) {
     Collection<History> all = historiesBySeat(heard).values();
-    long bad = all.stream().filter(its -> its.lastEpoch() == 0).count() + goneBack(heard).size();
+    long bad = all.stream().filter(its -> its.lastEpoch() == 0).count() + suspects(heard);
     return heard.size()
         - (all.stream().anyMatch(History::hasServed) ? (int) Math.max(0, bad - 1) : 0);
+  }
+
+  /**
+   * Where one voter seems to have gone back, a disk from elsewhere may be what makes it seem so.
+   */
+  private long suspects(Map<String, Standing> heard) {
+    Set<String> suspects = new HashSet<>(goneBack(heard));
+    if (!suspects.isEmpty()) {
+      heard.entrySet().stream()
+          .filter(its -> its.getValue().fromElsewhere())
+          .forEach(its -> suspects.add(its.getKey()));
+      if (attendance.isFromElsewhere()) {
+        suspects.add(seating.self().id());
+      }
+    }
+    return suspects.size();
   }
 
   /** Those of these and us that have data, but lack an epoch in which another has seen them. */

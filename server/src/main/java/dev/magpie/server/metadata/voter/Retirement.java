@@ -3,7 +3,6 @@ package dev.magpie.server.metadata.voter;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
-import dev.magpie.server.metadata.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,11 +29,7 @@ record Retirement(List<Endpoint> configured, List<Seat> seats) {
         .orElse(List.of());
   }
 
-  /** Writes in place, since the node may have leave to write this file but not its folder. */
   static void write(NodeConfig config, List<Seat> seats) throws IOException {
-    Path file = fileOf(config);
-    ListFile.contentOf(List.of(new Retirement(config.voters(), seats))).writeTo(file);
-    DurableFiles.sync(file);
-    DurableFiles.sync(file.resolveSibling(""));
+    ListFile.writeInPlace(fileOf(config), List.of(new Retirement(config.voters(), seats)));
   }
 }

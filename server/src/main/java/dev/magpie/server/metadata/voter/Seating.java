@@ -83,6 +83,10 @@ public final class Seating {
     return indexOf(node, seats) >= 0;
   }
 
+  Endpoint self() {
+    return self;
+  }
+
   List<Seat> seats() {
     return seats;
   }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param term the last that it entered; kept in memory, so that a restart withdraws it
  * @param testimony what it has lately seen of the other voters
  * @param attendance the epochs in which it has seen them
+ * @param fromElsewhere its data folder has last run on another machine
  */
 record Standing(
     long number,
@@ -38,7 +39,8 @@ record Standing(
     long acceptedEpoch,
     @Nullable Term term,
     Witness.Testimony testimony,
-    List<Attendance.Entry> attendance) {
+    List<Attendance.Entry> attendance,
+    boolean fromElsewhere) {
 
   /** How far a voter's history reaches, in the order by which ZooKeeper elects. */
   record Position(long epoch, long zxid) {

@@ -111,7 +111,13 @@ public final class Voter implements AutoCloseable {
     history = () -> stored;
     Roster roster = new Roster(config.dataDir(), disk, this::hangUpOn);
     otherVoters =
-        new OtherVoters(seating, place.number(), peers, this::history, roster, new Attendance(dir));
+        new OtherVoters(
+            seating,
+            place.number(),
+            peers,
+            this::history,
+            roster,
+            new Attendance(config.dataDir(), dir));
     fitness = new LeaderFitness(otherVoters, peers, this::isProven, this::resign);
     seating.checkAgainst(this::recordedSeats, this::history);
     noteMembership();
@@ -323,7 +329,8 @@ public final class Voter implements AutoCloseable {
             0,
             null,
             otherVoters.witness().testify(),
-            otherVoters.attendance().entries())
+            otherVoters.attendance().entries(),
+            otherVoters.attendance().isFromElsewhere())
         : now.standing();
   }
 
@@ -426,6 +433,7 @@ public final class Voter implements AutoCloseable {
       noteMembership();
       if (running.serving()) {
         obstacle = "is electing a leader";
+        otherVoters.attendance().hasServedHere();
         vouchedFor = false;
         backOffMs = ROUND_MS;
         damagedBefore = false;

@@ -152,7 +152,8 @@ class GuardTest {
                     6,
                     null,
                     NOTHING,
-                    List.of())
+                    List.of(),
+                    false)
                 : in(run(2), OURS, true));
     answers.put(3, () -> in(run(3), OURS, true));
 
@@ -184,7 +185,8 @@ class GuardTest {
                 8,
                 theirs,
                 NOTHING,
-                List.of()));
+                List.of(),
+                false));
     assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
 
     answers.put(3, () -> in(run(3), theirs, true));
@@ -214,7 +216,7 @@ class GuardTest {
         () ->
             new Standing(
                 2, List.of(), 0, null, run(2), roster, true, SERVED, true, 7, OURS, NOTHING,
-                List.of()));
+                List.of(), false));
     assertThatIOException()
         .isThrownBy(() -> guard.awaitBackers(OURS))
         .withMessageContaining("another process");
@@ -277,7 +279,8 @@ class GuardTest {
         term.epoch(),
         term,
         NOTHING,
-        List.of());
+        List.of(),
+        false);
   }
 
   private Guard guard(int voters) throws IOException {
@@ -291,7 +294,7 @@ class GuardTest {
     }
     NodeConfig config = NodeConfig.parse(toml.toString(), Path.of("."));
     return new OtherVoters(
-        new Seating(config), 1, new Script(), () -> SERVED, roster(), new Attendance(dir));
+        new Seating(config), 1, new Script(), () -> SERVED, roster(), new Attendance(dir, dir));
   }
 
   private final class Script implements Peers {
