@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.metadata.voter.Voter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -84,21 +85,45 @@ class FormerVotersTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A leaver stops voting before its heir has a copy of its database",
-      withExceptions = AssertionError.class)
-  void aHandoverOfWhichOnlyTheLeaverKnowsLeavesNoSeatEmpty() throws Exception {
+  /** All crash, and v1 never returns. Of the rest, only the leaver has the last writes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHandoverOfWhichOnlyTheLeaverKnowsLeavesNoSeatEmpty(boolean heirHasNotedIt)
+      throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
-      crashWhenOnlyV1AndTheLeaverV2HaveTheHandover(cluster);
+      stopAllButTheLeaverV2BeforeItsHeirHasADatabase(cluster);
+      cluster.stop("v2");
+      if (!heirHasNotedIt) {
+        Rig.delete(cluster.dataDir("x").resolve("voters"));
+      }
       cluster.start("v0", "v2", "x");
-      cluster.overrule("v0");
 
       // Each node searches for the voters once a second.
-      Thread.sleep(3000);
-      assertThat(List.of(cluster.node("v2"), cluster.node("x")))
-          .anyMatch(VoterCluster.Node::hasSeat);
-      cluster.assertNothingLost("v0");
+      Thread.sleep(2000);
+      assertThat(cluster.node("v2").hasSeat()).isTrue();
+      cluster.overrule("v0", "v2");
+      if (!heirHasNotedIt) {
+        cluster.node("v0").join();
+      }
+
+      await("the handover goes ahead", () -> !cluster.node("v2").hasSeat());
+      cluster.overrule("v0", "x");
+      cluster.assertNothingLost("v0", "x");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leaver votes again only when it is restarted",
+      withExceptions = AssertionError.class)
+  void norDoesOneWhoseLeaverRunsOn() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      stopAllButTheLeaverV2BeforeItsHeirHasADatabase(cluster);
+      cluster.start("v0");
+      cluster.overrule("v0", "v2");
+
+      Thread.sleep(2000);
+      assertThat(cluster.node("v2").hasSeat()).isTrue();
     }
   }
 
@@ -290,6 +315,29 @@ class FormerVotersTest {
     cluster.stopAll();
     Rig.copy(lagging, cluster.dataDir("v0"));
     Rig.delete(cluster.dataDir("x"));
+  }
+
+  /** The disk of v0 is put back, as if it had lagged. */
+  private static void stopAllButTheLeaverV2BeforeItsHeirHasADatabase(VoterCluster cluster)
+      throws Exception {
+    cluster.stopAll();
+    Path lagging = cluster.backUp("v0");
+    cluster.restart(FOUNDERS);
+    cluster.write("v2", 5);
+    cluster.assertNothingLost("v2");
+    cluster.start("x");
+    VoterCluster.Node heir = cluster.node("x");
+    heir.join();
+    Path inTheWay = Files.createFile(cluster.dataDir("x").resolve("voter-1"));
+    await(
+        "the heir has the seat",
+        () -> heir.hasSeat() || heir.askToReplace("v2").handle((now, no) -> no == null).get());
+    cluster.awaitNoted("x", "x");
+    cluster.awaitNoted("v1", "x");
+    await("the leaver has left", () -> cluster.node("v2").waitingFor().isEmpty() && !cluster.node("v2").hasSeat());
+    cluster.stop("x", "v0", "v1");
+    Files.delete(inTheWay);
+    Rig.copy(lagging, cluster.dataDir("v0"));
   }
 
   private static void retireTheFounders(VoterCluster cluster) throws Exception {

@@ -55,6 +55,9 @@ public final class SeatKeeper implements AutoCloseable {
   private volatile @Nullable Metadata metadata;
   private volatile @Nullable String clusterId;
   private CompletableFuture<?> telling = completedFuture(null);
+  // Set from giving up a seat until its next holder has served.
+  private Seating.@Nullable Place left;
+  private CompletableFuture<Boolean> heirHasServed = completedFuture(false);
 
   /** Returns at once. */
   public SeatKeeper(NodeConfig config, Peers peers, Seating seating) throws IOException {
@@ -137,8 +140,11 @@ public final class SeatKeeper implements AutoCloseable {
           search();
         }
         try {
+          List<Seat> seats = seating.seats();
           matchSeat();
-          seating.save();
+          if (!waitsForHeir()) {
+            seating.save(seats);
+          }
         } catch (IOException e) {
           LOG.debug("Cannot act on the change of voters yet", e);
         }
@@ -178,12 +184,41 @@ public final class SeatKeeper implements AutoCloseable {
       LOG.info("This node gives up its vote");
       now.close();
       voter = null;
-      noteRetirement();
+      if (now.history().hasServed()) {
+        left = now.place();
+        heirHasServed = completedFuture(false);
+      } else {
+        noteRetirement();
+      }
     }
     Seating.Place place = seating.place();
     if (voter == null && place != null) {
+      left = null;
       voter = Voter.start(config, peers, seating, place);
     }
+  }
+
+  /**
+   * Until its heir has a database, a leaver's may hold writes that only one other voter has. So it
+   * notes nothing until then, and after a crash it is a voter again until another tells it better.
+   */
+  private boolean waitsForHeir() {
+    Seating.Place place = left;
+    if (place == null) {
+      return false;
+    }
+    List<Endpoint> holders = seating.holders();
+    if (heirHasServed.getNow(false) || place.number() > holders.size()) {
+      left = null;
+      noteRetirement();
+      return false;
+    }
+    if (heirHasServed.isDone()) {
+      heirHasServed =
+          ask(holders.get((int) place.number() - 1).peerAddress())
+              .handle((answer, no) -> no == null && answer.filter(its -> its.history().hasServed()).isPresent());
+    }
+    return true;
   }
 
   private void noteRetirement() {

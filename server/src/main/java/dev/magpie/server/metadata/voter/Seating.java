@@ -125,7 +125,9 @@ public final class Seating {
    */
   synchronized boolean learnFrom(Standing.Ask teller, boolean votes, boolean inForce) {
     List<Seat> heard = teller.seats();
-    if (!hasHandoversOf(heard, seats) && hasHandoversOf(heard, recorded.get())) {
+    // A leaver stays until a voter with a database knows better, since it may be needed.
+    boolean mayAct = teller.history().hasServed() || indexOf(self.id(), recorded.get()) >= 0;
+    if (mayAct && !hasHandoversOf(heard, seats) && hasHandoversOf(heard, recorded.get())) {
       // Our log may end with a handover that was never committed, but nobody has heard of that.
       learn(recorded.get(), true);
     }
@@ -238,8 +240,7 @@ public final class Seating {
   }
 
   /** For one thread only. A configuration that nothing has confirmed may yet be corrected. */
-  void save() throws IOException {
-    List<Seat> now = seats;
+  void save(List<Seat> now) throws IOException {
     if (!now.equals(saved) && (!now.equals(configured) || now.size() == fixedCount)) {
       ListFile.write(file, now);
       saved = now;

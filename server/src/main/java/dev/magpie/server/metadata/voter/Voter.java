@@ -220,6 +220,10 @@ public final class Voter implements AutoCloseable {
     }
   }
 
+  Seating.Place place() {
+    return place;
+  }
+
   /** Whether the seat is still this node's. */
   boolean isSeated() {
     return place.equals(otherVoters.seating().place());
