@@ -14,18 +14,20 @@ The voters believed nothing from a node without a vote, and used the seats in th
 
 When anybody tells of a handover that a voter's own database holds, that voter takes the seats from its database. The heir then hears of them from that voter.
 
-One case is left. If the only other voter that has logged the handover never returns, then nobody believes the leaver, even after `give-up`. The leaver would have to vote on until its heir has caught up, which was not tried.
-Until then an operator must [give it its seat back by hand](../docs/metadata.md#limits).
+If the only other voter that had logged the handover never returned, nobody believed the leaver, even after `give-up`. So a leaver now writes down neither the new seats nor its note until its heir has served.
+After a crash it is a voter again, and stays one until a voter with a database tells it better. `give-up` then goes on from its database, the handover goes ahead, and a second `give-up` lets the heir in.
+
+One case is left. If the leaver does not crash, it has left, and an operator must [restart it](../docs/metadata.md#limits) first. Taking its seat back while it runs was not tried.
 
 ## Cost
 
-None.
+A leaver writes its note a moment later, and not at all while it cannot reach its heir.
 
 ## Test
 
-`FormerVotersTest.aHandoverThatOnlyTheLeaverHasNotedIsFinishedAfterACrashOfAll`. `aHandoverOfWhichOnlyTheLeaverKnowsLeavesNoSeatEmpty` is expected to fail, and `theLeaverOfSuchAHandoverCanBeGivenItsSeatBack` shows the way on.
+In `FormerVotersTest`, `aHandoverThatOnlyTheLeaverHasNotedIsFinishedAfterACrashOfAll` and `aHandoverOfWhichOnlyTheLeaverKnowsLeavesNoSeatEmpty`. `norDoesOneWhoseLeaverRunsOn` is expected to fail.
+`theLeaverOfSuchAHandoverCanBeGivenItsSeatBack` shows the way on if the heir's new database is lost as well.
 
 ## Review
 
-Another engineer read the fix and found no fault in it, but did not fix the case that is left. Believing the leaver would end the wait, and lose the writes that only its database has.
-The heir would have to begin with a copy of that database, or the leaver vote on, and both need a new step in the protocol.
+Another engineer read the first fix, found no fault in it, and added the second, which nobody else has attacked yet. Simply believing the leaver would end the wait too, but lose the writes that only its database has.

@@ -39,3 +39,4 @@ In `FormerVotersTest`, `restoredFoundersThatTheClusterDoesNotReachDoNotReviveThe
 ## Review
 
 Another engineer read the fix and the argument, which holds. The note is written only once, so it is missing for good if that write fails, and then only the log warns.
+A founder that started after the others had left [waited for ever](bug-restored-founder-left-behind.md), which is fixed.

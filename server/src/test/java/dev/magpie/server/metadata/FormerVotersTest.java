@@ -11,6 +11,7 @@ import dev.magpie.server.metadata.voter.Voter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,7 +121,7 @@ class FormerVotersTest {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       stopAllButTheLeaverV2BeforeItsHeirHasADatabase(cluster);
       cluster.start("v0");
-      cluster.overrule("v0", "v2");
+      Voter.goOnWithout("v1", cluster.rig.voters, cluster.node("v0").peers).get();
 
       Thread.sleep(2000);
       assertThat(cluster.node("v2").hasSeat()).isTrue();
@@ -184,8 +185,9 @@ class FormerVotersTest {
   }
 
   /** They were removed, so nobody reminds them, and their notes have gone back with their disks. */
-  @Test
-  void restoredMachinesAskTheMembersThatTheyKnowBeforeTheyServe() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void restoredMachinesAskTheMembersThatTheyKnowBeforeTheyServe(int restored) throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       cluster.start(HEIRS);
       for (String heir : HEIRS) {
@@ -198,9 +200,10 @@ class FormerVotersTest {
         cluster.startListing(heir, HEIRS);
       }
       cluster.awaitServing(HEIRS);
-      cluster.start(FOUNDERS);
+      String[] started = Arrays.copyOf(FOUNDERS, restored);
+      cluster.start(started);
 
-      List<VoterCluster.Node> founders = Stream.of(FOUNDERS).map(cluster::node).toList();
+      List<VoterCluster.Node> founders = Stream.of(started).map(cluster::node).toList();
       await(
           "they have decided",
           () -> founders.stream().allMatch(founder -> !founder.hasSeat() || founder.serves()));
@@ -328,13 +331,13 @@ class FormerVotersTest {
     cluster.start("x");
     VoterCluster.Node heir = cluster.node("x");
     heir.join();
+    cluster.node("v2").join();
     Path inTheWay = Files.createFile(cluster.dataDir("x").resolve("voter-1"));
     await(
         "the heir has the seat",
         () -> heir.hasSeat() || heir.askToReplace("v2").handle((now, no) -> no == null).get());
     cluster.awaitNoted("x", "x");
-    cluster.awaitNoted("v1", "x");
-    await("the leaver has left", () -> cluster.node("v2").waitingFor().isEmpty() && !cluster.node("v2").hasSeat());
+    await("the leaver has left", () -> !Voter.hasDatabase(cluster.endpoint("v2"), heir.peers).get());
     cluster.stop("x", "v0", "v1");
     Files.delete(inTheWay);
     Rig.copy(lagging, cluster.dataDir("v0"));

@@ -212,31 +212,44 @@ final class OtherVoters {
    * Voters that all start may all be from before their seats passed on. So they first ask the other
    * members, and those that vote now answer. One that is silent delays them for a moment only.
    */
-  void askForHeirs(List<String> members) throws IOException, InterruptedException {
-    List<String> seated = seating.holders().stream().map(Endpoint::peerAddress).toList();
-    Standing.Ask ask = Standing.Ask.tellingNothing(clusterId, history.get());
+  void checkForHeirs(List<String> members) throws IOException, InterruptedException {
     Map<String, Long> heirs = new ConcurrentHashMap<>();
     Semaphore done = new Semaphore(0);
-    List<String> others = members.stream().filter(member -> !seated.contains(member)).toList();
-    for (String member : others) {
-      peers
-          .ask(member, ask, HEIRS_MS)
-          .thenAccept(
-              its -> {
-                if (its.history().hasServed() && isOurs(its.clusterId(), its.history())) {
-                  seating.learnFrom(its);
-                  heirs.put(member, its.recordedHandover());
-                }
-              })
-          .whenComplete((answered, silent) -> done.release());
-    }
-    done.acquire(others.size());
+    askForHeirs(members, heirs::put).whenComplete((answered, silent) -> done.release());
+    done.acquire();
     heirs.values().removeIf(handover -> handover <= Seating.lastHandover(seating.seats()));
     if (!heirs.isEmpty()) {
       throw new IOException(
           "only %s says that a seat has passed on; see \"Histories that conflict\" in docs/metadata.md"
               .formatted(heirs.keySet()));
     }
+  }
+
+  /** Tells {@code found} the address of each that has a handover which we did not know. */
+  CompletableFuture<Void> askForHeirs(List<String> members, BiConsumer<String, Long> found) {
+    List<String> seated = seating.holders().stream().map(Endpoint::peerAddress).toList();
+    Standing.Ask ask = Standing.Ask.tellingNothing(clusterId, history.get());
+    return CompletableFuture.allOf(
+        members.stream()
+            .filter(member -> !seated.contains(member))
+            .map(
+                member ->
+                    peers
+                        .ask(member, ask, HEIRS_MS)
+                        .thenAccept(
+                            its -> {
+                              if (isAnUnknownHeir(its)) {
+                                seating.learnFrom(its);
+                                found.accept(member, its.recordedHandover());
+                              }
+                            }))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private boolean isAnUnknownHeir(Standing its) {
+    return its.history().hasServed()
+        && isOurs(its.clusterId(), its.history())
+        && its.recordedHandover() > Seating.lastHandover(seating.seats());
   }
 
   /** Keeps the {@link Witness} in touch. Call often, on one thread. Never blocks. */

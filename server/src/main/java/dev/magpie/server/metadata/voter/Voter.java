@@ -383,7 +383,7 @@ public final class Voter implements AutoCloseable {
       // An election before then could not be accepted, and would only use up epochs.
       awaitEnough(fresh);
       if (!otherVoters.none() && lastHeard.values().stream().noneMatch(Standing::proven)) {
-        otherVoters.askForHeirs(database.memberAddresses());
+        otherVoters.checkForHeirs(database.memberAddresses());
       }
       if (!isSeated()) {
         throw new IOException("its seat has passed to another node");
@@ -462,6 +462,8 @@ public final class Voter implements AutoCloseable {
   private void awaitEnough(GuardedPeer starting) throws IOException, InterruptedException {
     while (!hearsEnough(starting)) {
       noteMembership();
+      // Those that it waits for may have found their heirs, and left.
+      otherVoters.askForHeirs(starting.database().memberAddresses(), (heir, handover) -> {});
     }
   }
 
