@@ -337,7 +337,8 @@ class FormerVotersTest {
         "the heir has the seat",
         () -> heir.hasSeat() || heir.askToReplace("v2").handle((now, no) -> no == null).get());
     cluster.awaitNoted("x", "x");
-    await("the leaver has left", () -> !Voter.hasDatabase(cluster.endpoint("v2"), heir.peers).get());
+    await(
+        "the leaver has left", () -> !Voter.hasDatabase(cluster.endpoint("v2"), heir.peers).get());
     cluster.stop("x", "v0", "v1");
     Files.delete(inTheWay);
     Rig.copy(lagging, cluster.dataDir("v0"));

@@ -216,7 +216,9 @@ public final class SeatKeeper implements AutoCloseable {
     if (heirHasServed.isDone()) {
       heirHasServed =
           ask(holders.get((int) place.number() - 1).peerAddress())
-              .handle((answer, no) -> no == null && answer.filter(its -> its.history().hasServed()).isPresent());
+              .handle(
+                  (answer, no) ->
+                      no == null && answer.filter(its -> its.history().hasServed()).isPresent());
     }
     return true;
   }
