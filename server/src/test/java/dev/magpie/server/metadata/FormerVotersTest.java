@@ -331,12 +331,14 @@ class FormerVotersTest {
     cluster.start("x");
     VoterCluster.Node heir = cluster.node("x");
     heir.join();
-    cluster.node("v2").join();
     Path inTheWay = Files.createFile(cluster.dataDir("x").resolve("voter-1"));
     await(
         "the heir has the seat",
         () -> heir.hasSeat() || heir.askToReplace("v2").handle((now, no) -> no == null).get());
     cluster.awaitNoted("x", "x");
+    // The leaver must have logged the handover before it hears of it.
+    cluster.tryToWrite(cluster.node("v2"));
+    cluster.node("v2").join();
     await(
         "the leaver has left", () -> !Voter.hasDatabase(cluster.endpoint("v2"), heir.peers).get());
     cluster.stop("x", "v0", "v1");

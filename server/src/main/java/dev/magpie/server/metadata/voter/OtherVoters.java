@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.runtime.Peers;
-import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -211,18 +210,16 @@ final class OtherVoters {
   /**
    * Voters that all start may all be from before their seats passed on. So they first ask the other
    * members, and those that vote now answer. One that is silent delays them for a moment only.
+   *
+   * @return the addresses of those whose word alone was not enough
    */
-  void checkForHeirs(List<String> members) throws IOException, InterruptedException {
+  Set<String> checkForHeirs(List<String> members) throws InterruptedException {
     Map<String, Long> heirs = new ConcurrentHashMap<>();
     Semaphore done = new Semaphore(0);
     askForHeirs(members, heirs::put).whenComplete((answered, silent) -> done.release());
     done.acquire();
     heirs.values().removeIf(handover -> handover <= Seating.lastHandover(seating.seats()));
-    if (!heirs.isEmpty()) {
-      throw new IOException(
-          "only %s says that a seat has passed on; see \"Histories that conflict\" in docs/metadata.md"
-              .formatted(heirs.keySet()));
-    }
+    return heirs.keySet();
   }
 
   /** Tells {@code found} the address of each that has a handover which we did not know. */

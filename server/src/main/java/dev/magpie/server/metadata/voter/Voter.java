@@ -383,7 +383,7 @@ public final class Voter implements AutoCloseable {
       // An election before then could not be accepted, and would only use up epochs.
       awaitEnough(fresh);
       if (!otherVoters.none() && lastHeard.values().stream().noneMatch(Standing::proven)) {
-        otherVoters.checkForHeirs(database.memberAddresses());
+        awaitWordOnHeirs(fresh);
       }
       if (!isSeated()) {
         throw new IOException("its seat has passed to another node");
@@ -464,6 +464,19 @@ public final class Voter implements AutoCloseable {
       noteMembership();
       // Those that it waits for may have found their heirs, and left.
       otherVoters.askForHeirs(starting.database().memberAddresses(), (heir, handover) -> {});
+    }
+  }
+
+  private void awaitWordOnHeirs(GuardedPeer starting) throws InterruptedException {
+    while (true) {
+      Set<String> doubted = otherVoters.checkForHeirs(starting.database().memberAddresses());
+      if (doubted.isEmpty() || starting.guard().proven()) {
+        return;
+      }
+      waitBecause(
+          "waits because only %s says that a seat has passed on; see \"Histories that conflict\" in docs/metadata.md"
+              .formatted(String.join(", ", doubted)));
+      Thread.sleep(ROUND_MS);
     }
   }
 
