@@ -14,8 +14,10 @@ The copies' files of seats outranked their configurations, so they called the re
 
 The first attempt refused a node that had served and claimed its own seat from another address. The review below broke that, and it [refused an honest voter](bug-renamed-voter-taken-for-copy.md) too.
 
-Now a voter looks at every seat in what it is told, in questions and in answers. It ignores the teller altogether if that would move a voter which has answered within five seconds, or if the teller is in touch with another process in that seat at another address.
+Now a voter looks at every seat in what it is told, in questions and in answers. It ignores the teller altogether if that would move another voter which has answered within five seconds, or if the teller is in touch with another process in that seat at another address.
 Ignoring a teller is the same as losing its message, so the argument for twins, which rests on passing runs on, still holds. A voter's own answer may move its seat, and an empty replacement may claim its own.
+
+We also tried to let a voter ignore claims on its own seat while a third still saw it. A replaced process then stayed connected to the leader for seconds, and `TwinVoterTest` failed, so that was taken out.
 
 ## Why no fix is possible
 
@@ -24,7 +26,7 @@ The real voters get the same messages in both runs, and must accept the second. 
 
 ## Cost
 
-A voter that moves with its data waits for up to five seconds, and so may an old process before it hears from the voters that it is replaced.
+A voter that moves with its data waits for up to five seconds.
 
 ## Test
 

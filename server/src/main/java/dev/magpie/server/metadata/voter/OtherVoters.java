@@ -296,7 +296,11 @@ final class OtherVoters {
 
   /** Two configurations may only have two names for one host, so an address alone says nothing. */
   private boolean displacesHolder(Standing.Ask teller, long seat) {
-    Long holder = witness.holderOf(seat, teller.number()).orElse(null);
+    if (seat == number) {
+      // From any other voter, we must learn at once that we are replaced.
+      return teller.number() == number;
+    }
+    Long holder = witness.holderOf(seat).orElse(null);
     return holder != null
         && (seating.isNewer(seat, teller.seats())
             || teller.company().stream()

@@ -107,23 +107,11 @@ final class Witness {
         .ifPresent(withAQuorumMs -> inTouchMs = Math.max(inTouchMs, withAQuorumMs));
   }
 
-  /**
-   * The process in that seat, as a voter other than the teller confirms it. For our own seat, that
-   * takes one which still sees us there, or we could never learn that we are replaced.
-   */
-  synchronized Optional<Long> holderOf(long other, long teller) {
-    long nowMs = elapsedMs.getAsLong();
-    return answers.values().stream()
-        .filter(answer -> nowMs - answer.askedMs() <= OUT_OF_TOUCH_MS)
-        .map(Answer::testimony)
-        .flatMap(
-            its ->
-                other == seat && its.own().seat() != teller
-                    ? its.others().stream().filter(seen -> seen.process() == process)
-                    : Stream.of(its.own()))
-        .filter(seen -> seen.seat() == other)
-        .map(Sighting::process)
-        .findAny();
+  /** The process in another seat, if we are in touch with it. */
+  synchronized Optional<Long> holderOf(long other) {
+    return Optional.ofNullable(answers.get(other))
+        .filter(last -> elapsedMs.getAsLong() - last.askedMs() <= OUT_OF_TOUCH_MS)
+        .map(last -> last.testimony().own().process());
   }
 
   synchronized long committed() {
