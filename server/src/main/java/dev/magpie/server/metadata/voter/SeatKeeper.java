@@ -299,7 +299,7 @@ public final class SeatKeeper implements AutoCloseable {
                 answer.filter(
                     its ->
                         !OtherVoters.isStranger(clusterId, its.clusterId())
-                            && (now == null || !now.disowns(its))
+                            && (now == null || !now.disowns(address, its))
                             && (!its.proven() || seating.learnFrom(its))));
   }
 

@@ -246,10 +246,15 @@ public final class Voter implements AutoCloseable {
     return history.get();
   }
 
-  /** Whether that answer is of another history, or of a copy that has only just started. */
-  boolean disowns(Standing its) {
+  /**
+   * Whether that answer is of another history, or of a copy that has only just started. A voter may
+   * move its own seat only if it answered at the address where we know it.
+   */
+  boolean disowns(String address, Standing its) {
+    Endpoint holder = otherVoters.bySeat().get(its.number());
+    boolean known = holder != null && holder.peerAddress().equals(address);
     return history().conflictsWith(its.history())
-        || otherVoters.isOfACopy(its.told(), its.number());
+        || otherVoters.isOfACopy(its.told(), known ? its.number() : 0);
   }
 
   List<Attendance.Entry> attendance() {
