@@ -15,7 +15,7 @@ The copies' files of seats outranked their configurations, so they called the re
 The first attempt refused a node that had served and claimed its own seat from another address. The review below broke that, and it [refused an honest voter](bug-renamed-voter-taken-for-copy.md) too.
 
 Now a voter looks at every seat in what it is told, in questions and in answers. It ignores the teller altogether if that would move another voter which has answered within five seconds, or if the teller is in touch with another process in that seat at another address.
-Ignoring a teller is the same as losing its message, so the argument for twins, which rests on passing runs on, still holds. A voter's own answer may move its seat, and an empty replacement may claim its own.
+Ignoring a teller is the same as losing its message, so the argument for twins, which rests on passing runs on, still holds. A voter's own answer at its known address may move its seat, and an empty replacement may claim its own.
 
 We also tried to let a voter ignore claims on its own seat while a third still saw it. A replaced process then stayed connected to the leader for seconds, and `TwinVoterTest` failed, so that was taken out.
 

@@ -14,7 +14,7 @@ Here the old address went on answering, since it led to the very same process.
 
 ## Fix
 
-Two addresses alone no longer make a copy. The asker must be another process than the one that answers, or must want the seat moved. A voter's own answer may always move its seat, so the others take the new name when they next ask it.
+Two addresses alone no longer make a copy. The asker must be another process than the one that answers, or must want the seat moved. A voter's own answer at its known address may move its seat, so the others take the new name when they next ask it.
 
 ## Cost
 
