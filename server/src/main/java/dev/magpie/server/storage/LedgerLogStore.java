@@ -284,9 +284,14 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     return problems.values().stream().map(Problem::message).sorted().toList();
   }
 
+  /** Has this node's logs taken over anew, since its writers no longer know where they end. */
+  public void closeWriters() {
+    shared.writers().closeAll();
+  }
+
   @Override
   public void close() {
-    shared.writers().closeAll();
+    closeWriters();
     fleet.close();
     endThreads.run();
   }

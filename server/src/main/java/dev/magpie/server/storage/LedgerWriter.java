@@ -12,6 +12,7 @@ import dev.magpie.server.storage.manifest.Segment;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,8 @@ final class LedgerWriter {
     final Set<Long> syncedOutOfOrder = new HashSet<>();
     long synced;
     long next;
+    // It has been sent no entry from this one on. A trial may send it the marker at any time.
+    long sentBelow = 1;
     int entriesInFlight;
     long bytesInFlight;
     boolean failed;
@@ -211,6 +214,15 @@ final class LedgerWriter {
     return sizes.length < quorum ? 0 : sizes[sizes.length - quorum];
   }
 
+  /**
+   * Whether a member has more entries than this writer remembers sending it.
+   *
+   * @param synced by member, how many it is known to have synced
+   */
+  boolean hasForgotten(Map<String, Long> synced) {
+    return count(copy -> synced.getOrDefault(copy.node, 0L) > copy.sentBelow) > 0;
+  }
+
   /** The members that have not got all that was added. */
   List<String> laggards() {
     return copies.stream().filter(copy -> copy.synced < added).map(copy -> copy.node).toList();
@@ -288,6 +300,7 @@ final class LedgerWriter {
       }
       LedgerEntry entry = requireNonNull(kept.get(id));
       int size = entry.size();
+      copy.sentBelow = Math.max(copy.sentBelow, id + 1);
       copy.entriesInFlight++;
       copy.bytesInFlight += size;
       bookies

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -55,6 +56,9 @@ final class SegmentWriter implements LogWriter {
       return segment.indexOf(ledger.durable());
     }
   }
+
+  /** A new ledger, and by member of the open one, how many entries it has recorded as synced. */
+  private record RollOver(LedgerWriter ledger, Map<String, Long> synced) {}
 
   private final Shared shared;
   private final String log;
@@ -243,11 +247,12 @@ final class SegmentWriter implements LogWriter {
       rolling = true;
       ticksSinceRoll = 0;
       BiPredicate<Manifest, List<String>> admission = shared.fleet().admission();
+      Segment open = current.segment();
       shared
           .loop()
           .after(
-              shared.opener().open(log, true),
-              fresh -> opened(fresh, admission),
+              shared.opener().open(log, true).thenCompose(fresh -> prepare(open, fresh)),
+              rollOver -> opened(rollOver, admission),
               problem -> {
                 LOG.debug("Log {} cannot roll over yet", log, problem);
                 rolling = false;
@@ -255,10 +260,19 @@ final class SegmentWriter implements LogWriter {
     }
   }
 
-  private void opened(LedgerWriter ledger, BiPredicate<Manifest, List<String>> admission) {
+  private CompletableFuture<RollOver> prepare(Segment open, LedgerWriter fresh) {
+    return shared.fleet().recordedProgress(open).thenApply(synced -> new RollOver(fresh, synced));
+  }
+
+  private void opened(RollOver rollOver, BiPredicate<Manifest, List<String>> admission) {
+    if (current.ledger().hasForgotten(rollOver.synced())) {
+      // To close the segment here would cut off entries that were acknowledged before.
+      fail("has been put back to an earlier state");
+    }
     if (failure != null) {
       return;
     }
+    LedgerWriter ledger = rollOver.ledger();
     Open successor = new Open(new Segment(ledger.ledger(), reported, ledger.members()), ledger);
     next = successor;
     ledger.onChange(this::report);

@@ -189,7 +189,7 @@ public final class BookieGuard {
     witnessed.remove(ledger);
   }
 
-  private boolean hasTaken(long ledger, long entryId) {
+  boolean hasTaken(long ledger, long entryId) {
     Witness witness = witnessed.get(ledger);
     if (witness == null) {
       return false;

@@ -81,6 +81,11 @@ final class GuardedBookie implements Bookie, LocalStore {
     return store.lastId(ledger) + 1 >= recorded.entries();
   }
 
+  /** Drops the ledger's entries from this one on. Called before the bookie listens. */
+  void cutBack(long ledger, long entries) throws IOException {
+    store.cutBack(ledger, entries);
+  }
+
   BookieGuard guard() {
     return guard;
   }
@@ -97,6 +102,9 @@ final class GuardedBookie implements Bookie, LocalStore {
       }
       long ledger = LedgerEntry.ledgerOf(entry);
       long id = LedgerEntry.idOf(entry);
+      if (contradictsAnEarlierAppend(entry)) {
+        guard.fence(ledger);
+      }
       Consumer<Boolean> answer = answerTo(entry, callback, context);
       Consumer<Boolean> noteAndAnswer = ok -> answer.accept(ok && synced.add(ledger, id));
       BookieGuard.Verdict verdict =
@@ -342,6 +350,24 @@ final class GuardedBookie implements Bookie, LocalStore {
     }
     if (!LedgerEntry.isIntact(entry)) {
       throw new IOException("the entry was damaged on its way");
+    }
+  }
+
+  /**
+   * Only a writer that was put back with its memory sends other bytes under the same id. This reads
+   * the disk only for an entry that comes a second time, and never for the marker.
+   */
+  private boolean contradictsAnEarlierAppend(ByteBuf entry) throws IOException {
+    long ledger = LedgerEntry.ledgerOf(entry);
+    long id = LedgerEntry.idOf(entry);
+    ByteBuf earlier = id > 0 && guard.hasTaken(ledger, id) ? readIntact(ledger, id) : null;
+    if (earlier == null) {
+      return false;
+    }
+    try {
+      return !earlier.equals(entry);
+    } finally {
+      earlier.release();
     }
   }
 

@@ -56,6 +56,9 @@ final class MetadataGuard {
   private volatile @Nullable IOException failure;
   // The highest count of this run that may have been written.
   private long attempted;
+  private boolean putBack;
+  // By ledger, the first entry that may have come after this machine was put back with its memory.
+  private final Map<Long, Long> doubtfulFrom = new HashMap<>();
 
   MetadataGuard(OwnFleet fleet, Manifests manifests, Disk disk, Path restoreSignal) {
     this.fleet = fleet;
@@ -81,6 +84,12 @@ final class MetadataGuard {
 
   /** Comes before the bookie listens, and before anything else is written to the metadata. */
   void beginRun(GuardedBookie bookie) throws IOException {
+    for (Map.Entry<Long, Long> ledger : doubtfulFrom.entrySet()) {
+      bookie.cutBack(ledger.getKey(), ledger.getValue());
+    }
+    doubtfulFrom.clear();
+    putBack = false;
+    attempted = 0;
     if (restoreWanted) {
       restore(bookie.tails().all());
       Files.deleteIfExists(restoreSignal);
@@ -94,6 +103,11 @@ final class MetadataGuard {
     } while (!commit(read, read.history().nextRun(token), checkedAgainst(bookie, read.history())));
     histories.amendObjections(objections -> objections.remove(fleet.self())).join();
     save(List.of(), Map.of());
+  }
+
+  /** Whether the run that has just ended had been resumed from a snapshot of its memory. */
+  boolean wasPutBack() {
+    return putBack;
   }
 
   /** Throws once {@link #advance} has found that this run must end. */
@@ -112,6 +126,7 @@ final class MetadataGuard {
       Versioned read = readFitting();
       Mark recorded = read.history().latestOf(requireNonNull(mark));
       if (recorded == null || recorded.count() > attempted) {
+        putBack = recorded != null;
         throw new IOException("its machine has been put back to an earlier state while it ran");
       }
       mark = recorded;
@@ -134,6 +149,13 @@ final class MetadataGuard {
    */
   void endRun(SyncedAppends synced) {
     synced.stop();
+    if (putBack) {
+      // A writer on this machine went back too, and may have used the same ids for other bytes.
+      for (long ledger : synced.progress().keySet()) {
+        long recorded = history.progress().getOrDefault(ledger, Progress.NONE).entries();
+        doubtfulFrom.put(ledger, Math.max(1, recorded));
+      }
+    }
     if (failure != null) {
       return;
     }
@@ -205,7 +227,7 @@ final class MetadataGuard {
 
   private boolean commit(Versioned old, Mark next, Map<Long, Progress> progress) {
     History raised = old.history().with(next).withProgress(progress);
-    attempted = next.count();
+    attempted = Math.max(attempted, next.count());
     boolean written = await(histories.replace(fleet.self(), old, raised));
     if (written) {
       history = raised.upTo(next);

@@ -204,6 +204,9 @@ public final class StorageNode implements AutoCloseable {
       marker.shutdownNow();
       marker.awaitTermination(Long.MAX_VALUE, MILLISECONDS);
       metadata.endRun(bookie.synced());
+      if (metadata.wasPutBack()) {
+        store.closeWriters();
+      }
       // They are not interrupted, which would close the files that they are reading.
       workers.shutdown();
       workers.awaitTermination(Long.MAX_VALUE, MILLISECONDS);

@@ -6,6 +6,7 @@ import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -114,6 +115,11 @@ public interface Fleet extends AutoCloseable {
   default CompletableFuture<Void> deliverTail(
       String log, Manifest manifest, @Nullable Segment former) {
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** By member, how many of the writer's appends it has recorded in the metadata as synced. */
+  default CompletableFuture<Map<String, Long>> recordedProgress(Segment open) {
+    return CompletableFuture.completedFuture(Map.of());
   }
 
   /** Tells it how far a writer on another node has called its log durable. */

@@ -245,6 +245,12 @@ public final class OwnFleet implements Fleet {
   }
 
   @Override
+  public CompletableFuture<Map<String, Long>> recordedProgress(Segment open) {
+    Witnesses heeded = witnesses;
+    return heeded == null ? completedFuture(Map.of()) : heeded.recordedEntriesOf(open);
+  }
+
+  @Override
   public void hear(DurableMark mark) {
     Witnesses heeded = witnesses;
     if (heeded != null) {
@@ -331,7 +337,10 @@ public final class OwnFleet implements Fleet {
         (node, knows) ->
             requireNonNull(inStep.get(node))
                 .thenCompose(
-                    yes -> yes ? credibility.weigh(node, knows) : completedFuture(Knows.NO_ANSWER));
+                    yes ->
+                        yes && knows != Knows.HAS_IT
+                            ? credibility.weigh(node, knows)
+                            : completedFuture(yes ? knows : Knows.NO_ANSWER));
     return new Recovery(bookies, loop, open, notAwaited, ifInStep).run();
   }
 

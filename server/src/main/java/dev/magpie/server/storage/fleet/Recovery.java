@@ -28,7 +28,7 @@ import java.util.stream.LongStream;
  * while the other two can vouch.
  */
 final class Recovery {
-  /** Says how much a member's word is worth when it has answered without the entry. */
+  /** Says how much a member's word is worth, with the entry or without it. */
   interface Credibility {
     CompletableFuture<Knows> weigh(String node, Knows claim);
   }
@@ -271,20 +271,30 @@ final class Recovery {
   private CompletableFuture<Answer> ask(String node, long entryId) {
     return bookies
         .fenceAndRead(node, segment.ledger(), entryId)
-        .thenCompose(
+        .thenCompose(answer -> weigh(node, answer))
+        .thenApply(
             answer -> {
-              if (answer.entry() == null) {
-                return answer.knows() == Knows.NO_ANSWER
-                    ? completedFuture(answer)
-                    : credibility.weigh(node, answer.knows()).thenApply(k -> new Answer(k, null));
+              if (answer.entry() != null) {
+                note(answer.entry());
               }
-              if (answer.entry().isTombstone()) {
-                wasClosed = true;
-              }
-              confirmed.accumulateAndGet(answer.entry().lastConfirmed(), Math::max);
-              newest.accumulateAndGet(answer.entry().id(), Math::max);
-              return completedFuture(answer);
+              return answer;
             });
+  }
+
+  private CompletableFuture<Answer> weigh(String node, Answer answer) {
+    return answer.knows() == Knows.NO_ANSWER
+        ? completedFuture(answer)
+        : credibility
+            .weigh(node, answer.knows())
+            .thenApply(knows -> knows == answer.knows() ? answer : new Answer(knows, null));
+  }
+
+  private void note(LedgerEntry entry) {
+    if (entry.isTombstone()) {
+      wasClosed = true;
+    }
+    confirmed.accumulateAndGet(entry.lastConfirmed(), Math::max);
+    newest.accumulateAndGet(entry.id(), Math::max);
   }
 
   private boolean isWrittenOff(String node) {

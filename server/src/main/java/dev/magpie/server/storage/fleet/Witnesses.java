@@ -1,6 +1,7 @@
 package dev.magpie.server.storage.fleet;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogException;
@@ -84,6 +85,14 @@ public final class Witnesses {
   /** The index below which a quorum of the members has recorded the segment as synced. */
   public CompletableFuture<Long> recordedEndOf(Segment open) {
     return progressIn(open).thenApply(progress -> recordedEndOf(open, progress));
+  }
+
+  CompletableFuture<Map<String, Long>> recordedEntriesOf(Segment open) {
+    return progressIn(open)
+        .thenApply(
+            progress ->
+                progress.entrySet().stream()
+                    .collect(toMap(Map.Entry::getKey, member -> member.getValue().entries())));
   }
 
   void hear(DurableMark mark) {
@@ -183,7 +192,7 @@ public final class Witnesses {
   /**
    * Whether the bookie and the metadata agree on its last mark. If the bookie has a later one, the
    * metadata has gone back. If it has an earlier one, its machine was put back with its memory. In
-   * both cases its word that it lacks an entry says nothing of where the log ends.
+   * both cases neither what it has nor what it lacks says where the log ends.
    */
   CompletableFuture<Boolean> isInStep(String node) {
     return fleet

@@ -1,0 +1,153 @@
+package dev.magpie.server.storage;
+
+import static dev.magpie.server.storage.StorageCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.storage.StorageCluster.Client;
+import dev.magpie.server.storage.fleet.Bookies.Added;
+import dev.magpie.server.storage.fleet.LedgerEntry;
+import dev.magpie.server.storage.manifest.History;
+import dev.magpie.server.storage.manifest.Progress;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A log's writer runs on a machine that is resumed from a snapshot of its memory. It remembers ten
+ * entries. The five that it had acknowledged after the snapshot are put on its members by hand.
+ */
+@Tag("slow")
+class ResumedWriterTest extends OldMetadataFixture {
+  private static final byte[] FORGOTTEN = {1};
+  private static final byte[] AFTER_THE_RESUME = {2};
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster.start(ALL);
+  }
+
+  @Test
+  void itWritesOverNoEntry() throws Exception {
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    send(client, FORGOTTEN, 5, ALL);
+
+    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("taken over");
+    assertTheForgottenEntriesAreKept(cluster.client());
+  }
+
+  @Test
+  void anEntryThatIsSentAgainIsTaken() throws Exception {
+    Client client = cluster.client();
+    writeTen(client);
+    send(client, FORGOTTEN, 5, "a", "a");
+  }
+
+  /** The member that has them has restarted, so it refuses appends without looking at them. */
+  @Test
+  void itDoesNotCloseItsSegmentBelowWhatAMemberHasRecorded() throws Exception {
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    send(client, FORGOTTEN, 5, "a", "b");
+    await(() -> recordedBy("b") == 16);
+    cluster.stop("b");
+    cluster.start("b");
+
+    client.documents.out = false;
+    await(() -> writer.hasFailed() || writer.mark().segment() != writer.mark().writer());
+    assertTheForgottenEntriesAreKept(cluster.client());
+  }
+
+  /** The bookie on its own machine went back with it, and took other bytes under the same ids. */
+  @Test
+  void whatItsOwnBookieTookAfterTheResumeIsNeitherBelievedNorKept() throws Exception {
+    Client client = cluster.client();
+    writeTen(client);
+    LogWriter other = StorageCluster.takeOver(cluster.node("a").store(), "other", 1);
+    cluster.node("a").documents().out = true;
+    addMarksThatAHasForgotten();
+    send(client, FORGOTTEN, 5, "b", "c");
+    send(client, AFTER_THE_RESUME, 7, "a");
+
+    Client next = cluster.client();
+    next.to("c").pause();
+    assertThatThrownBy(next.store.takeOver(LOG, 2)::join).hasMessageContaining("waiting for");
+    next.to("c").resume();
+    assertTheForgottenEntriesAreKept(next);
+
+    cluster.node("a").documents().out = false;
+    await(() -> historyOf("a").runs().size() > 1);
+    assertThatThrownBy(other.append(AFTER_THE_RESUME)::join).hasMessageContaining("writer of log");
+    next.takeOver("other", 2);
+    cluster.node("a").awaitRepair();
+    Client reader = cluster.client();
+    reader.to("b").reset(1);
+    reader.to("c").reset(1);
+    assertThat(reader.store.read(LOG, 10, 11).join()).containsExactly(FORGOTTEN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the two members that answer are as they would be had the third just crashed",
+      withExceptions = AssertionError.class)
+  void itAcknowledgesNothingBesideAMemberThatMissedAllSinceTheSnapshot() throws Exception {
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    send(client, FORGOTTEN, 5, "b");
+    cluster.stop("b");
+
+    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join);
+  }
+
+  /** All three members have them when this returns, and the writer is cut off from the metadata. */
+  private LogWriter writeTen(Client client) throws Exception {
+    LogWriter writer = writeToThree(client, 1);
+    client.documents.out = true;
+    written.append(writer, 10);
+    for (String node : ALL) {
+      await(() -> recordedBy(node) == 11);
+    }
+    return writer;
+  }
+
+  private long recordedBy(String node) {
+    return historyOf(node).progress().values().stream()
+        .mapToLong(Progress::entries)
+        .max()
+        .orElse(0);
+  }
+
+  private void send(Client client, byte[] payload, int count, String... nodes) {
+    long ledger = client.store.manifests().known(LOG).openLedger();
+    for (String node : nodes) {
+      for (long id = 11; id < 11 + count; id++) {
+        LedgerEntry entry = LedgerEntry.of(ledger, id, id - 1, 0, payload);
+        assertThat(client.store.fleet().bookies().append(node, entry).join())
+            .isEqualTo(Added.SYNCED);
+      }
+    }
+  }
+
+  private void addMarksThatAHasForgotten() {
+    Document document;
+    History ahead;
+    do {
+      document = metadata.read("storage/history-a").join();
+      History history = document.parse(History.class, History.NONE);
+      ahead = history.with(history.runs().get(0).next().next().next());
+    } while (!metadata.write("storage/history-a", Json.toBytes(ahead), document.version()).join());
+  }
+
+  private void assertTheForgottenEntriesAreKept(Client next) throws Exception {
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(15);
+    long ledger = next.manifest(LOG).segments().get(0).ledger();
+    assertThat(next.store.fleet().bookies().read("b", ledger, 11, 12).join())
+        .extracting(LedgerEntry::payload)
+        .containsExactly(FORGOTTEN);
+  }
+}
