@@ -204,10 +204,13 @@ public final class Metadata implements AutoCloseable {
 
   private void enter() throws JoinRefused, InterruptedException {
     // Metadata that has gone back may not know the node, whose disk is then needed to restore it.
-    if (stamped && persist(presence::hasEverStarted)) {
+    int firstStart = FirstStart.of(config.dataDir());
+    if (stamped && persist(() -> presence.knowsOf(firstStart))) {
       persist(this::ownEntry);
     }
     persist(presence::hold);
+    // On older metadata the starts are counted anew.
+    stamped &= presence.start() >= firstStart;
     persist(() -> directory.register(config.member()).get());
     stamp();
     tender.start();
@@ -294,6 +297,7 @@ public final class Metadata implements AutoCloseable {
     try {
       if (!stamped) {
         new Identity(clusterId(), config.id(), Version.FORMAT).writeTo(config.dataDir());
+        FirstStart.write(config.dataDir(), presence.start());
         stamped = true;
       }
     } catch (IOException e) {

@@ -124,9 +124,14 @@ final class Presence {
     }
   }
 
-  /** Whether the metadata knows of an earlier run. That outlasts the node's removal. */
-  boolean hasEverStarted() throws ExecutionException, InterruptedException {
-    return store.readLatest(recordPath()).get().exists();
+  /** Whether the metadata knows of this start, or a later one. That outlasts the node's removal. */
+  boolean knowsOf(int start) throws ExecutionException, InterruptedException {
+    return store.readLatest(recordPath()).get().version() >= start;
+  }
+
+  /** The number of this run's start, which is higher than those of the node's earlier ones. */
+  int start() {
+    return signed;
   }
 
   private boolean hasHeld() {

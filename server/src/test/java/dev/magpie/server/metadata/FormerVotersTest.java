@@ -267,9 +267,6 @@ class FormerVotersTest {
 
   /** The node was removed, and joined again with an empty disk, which has held copies since. */
   @Test
-  @ExpectedToFail(
-      value = "A data folder does not say whether it was filled before or after a removal",
-      withExceptions = AssertionError.class)
   void norIsOneThatJoinedAgainAfterTheRemovalWhichOlderMetadataShows() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
       cluster.start("n");
