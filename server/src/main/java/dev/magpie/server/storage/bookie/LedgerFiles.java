@@ -128,7 +128,7 @@ record LedgerFiles(Path folder, long ledger) {
     try (Stream<Path> files = Files.list(folder)) {
       return files
           .map(file -> file.getFileName().toString())
-          .filter(name -> name.matches("\\d{1,18}\\.(entries|index)(\\.tail)?"))
+          .filter(name -> name.matches("[1-8]?\\d{1,18}\\.(entries|index)(\\.tail)?"))
           .map(name -> Long.parseLong(name.substring(0, name.indexOf('.'))))
           .collect(Collectors.toSet());
     }
