@@ -38,6 +38,20 @@ class ManifestTailTest extends OldMetadataFixture {
     assertNothingIsLost();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the segment looks like one that stayed empty and was dropped",
+      withExceptions = AssertionError.class)
+  void thoseThatKnowOfItReportItsLossWhenTheyReturn() throws Exception {
+    loseASegmentThatOnlyDAndEKnow();
+    cluster.start(ALL);
+    cluster.client().takeOver(LOG, 2);
+
+    cluster.start("d", "e");
+    cluster.node("d").awaitRepair();
+    assertThat(cluster.node("d").storage().waitingFor().toString()).contains("segment");
+  }
+
   /** It might be from a copy of the cluster, so it takes an operator to believe it. */
   @Test
   void aSegmentThatOneDiskAloneKnowsStopsItsLogUntilItIsRestored() throws Exception {

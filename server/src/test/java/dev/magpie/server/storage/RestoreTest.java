@@ -8,6 +8,7 @@ import dev.magpie.server.Folders;
 import dev.magpie.server.cluster.Documents.Document;
 import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.fleet.OwnFleet;
+import dev.magpie.server.storage.manifest.Histories;
 import dev.magpie.server.storage.manifest.History;
 import dev.magpie.server.storage.manifest.Segment;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The metadata is restored from the disks after the cluster and a copy of it have been mixed up.
@@ -109,6 +111,29 @@ class RestoreTest extends OldMetadataFixture {
     checkHeldBy("c", written);
   }
 
+  @Test
+  void theMetadataOfADrillIsNoticedAfterMoreRunsThanAHistoryLists() throws Exception {
+    assertCObjectsToADrillThatIsAheadBy(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the page that had the disk's last run has been written over",
+      withExceptions = AssertionError.class)
+  void soIsThatOfOneWhichRestartedForHalfADay() throws Exception {
+    assertCObjectsToADrillThatIsAheadBy(16_500);
+  }
+
+  @Test
+  void anOldDiskIsTakenAfterMoreRunsThanAHistoryLists() throws Exception {
+    cluster.start(ALL);
+    write(1);
+    cluster.stop("c");
+    addRunsOfC(200);
+    cluster.start("c");
+    assertNothingIsLost();
+  }
+
   /** The nodes read a copy's manifest, and stop before they have found out whose it is. */
   @Test
   void aManifestIsNotCopiedToDiskUnchecked() throws Exception {
@@ -140,6 +165,28 @@ class RestoreTest extends OldMetadataFixture {
     signalRestore(ALL);
     cluster.start(ALL);
     assertNothingIsLost();
+  }
+
+  /** Since the copy, the drill's c has had so many runs, and the real one has had one. */
+  private void assertCObjectsToADrillThatIsAheadBy(int runs) throws Exception {
+    cluster.start("c");
+    cluster.stop("c");
+    Map<String, Document> copy = metadata.backUp();
+    cluster.start("c");
+    cluster.stop("c");
+    metadata.putBack(copy);
+    addRunsOfC(runs);
+
+    launchAndAwaitVerdict("c");
+    assertThat(cluster.node("c").storage().waitingFor().toString()).contains("different copies");
+  }
+
+  private void addRunsOfC(int runs) {
+    Histories histories = new Histories(metadata);
+    for (int token = 0; token < runs; token++) {
+      Histories.Versioned read = histories.read("c", true).join();
+      histories.replace("c", read, read.history().with(read.history().nextRun(token))).join();
+    }
   }
 
   private void launchAndAwaitVerdict(String node) throws Exception {

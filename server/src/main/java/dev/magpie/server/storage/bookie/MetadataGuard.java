@@ -248,10 +248,11 @@ final class MetadataGuard {
   private Versioned readFitting() throws IOException {
     History own = history;
     Versioned read = await(histories.read(fleet.self(), false));
-    if (!read.history().continues(own)) {
-      read = await(histories.read(fleet.self(), true));
+    if (fits(read, own)) {
+      return read;
     }
-    if (read.history().continues(own)) {
+    read = await(histories.read(fleet.self(), true));
+    if (fits(read, own)) {
       return read;
     }
     Objection objection = object(read.history());
@@ -266,6 +267,10 @@ final class MetadataGuard {
         finding
             + ", so it serves and deletes nothing;"
             + " see \"When the metadata does not fit a disk\" in docs/operations.md");
+  }
+
+  private boolean fits(Versioned read, History own) {
+    return await(histories.continues(fleet.self(), read.history(), own));
   }
 
   /** Tells the cluster, and gives the objection that stands. */
@@ -306,7 +311,7 @@ final class MetadataGuard {
   private void restore(List<ManifestTail> tails) throws IOException {
     Versioned read = histories.read(fleet.self(), true).join();
     Restore restore = new Restore(fleet, manifests, tails);
-    if (read.history().continues(history)) {
+    if (fits(read, history)) {
       restore.prepare(List.of(), Map.of(), false);
       restore.apply();
       return;

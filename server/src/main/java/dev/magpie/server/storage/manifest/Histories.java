@@ -13,6 +13,9 @@ import java.util.function.Consumer;
 /** The storage nodes' {@link History histories} in the metadata store, and their objections. */
 public final class Histories {
   private static final String OBJECTIONS = "storage/objections";
+  // For each node. The oldest is written over, so a bookie that keeps failing cannot fill the
+  // store.
+  private static final int PAGES = 256;
 
   /** Why a storage node does not accept the metadata. */
   public enum Objection {
@@ -46,7 +49,33 @@ public final class Histories {
 
   /** Compare-and-set. After a failure it may have taken effect. */
   public CompletableFuture<Boolean> replace(String node, Versioned old, History next) {
-    return documents.write(nameOf(node), Json.toBytes(next), old.version());
+    History full = old.history();
+    boolean turnsPage =
+        next.forgotten() == full.forgotten() + 1 && full.forgotten() % History.RUNS_KEPT == 0;
+    return (turnsPage ? writePage(node, full) : completedFuture(true))
+        .thenCompose(
+            written ->
+                written
+                    ? documents.write(nameOf(node), Json.toBytes(next), old.version())
+                    : completedFuture(false));
+  }
+
+  /** Like {@link History#continues}, but it looks up a run that is no longer listed. */
+  public CompletableFuture<Boolean> continues(String node, History recorded, History other) {
+    long lastRun = other.forgotten() + other.runs().size() - 1;
+    if (other.runs().isEmpty() || lastRun >= recorded.forgotten()) {
+      return completedFuture(recorded.continues(other));
+    }
+    return documents
+        .readLatest(pageOf(node, lastRun))
+        .thenApply(page -> page.parse(History.class, recorded).continues(other));
+  }
+
+  /** Keeps a full list of runs, just before the first of them is dropped. */
+  private CompletableFuture<Boolean> writePage(String node, History full) {
+    String name = pageOf(node, full.forgotten());
+    byte[] bytes = Json.toBytes(full.withProgress(Map.of()));
+    return documents.read(name).thenCompose(old -> documents.write(name, bytes, old.version()));
   }
 
   /** By node. */
@@ -80,6 +109,10 @@ public final class Histories {
 
   private static Map<String, Objection> objectionsIn(Document document) {
     return document.parse(Objections.class, new Objections(Map.of())).byNode();
+  }
+
+  private static String pageOf(String node, long run) {
+    return "storage/runs-" + run / History.RUNS_KEPT % PAGES + "-" + node;
   }
 
   private static String nameOf(String node) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record History(long forgotten, List<Mark> runs, Map<Long, Progress> progress) {
   public static final History NONE = new History(0, List.of(), Map.of());
 
-  private static final int RUNS_KEPT = 64;
+  static final int RUNS_KEPT = 64;
 
   /**
    * A point in a node's history.
