@@ -21,3 +21,7 @@ Ledger ids are longer. The jumps end after about half a million starts, so that 
 ## Test
 
 `RestoreTest.aDiskFromADrillThatIsTooOldToTellGivesNoWrongBytes`.
+
+## Review
+
+Someone else read it, and found that the longer ids [outgrow the names of files](bug-tail-with-long-id.md). A drill's disk that is only some hundred runs behind is now [recognised](bug-drill-ahead-by-many-runs.md) as well.

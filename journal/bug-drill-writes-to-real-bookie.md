@@ -23,3 +23,7 @@ One read of the metadata for each run of a bookie that a node probes. The first 
 ## Test
 
 `LiveCopyTest.aDrillWritesNothingToANodeThatItLeftOut`.
+
+## Review
+
+Someone else read the fix and ran its tests, and made no new attack on it.

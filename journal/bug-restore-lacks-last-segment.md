@@ -22,3 +22,7 @@ That of [the tails](bug-second-line.md).
 ## Test
 
 `OldMetadataTest.aSegmentOfWhichNoStorageNodeHasHeardIsRestoredToo`.
+
+## Review
+
+Someone else read the fix and ran its tests, and made no new attack on it.

@@ -29,3 +29,7 @@ Each mark reads the objections too. The metadata has a new kind of objection.
 ## Test
 
 In `RestoreTest`: `nodesThatReturnAfterARestoreDoNotUndoWhatCameSince`, `aNodeThatTookNoPartInADrillDoesNotLetItsManifestsStand` and `oneDiskOfADrillReplacesNoManifest`.
+
+## Review
+
+Someone else read the fix and ran its tests, and made no new attack on it.

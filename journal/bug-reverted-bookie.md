@@ -18,7 +18,8 @@ and a bookie that finds such a mark begins a new run.
 A takeover also compares the end that it finds with [what the members have recorded](../docs/storage.md#disks-that-have-gone-back), and with what its node has heard as a standby. If entries are missing, it asks again,
 believes nobody who says "never had it", and waits for the member that has them.
 
-A machine that is put back by under two marks is still not noticed if neither of those sources knows of the entries. Until its next mark, it may also take appends for a ledger whose fence it has forgotten.
+A machine that is put back by under two marks is still not noticed if neither of those sources knows of the entries. That is two seconds only while the node reaches the voters, and longer above 32 nodes.
+Until it next tries to leave a mark, it may also [take appends](bug-resumed-writer.md) for a ledger whose fence it has forgotten.
 
 ## Why no fix is possible
 
@@ -34,3 +35,8 @@ None beyond [the marks](bug-second-line.md).
 
 `OldMetadataTest.aBookieThatIsBehindItsOwnMarksIsNotBelievedAndStartsAfresh` moves the recorded mark ahead, which is what such a machine sees. `BadDiskTest.aStandbyWaitsForTheMemberWhoseEntryARevertedMachineDenies` builds the state
 after a shorter step back. `BadDiskTest.aMachineThatIsPutBackBetweenTwoMarksLosesNothingEither` shows what remains, and is expected to fail. No machine is really put back in these tests.
+
+## Review
+
+With real nodes and CRIU, the resumed bookie noticed its forgotten marks as soon as the voters were back, and takeovers waited for the good copy. The events that those runs lost were lost by [the writer](bug-resumed-writer.md), which this fix had overlooked.
+The argument above holds for a denied entry. It does not cover the forgotten fence, for which a fix is left to try.

@@ -24,8 +24,7 @@ B cannot know that it has gone back, but A can know that B may have. So voters n
 
 A and B then wait for C. In the same case with CRIU they did, and C led when it returned.
 
-**That does not yet save the events.** In one run of three all receipts held, and in the other two about 770 of 2,120 events were lost all the same. The cause was not traced. In the run whose logs were read, the resumed node's storage
-[noticed that it had gone back](bug-reverted-bookie.md), but only after the voters had a leader again and the takeovers had begun. No test shows this loss yet.
+That alone did not save the events: about 770 of 2,120 were lost all the same. The resumed node owned a group, and [its writer had gone back too](bug-resumed-writer.md). Since that is checked, three runs of three have kept every receipt.
 
 ## Why no fix is possible
 
@@ -49,3 +48,5 @@ The same holds if an election falls within about four seconds of a step of a clo
 
 Another engineer read the witness for false alarms, and found none that a single fault causes. One voter that is down and another that is paused for five seconds do need the first one back, or an operator.
 The argument for the first case holds. That for the second shows only that the limit cannot be zero, and five seconds is a choice. The new test stands in for a resumed memory with an overrule, so it covers the voters and not storage.
+
+Someone else repeated the run with CRIU, lost 784 of 2,144 events, and traced that to the writer. The voters waited for the good copy in all four runs.

@@ -31,7 +31,7 @@ Two cases remain, in which the nodes that answer hold no evidence:
 - If a node has not run since its disk was copied, the copy's later state is exactly what its own disk would hold had the metadata gone back. No rule can tell them apart, so logs wait for it as for a node that is down.
 - While all nodes that know more are down, the others are just as they would be had nothing more happened. To wait for every absent node would stop the cluster at each single failure.
   Above 32 nodes a takeover asks only the last listed members for tails, since it may not connect to every node.
-  If the log goes on meanwhile and the step back undid no mark, the nodes that return delete the lost segment without a sign. They could keep and report it, which was not built.
+  If the log goes on meanwhile and the step back undid no mark, the nodes that return [delete the lost segment without a sign](bug-lost-segment-deleted-silently.md), which could be mended.
 
 ## Cost
 
@@ -45,3 +45,8 @@ and waits up to a second if two machines have just fallen silent. That was not m
 
 `OldMetadataTest` puts the metadata back directly, with the nodes stopped and with them running. `aStepBackThatIsShorterThanTheLastMarkIsNoticedToo` and `ManifestTailTest` put it back by less than a mark.
 `ManifestTailTest.aSegmentIsKeptThoughAllThatKnowOfItAreDown` shows what remains, and is expected to fail.
+
+## Review
+
+Someone else read the tails, the survey and the marks for false alarms and hangs with one bad disk, and found none that ordinary faults cause. The simulation does not run this code. The argument holds for going on without the segment, but not for deleting it silently.
+The reading also found [a drill that is many runs ahead](bug-drill-ahead-by-many-runs.md) and [tails with long ids](bug-tail-with-long-id.md).

@@ -21,3 +21,7 @@ One more read with each mark.
 ## Test
 
 `LiveCopyTest.theObjectionOfATwinThatHasGoneDoesNotWriteTheRealNodeOff`.
+
+## Review
+
+Someone else read the fix and ran its tests, and made no new attack on it.

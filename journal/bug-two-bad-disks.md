@@ -35,3 +35,7 @@ A log now waits for an operator in some cases of two bad disks in which it used 
 
 In `BadDiskTest`: `twoDisksThatGoBackTogetherLoseNothingWithoutASign`, `aLogWaitsForTwoDisksThatAreWipedInACrash` and `aStandbyStopsTheLogIfTheTwoDisksHadRecordedNothing`.
 `twoDisksThatLoseOnlyWhatCameAfterTheirLastMarksLeaveASignToo` shows what remains, and is expected to fail.
+
+## Review
+
+Someone else read it, and found no way for one bad disk to make a log wait for an operator. The argument holds. The records lack more than the last second if the two nodes could not reach the voters, which is the case that the failing test builds.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `RestoreTest.aManifestIsNotCopiedToDiskUnchecked`.
+
+## Review
+
+Someone else read the fix and ran its tests, and made no new attack on it.

@@ -1,6 +1,6 @@
 # A node that older metadata did not know was told to empty its folder
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -14,16 +14,17 @@ A node with a marked folder and no entry among the members took itself for remov
 
 Every start of a node leaves a record that outlasts its removal. A node without such a record now joins, and its storage then objects to the metadata as any other does.
 
+A folder that is filled at a later start than the node's first notes that start in the file `first-start`. A removal counts only in metadata that has heard of that start.
+
 ## Cost
 
 One more read at a node's start.
 
 ## Test
 
-`FormerVotersTest.aNodeThatOlderMetadataHasNeverSeenIsNotTakenForRemoved`.
+`FormerVotersTest.aNodeThatOlderMetadataHasNeverSeenIsNotTakenForRemoved` and `norIsOneThatJoinedAgainAfterTheRemovalWhichOlderMetadataShows`.
 
 ## Review
 
-The engineer who had found the bug showed one more case. A node is removed, emptied, and joins again. If the metadata then goes back to just after the removal, it has a record of the node's starts, so the node is again told to empty its folder.
-The folder could note which start marked it, and a lower count in the store would then mean older metadata. That was not tried.
-`FormerVotersTest.norIsOneThatJoinedAgainAfterTheRemovalWhichOlderMetadataShows` is expected to fail.
+The engineer who had found the bug showed one more case. A node is removed, emptied, and joins again. If the metadata then goes back to just after the removal, it has a record of the node's starts, so the node was again told to empty its folder.
+The file `first-start` was added for that.

@@ -1,0 +1,23 @@
+# A tail's file was overlooked after very many starts
+
+Status: fixed.
+
+## How it showed
+
+It was found by reading. The ledger counter [jumps at each start](bug-drill-ledger-has-same-id.md) of a storage node. After about 120,000 starts in a cluster, a bookie would no longer have loaded or deleted the tails of its earlier runs.
+
+## Cause
+
+A tail's id then has nineteen digits, and the store listed only files with up to eighteen.
+
+## Fix
+
+It lists those too.
+
+## Cost
+
+None.
+
+## Test
+
+`LedgerFilesTest.aTailIsFoundAfterTheLastJumpOfTheLedgerCounter`.
