@@ -106,7 +106,13 @@ final class GuardedBookie implements Bookie, LocalStore {
         guard.fence(ledger);
       }
       Consumer<Boolean> answer = answerTo(entry, callback, context);
-      Consumer<Boolean> noteAndAnswer = ok -> answer.accept(ok && synced.add(ledger, id));
+      Consumer<Boolean> noteAndAnswer =
+          ok -> {
+            // A run that is ending gives no answer. Nothing failed, and its connections close next.
+            if (!ok || synced.add(ledger, id)) {
+              answer.accept(ok);
+            }
+          };
       BookieGuard.Verdict verdict =
           guard.append(ledger, id, () -> store.add(entry, false, context, noteAndAnswer));
       if (verdict != BookieGuard.Verdict.TAKEN) {

@@ -1,0 +1,23 @@
+# A storage node that stopped cleanly reported a disk error
+
+Status: fixed.
+
+## How it showed
+
+It came with [the record of each node's progress](bug-two-bad-disks.md). In a rolling restart the other nodes logged errors that said that appends had failed on the stopping node's disk.
+
+## Cause
+
+A node that stops acknowledges nothing once it has begun to record how far it came. Until its connections closed, it answered each append with the code for a failed write.
+
+## Fix
+
+It leaves those appends unanswered, and they end when the connection closes a moment later.
+
+## Cost
+
+A writer learns up to half a second later that this member has gone.
+
+## Test
+
+`LogsIT.aStartARollingRestartAndAStopLogNoError`. It shows the bug only if an append falls into that moment, as it did in the one run before the fix.
