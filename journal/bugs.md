@@ -9,11 +9,12 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
 - [A new owner whose takeover keeps failing holds its log for 12 s](bug-failing-takeover-keeps-log.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
+- [A segment that the metadata has lost is deleted without a sign](bug-lost-segment-deleted-silently.md)
 
 ## Partly fixed
 
+- [A drill's metadata was believed once it was 64 runs ahead](bug-drill-ahead-by-many-runs.md)
 - [One disk from a drill won, if the cluster had stood still meanwhile](bug-drill-beside-stopped-cluster.md)
-- [A drill at other addresses took the seats of the running cluster](bug-drill-takes-running-seats.md)
 - [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
 - [One source's large bodies starved light senders and results](bug-flood-of-large-bodies.md)
 - [A crash of all in the middle of a handover stopped the metadata for good](bug-handover-known-only-to-leaver.md)
@@ -21,6 +22,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
 - [Seals and results could use up the reserve](bug-reserve-used-up.md)
 - [Retired founders that all return from backups revive the past](bug-restored-founders-revive-past.md)
+- [A writer that was resumed from a snapshot wrote over its own entries](bug-resumed-writer.md)
 - [A bookie that was put back with its memory denied entries that it had taken](bug-reverted-bookie.md)
 - [A machine that is resumed from a snapshot stays trusted](bug-reverted-machine-stays-proven.md)
 - [A second hang of the compute threads is found late](bug-second-hang-found-late.md)
@@ -29,7 +31,6 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A node that stood still again and again held a window for as long as that went on](bug-stutter-holds-window.md)
 - [The time went back after the voters were suspended](bug-time-leaps-back.md)
 - [Two disks that go back together lose events without a sign](bug-two-bad-disks.md)
-- [A node that older metadata did not know was told to empty its folder](bug-unknown-node-told-to-erase.md)
 - [Erased founders that the cluster does not reach found another](bug-unreached-founders-refound.md)
 
 ## Fixed
@@ -49,6 +50,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A sender could hold a window for long by keeping its group's thread busy](bug-busy-thread-earns-long-wait.md)
 - [A voter that stopped as it caught up counted as damaged](bug-catch-up-counts-as-damage.md)
 - [Overdue results took the last room on the disks](bug-catch-up-takes-last-room.md)
+- [A storage node that stopped cleanly reported a disk error](bug-clean-stop-reports-disk-error.md)
 - [The client's README gave its timeout as 600 ms](bug-client-timeout-in-readme.md)
 - [One valid batch of colliding merchant names stopped a group's thread](bug-colliding-merchants-stall.md)
 - [A limited token could freeze a group's thread with colliding names](bug-colliding-names-stall-groups.md)
@@ -63,6 +65,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Draining several nodes at once could move one log more than it had to](bug-drain-moves-a-log-too-many.md)
 - [A drill's disk served its own entries under the cluster's ledger id](bug-drill-ledger-has-same-id.md)
 - [Any node could pass the seats of a restore drill to the real voters](bug-drill-seats-from-another-node.md)
+- [A drill at other addresses took the seats of the running cluster](bug-drill-takes-running-seats.md)
 - [A drill wrote into the real cluster's ledgers](bug-drill-writes-to-real-bookie.md)
 - [A jump of one clock source sealed the future](bug-elapsed-time-jump.md)
 - [Empty batches got 409 once a group had forgotten old sessions](bug-empty-batch-refused-for-good.md)
@@ -131,10 +134,12 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [One event with a refused region could cost its whole batch](bug-refused-region-costs-batch.md)
 - [Each batch with a refused region cost the voters a vote](bug-refused-region-floods-voters.md)
 - [A retry could save events in any region](bug-region-limit-bypass.md)
+- [A voter whose host got another name was taken for a copy](bug-renamed-voter-taken-for-copy.md)
 - [A replaced process took its logs back from its successor](bug-replaced-process-takes-log-back.md)
 - [A replay that was cut short looked whole over HTTP/1.0](bug-replay-cut-silently.md)
 - [A restore of the metadata can lack the newest segment](bug-restore-lacks-last-segment.md)
 - [The documented restore could replace the true manifests](bug-restore-replaces-true-manifests.md)
+- [A restored founder that started last never found the cluster](bug-restored-founder-left-behind.md)
 - [With a short retention, results and summaries were trimmed late](bug-results-trimmed-late.md)
 - [More regions could be retired in a window's life than a result has room for](bug-retiring-limit-by-own-file.md)
 - [A sender that tried the failed node again missed its window](bug-retry-after-failover-redated.md)
@@ -161,6 +166,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A stream never got past a result that was given up](bug-stream-stops-at-lost-result.md)
 - [A replaced process marked its successor as leaving](bug-successor-marked-as-leaving.md)
 - [A summary was dropped because its result was large too](bug-summary-crowded-out.md)
+- [A tail's file was overlooked after very many starts](bug-tail-with-long-id.md)
 - [A step of the machine's clock failed the end-to-end tests](bug-tests-need-a-steady-clock.md)
 - [A passing error ended the client's thread, and close() then hung](bug-thread-dies.md)
 - [A node that was founding another cluster could move this cluster's time](bug-time-from-a-stranger.md)
@@ -177,6 +183,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [The documents described `copies = 2`, which no node accepts](bug-two-copies-documented.md)
 - [A storage node copied another branch's manifests over its own](bug-unchecked-manifest-copy.md)
 - [Five routes gave a status that their description lacked](bug-undocumented-400.md)
+- [A node that older metadata did not know was told to empty its folder](bug-unknown-node-told-to-erase.md)
 - [One unreadable block kept a node's store down for good](bug-unreadable-index.md)
 - [verify --rollup passed windows that it did not check](bug-verify-rollup-passes-unchecked.md)
 - [On busy processors the voters kept deposing their leader](bug-voters-churn-under-load.md)
