@@ -10,14 +10,16 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
+from signal import SIGKILL, SIGSTOP
 from urllib.parse import quote
 
 import pressure
+import spans
 from cluster import MAGPIE
 from judges import answers
 from run import magpie
 from stage import PORTS, WITHOUT_DATA, address_of, drill
-from traffic import AWKWARD, REGIONS, document, now_ms
+from traffic import AWKWARD, REGIONS, document, draw, now_ms
 from wire import TOKENS, bearer, call, connect, knock
 
 OPEN_TO_ALL = ("/", "/-/healthy", "/-/ready", "/openapi.json", "/assets/{version}/{file}")
@@ -177,6 +179,27 @@ def glutton(stage):
     with stage.unharmed("P67", "an overload"):
         pressure.overload(stage)
     assert any(answers(batch, 429) for batch in stage.record["batches"]), "the nodes were not overloaded"
+
+
+@drill
+def regrouped_spans(stage):
+    """OpenTelemetry spans come again and again in other company, while nodes crash, pause and get an old disk."""
+    record = stage.record
+    record.update(exports=[], requests=[])
+    stage.found()
+    stage.begin()
+    for index in range(2):
+        stage.load.spawn(stage.load.senders, lambda rng, _: spans.regrouper(rng, stage.load, draw), index)
+    for harm in (lambda: stage.outage([stage.publisher()], SIGKILL, 2, 4), lambda: stage.outage(stage.pick(), SIGSTOP, 2, 4),
+                 lambda: stage.disk_fault("old", everyone=True)):
+        stage.wait(5, 7)
+        harm()
+        stage.settle()
+    stage.wait(5, 7)
+    stage.end()
+    assert any(each["events"] and len(answers(each, 200)) > 1 for each in record["exports"]), "no span was acknowledged twice"
+    record["findings"] += [("P80", case) for case in spans.otlp_once(record)]
+    record["findings"] += [("P79", case) for case in spans.otlp_answers({"exports": record["requests"]})]
 
 
 @drill

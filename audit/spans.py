@@ -87,6 +87,32 @@ def exporter(rng, traffic, draw):
             post(rng, traffic.cluster.urls(), earlier)
 
 
+def regrouper(rng, traffic, draw):
+    """Sends each span several times, always in other company. The record gets an export for each span, and one for each request."""
+    recent = []
+    while not traffic.quiet.wait(rng.uniform(0, 0.2)):
+        for resource, spans in make_export(rng, draw)["resources"]:
+            for span in spans:
+                attributes, source = span["attributes"], resource.get("service.instance.id", "otlp")
+                counts = span["kind"] == SERVER and "merchant.id" in attributes
+                events = [(span["end"] // 10**6, source, attributes["merchant.id"], attributes["cloud.region"],
+                           (span["end"] - span["start"]) // 1000)] if counts else []
+                recent.append({"resource": resource, "span": span, "events": events, "attempts": [], "made": time.time()})
+                traffic.record["exports"].append(recent[-1])
+        recent = [each for each in recent if time.time() < each["made"] + RETRY_SECONDS]
+        for _ in range(2):
+            pool = recent[-rng.choice([100, 100, 1000, 10**9]):]
+            chosen, entries = rng.sample(pool, min(len(pool), rng.choice([1, 20, 100]))), {}
+            for each in chosen:
+                entries.setdefault((str(each["resource"]), rng.randrange(3)), (each["resource"], []))[1].append(each["span"])
+            request = {"resources": list(entries.values()), "events": [], "attempts": [],
+                       "rejected": sum(each["span"]["kind"] == SERVER and not each["events"] for each in chosen)}
+            post(rng, traffic.cluster.urls(), request)
+            traffic.record["requests"].append(request)
+            for each in chosen:
+                each["attempts"] += request["attempts"]
+
+
 @judge
 def otlp_once(record):
     """An export's server spans count once, however often and wherever it is sent. With no 200, at most once."""

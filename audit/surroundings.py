@@ -156,8 +156,9 @@ def certify_until(secrets, node, end):
 @drill
 def certificates(stage):
     """A running node's certificate ends, and another node crashes. Then the certificate is renewed, and the authority is replaced."""
-    def turned_away(name):
-        for node in ("n1", "n2"):
+    def turned_away(name, nodes):
+        assert knock(address_of("n1")["peer_port"], secrets / "n2.pem", secrets / "n2.key") == "kept", "a good certificate is turned away too"
+        for node in nodes:
             for key in PORTS[1:]:
                 got = knock(address_of(node)[key], stage.dir / name / "n3.pem", stage.dir / name / "n3.key")
                 stage.expect("P83", got != "kept", f"an inner port kept a caller whose certificate is {name}", node, key)
@@ -181,7 +182,7 @@ def certificates(stage):
     with stage.unharmed("P60", "an expired certificate"):
         time.sleep(max(0, end + 12 - time.time()))
     fetch(stage, stage.url("n1"), f"/v1/windows/{traffic.now_ms() // WINDOW_MS}")  # So that the next crash meets none of those windows.
-    turned_away("expired")
+    turned_away("expired", ["n1", "n2"])
     stage.kill("n1")
     stage.wait(3, 4)
     stage.start("n1")
@@ -203,7 +204,7 @@ def certificates(stage):
     roll()
     shutil.copy(new / "ca.pem", secrets)
     roll()
-    turned_away("of a former authority")
+    turned_away("of a former authority", stage.nodes)
 
 
 @drill
@@ -400,35 +401,48 @@ def long_grace(stage):
     load.kill()
 
 
-@drill
-def unserved_retention(stage):
-    """All storage nodes pause for longer than the retention, while an owner without a disk runs on. What nobody could replay must not age."""
-    retention = 20
-    stage.common["cluster.retention"] = f"{retention}s"
-    stage.add("n4", roles=WITHOUT_DATA)
-    stage.found()
+def outlast_retention(stage, count, paused):
+    """Pauses some nodes for longer than the retention. Every group's events must be replayable through the last node for their retention all the same."""
+    retention = int(stage.common["cluster.retention"].rstrip("s"))
+    stage.found(count)
+    asked = max(stage.nodes)
     load = subprocess.Popen([MAGPIE, "load", "--url", ",".join(stage.urls()), "--rate", "2k", "--sources", "64", "--duration", "200s"],
                             stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     stage.wait(12, 13)
     stage.settle()
-    fetch(stage, stage.url("n4"), f"/v1/windows/{(window := traffic.now_ms() // WINDOW_MS)}")
-    groups = [i for i, group in enumerate(stage.status("n4")["groups"]) if group["owner"] == "n4"]
+    fetch(stage, stage.url(asked), f"/v1/windows/{(window := traffic.now_ms() // WINDOW_MS)}")
+    owners = [group["owner"] for group in stage.status(asked)["groups"]]
 
     def watch(group):
         """For how long the group's replay worked until it expired."""
         served, statuses = 0, []
         while 410 not in statuses and len(statuses) < 150:
             began = time.time()
-            statuses.append(stage.ask("n4", "GET", f"/v1/replay?from={window}&to={window}&group={group}", timeout=3)[0])
+            statuses.append(stage.ask(asked, "GET", f"/v1/replay?from={window}&to={window}&group={group}", timeout=3)[0])
             time.sleep(0.5)
             served += (time.time() - began) * (statuses[-1] == 200)
-        stage.note(f"the replay of group {group} worked for {served:.0f} s: {statuses}")
+        stage.note(f"the replay of group {group} of {owners[group]} worked for {served:.0f} s: {statuses}")
         return served
 
-    with ThreadPoolExecutor(len(groups)) as pool:
-        watched = pool.map(watch, groups)
+    with ThreadPoolExecutor(len(owners)) as pool:
+        watched = pool.map(watch, range(len(owners)))
         stage.wait(2, 2)
-        stage.outage(["n1", "n2", "n3"], SIGSTOP, retention + 5, retention + 6)
-        for group, served in zip(groups, watched):
-            stage.expect("P55", served > 0.75 * retention, "events expired before they had been served for their retention", group, served)
+        stage.outage(paused, SIGSTOP, retention + 5, retention + 6)
+        for group, served in enumerate(watched):
+            stage.expect("P55", served > 0.75 * retention, "events expired before they had been served for their retention", group, owners[group], served)
     load.kill()
+
+
+@drill
+def unserved_retention(stage):
+    """All storage nodes pause, while an owner without a disk runs on. What nobody could replay must not age."""
+    stage.common["cluster.retention"] = "20s"
+    stage.add("n4", roles=WITHOUT_DATA)
+    outlast_retention(stage, 3, ["n1", "n2", "n3"])
+
+
+@drill
+def retention_without_quorum(stage):
+    """Two of the three voters pause, so that nobody can take their groups. Three other nodes run on."""
+    stage.common["cluster.retention"] = "20s"
+    outlast_retention(stage, 5, ["n1", "n2"])
