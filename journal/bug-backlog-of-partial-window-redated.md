@@ -34,3 +34,5 @@ once the senders have caught up. Events that are redated meanwhile go to the old
 A second engineer read how such a window is replayed, rolled up, trimmed and taken over, and found no broken promise: a replay waits for the seal, no part is given out for a published window, and its events age only once it is sealed too.
 The judges of the torture do not assume that a published window is sealed. `magpie bench` did, and with the fix had stopped looking at late receipts for a partial window. It now excuses only the shards that the result lacks
 (`ReceiptTallyTest.onlyTheShardsThatAPartialResultLacksMayTakeMoreEvents`).
+
+A third engineer only read that change to `magpie bench`, and found it stricter than what it replaced.

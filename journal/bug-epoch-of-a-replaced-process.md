@@ -34,3 +34,5 @@ Each such proof reads two entries from the voters in turn, not one. A node that 
 A second engineer showed the gap above with a test, and then only read its fix. On real nodes, before that fix, a clone of a node ran beside it, ran while it was paused, and came and went. Every receipt held, and no result changed.
 
 A third showed with the last test that the two reads were in the wrong order, and changed it.
+
+A fourth only read that change, and found nothing.

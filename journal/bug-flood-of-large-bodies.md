@@ -49,3 +49,5 @@ Someone else found no turn that leaks and no waiting body that is not charged, b
 | Binary frames on 64 connections | Results were 18 s late and light batches waited 13 s, in the one run. | It is still not paced. |
 
 So on a core that is already full, even a paced flood of exports can make a live owner stall until it loses its groups.
+
+A third engineer only read the pacing of hidden sources and of exports, and found no way to lose or double an event, since a body waits before any of it is saved. That exports without a source now share one window is among [the suspicions](suspicions.md).

@@ -31,3 +31,7 @@ Forty equal sources get 1,797 spans a second where they got 1,845, and 1,431 for
 ## Test
 
 `SessionsTest.heavySourcesThatComeInTurnLeaveRoomForLightOnes`. `heavySourcesThatComeInTurnLeaveALighterOneAllThatItNeeds` shows what is left, and is expected to fail.
+
+## Review
+
+Someone else only read this fix, and found nothing beyond what is left above. Only new spans are held against a share, so the retry of a saved span is never refused for it.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `SessionsTest.theFullnessWarnsBeforeAnySpanIsRefused`.
+
+## Review
+
+Someone else only read this fix, and found nothing. In the alert's own test only the expected text has changed.

@@ -22,3 +22,7 @@ In that state a node sends up to five more small requests for each poll. A node 
 ## Test
 
 `ExternalServicesIT.dataExpiresWhileMostNodesAreDown`.
+
+## Review
+
+Someone else only read this fix. It cannot move the time, but the last node that is up can expire data early if its clock source is fast, which is among [the suspicions](suspicions.md).

@@ -22,4 +22,8 @@ Up to a tick of refusals counts twice.
 
 ## Test
 
-`SealPolicyTest.refusalsThatAreNoticedFirstDoNotHideAPause`, and the scenario above, unchanged. Nobody else has reviewed this fix.
+`SealPolicyTest.refusalsThatAreNoticedFirstDoNotHideAPause`, and the scenario above, unchanged.
+
+## Review
+
+Someone else only read this fix, and found nothing. What counts twice cannot take a sender's hold on a window beyond its limit of 3 s.

@@ -30,3 +30,5 @@ Each takeover waits for two more round trips to the voters. We did not measure i
 ## Review
 
 A second engineer showed the race with the second test, and added the second question. Neither was tried on real nodes.
+
+A third only read the second question, and found nothing. If it fails or says that the process is replaced, the new writer is closed before its first entry.

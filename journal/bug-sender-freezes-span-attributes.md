@@ -22,3 +22,7 @@ None. A span that is dated a day ahead still delays a change by a day, since it 
 ## Test
 
 `SpanAttributeScenariosTest.noSenderCanPutOffAChangeForMuchMoreThanADay`.
+
+## Review
+
+Someone else only read this fix, and found nothing. A span is still saved only once the schedule covers its own time, so the limit can cause a 503, but no second count.

@@ -23,3 +23,7 @@ Spans that are over 15 minutes ahead hold their small room six minutes longer. T
 
 `SessionsTest.spansThatAreDatedAheadCostNoSealMuchWorkAndAreForgottenInTheirTurn` counts the bytes that a seal allocates. They were 200 MB for 100,000 spans.
 On three real nodes, 10.4 million spans were dated at one moment ahead. Results around it came after 0.6 s, and retries after a kill counted once.
+
+## Review
+
+Someone else only read this fix, and found no way to count a span twice. A minute's count of seals is in the checkpoint, begins again if a later span joins, and leaves a bound on the times when it ends.

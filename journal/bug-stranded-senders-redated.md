@@ -32,3 +32,5 @@ client that stays away for longer than the wait is still redated, which its rece
 ## Review
 
 A second engineer found that each further takeover renews this wait in a group whose new owner found a window overdue. That is part of [what is left of the stutter](bug-stutter-holds-window.md).
+
+A later run on real nodes showed the same symptom beside a node that heard no other. The senders came back after this wait had ended; [the suspicions](suspicions.md) have the times.

@@ -28,3 +28,5 @@ One more read for each change of availability.
 ## Review
 
 A second engineer showed that race with the second test, and made the check and the write one step.
+
+A third only read that change, and found nothing.

@@ -9,5 +9,18 @@ Those who tried to break [the fixes](bugs.md) noted these by reading. None was r
 - A try that may differ leaves its digest in one group, although its piece for another group, which has saved that number already, is in a retired region.
   If that other group forgets the session and its tombstone within the hour, the digest vouches for the piece.
 - The dashboard calls a single result lost if its range gets 410. It gets that too if the result expires just as the range begins.
+- All nodes pause for 4 s just as a window is due, run for 100 ms, and pause for 4 s more. The wait for the next tries now ends 6 s after the grace, which is within the second pause.
+  So a group may seal the window as it wakes, and redate a punctual sender whose try missed those 100 ms (P36). Before [the second fix for stalls](bug-stutter-holds-window.md), it waited.
+- Several services send large exports without the source attribute, with one token and through one proxy, so they share one window of the `Pacer`. One group is down, and each export of one service waits 2.5 s for it.
+  The others' exports then wait behind those, and get 429 after five seconds, even if their own groups are well (P67). The same holds for JSON batches with over 100 keys before `source`.
+- With an external ZooKeeper, all nodes but one are down, and that one's clock source runs fast. It [measures its pace](bug-nothing-expires-without-first-members.md) against itself alone, and so expires events before their retention has passed (P55).
 
 One more was seen, and not traced. With only the mended judge and the fix for punctuality applied to commit d1b29dd, the simulation's seed 59094576 was still late.
+
+Two breaks of P36 were seen on real nodes, once each, in seed 6302 of [the fourth check](../audit/checks/2027-01-05-fourth.md), with four nodes and windows of 2 s. Nothing was lost, and the results counted the redated events.
+In both, the backlog came within four times the outage, `max_wait` and 32 windows, and the load was small, so the promise's limits do not excuse them. Their causes come from reading, and neither has a test.
+
+- A node hears no other node for 16 s, while clients still reach it. Its logs are served elsewhere after 2.5 s at most. Six of 24 Java clients get nothing saved for over 6 s, probably because they stay with that node.
+  [The wait for such senders](bug-stranded-senders-redated.md) ends 4.5 s after the takeover, or 3 s after a window's grace. Their events of three windows, 1,558 in all, were redated to a fourth, in the groups that had moved and in the others.
+- The disks of all nodes hang for 5.5 s, and no log changes hands. The groups' threads run on, and nothing tells `SealPolicy` that their appends stand still, so it seals at the grace while senders wait for receipts.
+  Of one window's 2,400 events from Java clients, 438 were redated to the next, and 73 of that one's to the one after.
