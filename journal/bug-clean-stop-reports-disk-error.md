@@ -21,3 +21,7 @@ A writer learns up to half a second later that this member has gone.
 ## Test
 
 `LogsIT.aStartARollingRestartAndAStopLogNoError`. It shows the bug only if an append falls into that moment, as it did in the one run before the fix.
+
+## Review
+
+Someone else only read the fix, and found no append that is acknowledged wrongly or awaited for ever. The connections close only after repair's reads of the disk have ended, so on a slow disk a writer waits longer than half a second, at most until its own timeout.

@@ -24,3 +24,7 @@ One more write in 64 starts of a bookie, and about 1 MB for each node at most.
 ## Test
 
 `RestoreTest.theMetadataOfADrillIsNoticedAfterMoreRunsThanAHistoryLists` and `anOldDiskIsTakenAfterMoreRunsThanAHistoryLists`. `soIsThatOfOneWhichRestartedForHalfADay` shows what remains, and is expected to fail.
+
+## Review
+
+Someone else only read the fix, and found no fault. A page that is missing or has been written over lets a disk pass, as before, and raises no false alarm.

@@ -41,4 +41,6 @@ In `BranchTest`, `theDiskOfADrillBesideAStoppedClusterIsNotFollowed`, `norIsThat
 ## Review
 
 Another engineer looked for ways in which good disks could seem to have gone back, by reading, and found none. The first argument that no fix is possible compared only the data folders, although a machine can remember more.
-That engineer added the copy beside the folder and the rule for handovers, which nobody else has attacked yet.
+That engineer added the copy beside the folder and the rule for handovers.
+
+A third engineer only read both, and found no fault. The changed setups of the existing tests remove only the new records that would keep those tests from reaching their cases, and their assertions are kept.

@@ -37,3 +37,5 @@ In `BranchTest`, `aDrillAtOtherAddressesDoesNotTakeTheSeatsOfTheRunningCluster`,
 The engineer who had found the bug broke the first fix in two ways. It judged only the asker's own seat, but an asker that was let in was believed about all seats.
 So if one real voter had been down for five seconds, or one voter of the drill started empty, the real voters again listed the drill's addresses for every seat. In the second case all three also took themselves for replaced, and stopped serving.
 Both ways were tried again after the second fix, by its author. The real voters that ran kept their seats.
+
+Someone else only read the second fix. It ignores a teller only while the voter that would be moved still answers, and no lasting wait was found in that.

@@ -22,3 +22,7 @@ BookKeeper files its ledgers by the digits of their ids, so each ledger takes up
 ## Test
 
 `ExternalBookKeeperTest.aNewLedgerDoesNotInheritTheEntriesOfOneThatBookKeeperHasForgotten`.
+
+## Review
+
+Someone else only read the fix, and found no fault. The tests try the long ids with BookKeeper's hierarchical layout only.

@@ -41,4 +41,7 @@ In `ExternalBookKeeperTest`: `entriesThatOldMetadataHasForgottenAreFoundAgain`, 
 
 ## Review
 
-The first fix only reported the loss. Its reviewer added the record in BookKeeper's metadata and the search along the tombstones, which nobody else has examined yet.
+The first fix only reported the loss. Its reviewer added the record in BookKeeper's metadata and the search along the tombstones.
+
+A third engineer only read both, and found no way for them to harm a log whose metadata has not gone back, unless a copy of the cluster uses the same BookKeeper. That and a search that gives up too soon are among [the suspicions](suspicions.md).
+The two changed tests are as strict as before: one still demands an exact set of ledgers, and the other's old case must now lose nothing.

@@ -30,4 +30,7 @@ In `FormerVotersTest`, `aHandoverThatOnlyTheLeaverHasNotedIsFinishedAfterACrashO
 
 ## Review
 
-Another engineer read the first fix, found no fault in it, and added the second, which nobody else has attacked yet. Simply believing the leaver would end the wait too, but lose the writes that only its database has.
+Another engineer read the first fix, found no fault in it, and added the second. Simply believing the leaver would end the wait too, but lose the writes that only its database has.
+
+A third engineer only read the second fix, and found no way for a leaver that votes again to form a second quorum without `give-up`.
+The test that was replaced let the heir serve and then erased it, beside one lost disk and one that was put back, so it did not build the case that it named. The new one builds that case and demands the leaver's last writes, but it allows a second `give-up` where the old one allowed only one.

@@ -23,3 +23,7 @@ None.
 ## Test
 
 `BranchTest.aVoterWhoseHostGetsAnotherNameIsNotTakenForACopy`.
+
+## Review
+
+Someone else only read the fix, and found no fault.

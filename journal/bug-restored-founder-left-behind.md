@@ -22,3 +22,7 @@ A voter that waits asks each other member twice a second.
 ## Test
 
 The same test, with one restored founder.
+
+## Review
+
+Someone else only read the fix, and found no fault.

@@ -35,3 +35,8 @@ In `ResumedWriterTest`: `itWritesOverNoEntry`, `itDoesNotCloseItsSegmentBelowWha
 They build the state by hand. `itAcknowledgesNothingBesideAMemberThatMissedAllSinceTheSnapshot` shows what remains, and is expected to fail.
 
 With real nodes and CRIU, three runs of three then kept every receipt. In two of them the resumed node still owned its group, and its writer was fenced at once.
+
+## Review
+
+Someone else only read the fix. A bookie cuts nothing back unless the metadata has a mark of its own run that is higher than any it has tried to write, so a write that timed out, a restart, a restore or a cold copy cannot set that off.
+With one resumed machine, each acknowledged entry that is cut has another copy, but the cut [can take the last one](suspicions.md) if that copy is lost or resumed too.

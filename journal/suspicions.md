@@ -14,6 +14,14 @@ Those who tried to break [the fixes](bugs.md) noted these by reading. None was r
 - Several services send large exports without the source attribute, with one token and through one proxy, so they share one window of the `Pacer`. One group is down, and each export of one service waits 2.5 s for it.
   The others' exports then wait behind those, and get 429 after five seconds, even if their own groups are well (P67). The same holds for JSON batches with over 100 keys before `source`.
 - With an external ZooKeeper, all nodes but one are down, and that one's clock source runs fast. It [measures its pace](bug-nothing-expires-without-first-members.md) against itself alone, and so expires events before their retention has passed (P55).
+- A resumed bookie cuts its copies back without asking whether another copy is left. Members a and b acknowledge entries that c lacks, and a is snapshotted before a mark has recorded them. Then a is resumed, and b is resumed too or loses its disk.
+  The cut removes the last copy of entries from before the snapshot. That is about a second's worth, or all since the last mark if the metadata was out of reach. Setting the entries aside would keep them for an operator.
+- A node starts on metadata that is too old to know it, records its start, and is killed before it has registered. At its next start the metadata knows of that start and has no such member,
+  so the node is told that it was removed and should empty its folder, which may hold the only copies of entries.
+- With an external BookKeeper, both metadata go back, and a takeover finds the tombstone that names the next segment. Two of that segment's members fail to answer one read just then.
+  The takeover counts that as if they had dropped the ledger and records a gap for good, although they still hold the entries.
+- A copy of the cluster runs against the real cluster's external BookKeeper. It has the same cluster id, so it writes its segments into the real logs' anchors.
+  The next real takeover takes its own manifest for an old one, and lists the copy's segments, with the copy's events.
 
 One more was seen, and not traced. With only the mended judge and the fix for punctuality applied to commit d1b29dd, the simulation's seed 59094576 was still late.
 
