@@ -16,7 +16,7 @@ It leaves those appends unanswered, and they end when the connection closes a mo
 
 ## Cost
 
-A writer learns up to half a second later that this member has gone.
+A writer learns that this member has gone only when the connection closes. That is usually within half a second, and later on a slow disk.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Senders that were slow to leave an isolated node missed their window
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -28,9 +28,11 @@ client that stays away for longer than the wait is still redated, which its rece
 
 `WatermarkScenariosTest.aWindowWaitsForPunctualSendersThatAreSlowToLeaveAnIsolatedNode`. The cost is bounded by
 `sendersThatDiedWithANodeHoldAWindowForThreeSecondsAtMost`.
+`HeldUpSendersScenariosTest.aWindowWaitsForSendersThatTakeSixSecondsToLeaveAnIsolatedNode` shows what is left, and is expected to fail.
 
 ## Review
 
 A second engineer found that each further takeover renews this wait in a group whose new owner found a window overdue. That is part of [what is left of the stutter](bug-stutter-holds-window.md).
 
-A later run on real nodes showed the same symptom beside a node that heard no other. The senders came back after this wait had ended; [the suspicions](suspicions.md) have the times.
+In seed 6302 of [the fourth check](../audit/checks/2027-01-05-fourth.md), one of four nodes heard no other for 16 s while clients still reached it. Its logs were served elsewhere after 2.5 s at most.
+Six of 24 Java clients got nothing saved for over 6 s, probably because they stayed with that node, and 1,558 of their events were redated. No fix for that has been tried. The node could send its clients away sooner.

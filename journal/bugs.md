@@ -9,6 +9,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
 - [A new owner whose takeover keeps failing holds its log for 12 s](bug-failing-takeover-keeps-log.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
+- [After all disks have hung, the senders' backlog is redated](bug-hung-disks-redate-backlog.md)
 - [A segment that the metadata has lost is deleted without a sign](bug-lost-segment-deleted-silently.md)
 
 ## Partly fixed
@@ -28,6 +29,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A second hang of the compute threads is found late](bug-second-hang-found-late.md)
 - [Storage believed metadata that had gone back in time](bug-second-line.md)
 - [An export counted twice through nodes with different `[otlp]` settings](bug-span-attributes-differ.md)
+- [Senders that were slow to leave an isolated node missed their window](bug-stranded-senders-redated.md)
 - [A node that stood still again and again held a window for as long as that went on](bug-stutter-holds-window.md)
 - [The time went back after the voters were suspended](bug-time-leaps-back.md)
 - [Two disks that go back together lose events without a sign](bug-two-bad-disks.md)
@@ -161,7 +163,6 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [magpie status always exited with 0](bug-status-exit-code.md)
 - [`status` showed no short segments while nodes gave up the role storage](bug-status-hides-dropped-storage.md)
 - [A store that stopped on a full disk never deleted what had expired](bug-stopped-store-keeps-garbage.md)
-- [Senders that were slow to leave an isolated node missed their window](bug-stranded-senders-redated.md)
 - [Clients moved to another cluster, and counted their events as saved](bug-strays-to-other-cluster.md)
 - [A stream never got past a result that was given up](bug-stream-stops-at-lost-result.md)
 - [A replaced process marked its successor as leaving](bug-successor-marked-as-leaving.md)

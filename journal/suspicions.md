@@ -24,11 +24,3 @@ Those who tried to break [the fixes](bugs.md) noted these by reading. None was r
   The next real takeover takes its own manifest for an old one, and lists the copy's segments, with the copy's events.
 
 One more was seen, and not traced. With only the mended judge and the fix for punctuality applied to commit d1b29dd, the simulation's seed 59094576 was still late.
-
-Two breaks of P36 were seen on real nodes, once each, in seed 6302 of [the fourth check](../audit/checks/2027-01-05-fourth.md), with four nodes and windows of 2 s. Nothing was lost, and the results counted the redated events.
-In both, the backlog came within four times the outage, `max_wait` and 32 windows, and the load was small, so the promise's limits do not excuse them. Their causes come from reading, and neither has a test.
-
-- A node hears no other node for 16 s, while clients still reach it. Its logs are served elsewhere after 2.5 s at most. Six of 24 Java clients get nothing saved for over 6 s, probably because they stay with that node.
-  [The wait for such senders](bug-stranded-senders-redated.md) ends 4.5 s after the takeover, or 3 s after a window's grace. Their events of three windows, 1,558 in all, were redated to a fourth, in the groups that had moved and in the others.
-- The disks of all nodes hang for 5.5 s, and no log changes hands. The groups' threads run on, and nothing tells `SealPolicy` that their appends stand still, so it seals at the grace while senders wait for receipts.
-  Of one window's 2,400 events from Java clients, 438 were redated to the next, and 73 of that one's to the one after.

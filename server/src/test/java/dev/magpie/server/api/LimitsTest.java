@@ -177,10 +177,11 @@ class LimitsTest extends ServedApi {
     restartWith(new Limits(1000, 1, 64 << 20, LONG_MS, LONG_MS, LONG_MS));
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
     backend.saver = batch -> slow;
-    int bodies = 100;
+    // So large that one window would let them in one at a time, for longer than this test may take.
+    int bodies = 40;
     for (int i = 0; i < bodies; i++) {
       String batch = batchJson(i, 1).replace("\"a\"", "\"source-" + i + "\"");
-      connectAndSay(rawPost(" ".repeat(70_000) + batch + " ".repeat(2000)));
+      connectAndSay(rawPost(" ".repeat(530_000) + batch + " ".repeat(2000)));
     }
 
     await(() -> backend.received.size() == bodies);
