@@ -11,8 +11,10 @@ import static dev.magpie.server.sim.Promise.SAVED_ONCE;
 import static dev.magpie.server.sim.Promise.SEALED_ON_TIME;
 import static dev.magpie.server.sim.Promise.TRUE_RECEIPT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.sim.PatchedClasses.Edit;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shows that the checks can fail: each bug must break a promise that it ought to break. */
 @Tag("slow")
@@ -294,13 +297,6 @@ class PlantedBugsTest {
             List.of(DURABLE),
             new Edit(STORAGE + "bookie/Repair.java", "left.forEach(newMembers::remove);", "")),
         new Bug(
-            "repair that trusts its disk after a restart",
-            List.of(REPAIRED),
-            new Edit(
-                STORAGE + "bookie/Repair.java",
-                "guard.hasTakenAll(id, segment.entries())",
-                "!guard.isTrusted(id) || guard.hasTakenAll(id, segment.entries())")),
-        new Bug(
             "repair that overlooks the open segments",
             List.of(REPAIRED),
             new Edit(STORAGE + "bookie/Repair.java", "!guard.isTrusted(open.ledger())", "false")),
@@ -332,5 +328,25 @@ class PlantedBugsTest {
     System.out.printf("%s: %.90s%n", bug, failure);
     assertThat(failure.toString())
         .containsAnyOf(bug.breaks().stream().map(Promise::name).toArray(String[]::new));
+  }
+
+  /** The scrubber nearly always finds such damage in time, so the seeds seldom show this bug. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void repairThatTrustsItsDiskAfterARestartIsCaught(long seed, @TempDir Path folder)
+      throws Exception {
+    Edit trusting =
+        new Edit(
+            STORAGE + "bookie/Repair.java",
+            "guard.hasTakenAll(id, segment.entries())",
+            "!guard.isTrusted(id) || guard.hasTakenAll(id, segment.entries())");
+    Method scenario =
+        new PatchedClasses(List.of(trusting), folder)
+            .loadClass(RestartedBookieTest.class.getName())
+            .getMethod("rotWhileDown", long.class);
+
+    assertThatThrownBy(() -> scenario.invoke(null, seed))
+        .cause()
+        .hasMessageContaining(REPAIRED.name());
   }
 }

@@ -1,0 +1,41 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.Scenario.HOUR_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that has restarted is taken at its word when it says that its copies are whole. */
+@Tag("slow")
+public class RestartedBookieTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void itReportsNoShortSegmentsOnlyOnceItsRotIsRepaired(long seed) {
+    rotWhileDown(seed);
+  }
+
+  /** Also called across class loaders, by {@link PlantedBugsTest}. */
+  public static void rotWhileDown(long seed) {
+    Simulation world =
+        Scenario.settled(seed, Plan.of(3, 1000, 8000), new StoragePlan(3, 1 << 20, 500, HOUR_MS));
+    world.scheduler.runFor(10_000);
+    StorageMachine machine = world.logs.machines.get(0);
+    machine.host.crash();
+    // The scrubber begins at the other end, and so takes several rounds to get here.
+    LogChecker.Place lost =
+        world.logs.checker.copiesDue().stream()
+            .filter(copy -> copy.host().equals(machine.host))
+            .min(Comparator.comparingLong(LogChecker.Place::ledger))
+            .orElseThrow();
+    machine.disk.setDamaged(lost.ledger(), lost.entryId(), true);
+
+    world.start(machine.host);
+    world.await("the node reports no short segments", 30_000, machine::reportsNoShortSegments);
+
+    assertThat(world.logs.unrepaired(List.of(lost))).as(Promise.REPAIRED.name()).isEmpty();
+  }
+}
