@@ -173,6 +173,32 @@ class DashboardIT {
   }
 
   @Test
+  void aResultThatExpiresWhileItIsAskedForIsNotCalledLost() throws Exception {
+    try (Rig rig = new Rig(1, 16)) {
+      rig.cluster.start();
+      try (Browser page = new Browser(rig.node(1).url())) {
+        page.open("");
+        page.awaitWindowAfter(rig.now());
+        long old = page.window() - 5000;
+        page.run(
+            """
+            const real = window.fetch;
+            const detail = `the result of window ${arguments[0]} has expired`;
+            window.fetch = (url, options) => url.endsWith(`&to=${arguments[0]}`)
+              ? Promise.resolve(Response.json({ detail }, { status: 410 }))
+              : real(url, options);
+            """,
+            old);
+
+        page.follow("at=" + old);
+
+        page.await("#alerts", "it has expired");
+        assertThat(page.text("#alerts")).doesNotContain("Lost: ");
+      }
+    }
+  }
+
+  @Test
   void aSecuredClusterGetsItsTokenFromAFormAndNeverFromALink() throws Exception {
     try (Rig rig = new Rig(1, 16)) {
       rig.cluster.secure();

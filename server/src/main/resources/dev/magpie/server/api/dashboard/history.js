@@ -53,7 +53,11 @@ class Backfill extends Remote {
       },
       (path, error) => {
         const [from, to] = rangeOf(path);
-        if (from === to && error.status === 410) noteLost(from);
+        if (from === to && error.status === 410) {
+          // A result that expires while it is being read gets the same status.
+          if (error.message.endsWith("is lost")) noteLost(from);
+          else hold(from, null);
+        }
         this.#most = Math.ceil((to - from + 1) / 2);
       },
     );
