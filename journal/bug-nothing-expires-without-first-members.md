@@ -17,7 +17,7 @@ While such a cluster's node hears no quorum of them, it measures its pace agains
 
 ## Cost
 
-In that state a node sends up to five more small requests for each poll. A node that is the only one left has just its own clock source, as in a cluster of one.
+In that state a node sends up to five more small requests for each poll.
 
 ## Test
 
@@ -25,4 +25,4 @@ In that state a node sends up to five more small requests for each poll. A node 
 
 ## Review
 
-Someone else only read this fix. It cannot move the time, but the last node that is up can expire data early if its clock source is fast, which is among [the suspicions](suspicions.md).
+Someone else only read this fix. It cannot move the time, but the last node that was up could [expire data early](bug-last-node-expires-early.md) if its clock source was fast.

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class Store {
   // Their answers must stay well below ZooKeeper's limit of 1 MB.
   private static final int READS_AT_ONCE = 250;
+  private static final String CLOCK = "clock";
 
   private final StoreSession session;
 
@@ -184,6 +185,21 @@ final class Store {
     return version == Documents.ABSENT
         ? transact(create)
         : transact(Op.delete(absolute(path), version), create);
+  }
+
+  /** What the clock of the store's leader shows, which it tells only by dating a write. */
+  CompletableFuture<Long> clockMs() {
+    return overwrite(CLOCK, new byte[0])
+        .thenCompose(
+            written ->
+                session.call(
+                    (zk, result) ->
+                        zk.exists(
+                            absolute(CLOCK),
+                            false,
+                            (code, p, context, stat) ->
+                                settle(result, code, Code.OK, () -> stat.getMtime()),
+                            null)));
   }
 
   /** False if it was not there. */

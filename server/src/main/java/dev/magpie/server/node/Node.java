@@ -1,5 +1,7 @@
 package dev.magpie.server.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.magpie.server.Context;
 import dev.magpie.server.api.port.ApiServer;
 import dev.magpie.server.cluster.Availability;
@@ -91,6 +93,7 @@ public final class Node implements AutoCloseable {
               TimeFile.read(config.dataDir()),
               this::timeReferences,
               this::timeDeputies,
+              () -> requireNonNull(metadata).storeClockMs(),
               this::stretch);
       seatKeeper = own(new SeatKeeper(config, peers, seating));
       backend = new NodeBackend(config, peers, seatKeeper);

@@ -110,6 +110,7 @@ public final class ClusterClock implements TimeOfDay {
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
 
+  private static final String STORE = "the metadata store";
   private static final long POLL_MS = 250;
   private static final long MAX_ROUND_TRIP_MS = 500;
 
@@ -130,6 +131,7 @@ public final class ClusterClock implements TimeOfDay {
   private final @Nullable Long rememberedMs;
   private final Supplier<List<Voter>> voters;
   private final Supplier<List<Voter>> deputies;
+  private final Supplier<CompletableFuture<Long>> storeClock;
   private final CompletableFuture<Void> agreed = new CompletableFuture<>();
   private final Stopwatch stopwatch;
   private final AtomicReference<@Nullable String> keeper = new AtomicReference<>();
@@ -155,6 +157,8 @@ public final class ClusterClock implements TimeOfDay {
    * @param voters an odd number of nodes, the same on every node
    * @param deputies those that measure the {@link #pace} while no quorum of the voters answers, if
    *     the cluster can work without one. They have no say in the time
+   * @param storeClock reads the metadata store's clock, which stands in if no other node is a
+   *     deputy
    * @param stretch by how much to lengthen the pause between polls
    */
   public ClusterClock(
@@ -166,6 +170,7 @@ public final class ClusterClock implements TimeOfDay {
       @Nullable Long rememberedMs,
       Supplier<List<Voter>> voters,
       Supplier<List<Voter>> deputies,
+      Supplier<CompletableFuture<Long>> storeClock,
       IntSupplier stretch) {
     this.loop = loop;
     this.peers = peers;
@@ -175,6 +180,7 @@ public final class ClusterClock implements TimeOfDay {
     this.rememberedMs = rememberedMs;
     this.voters = voters;
     this.deputies = deputies;
+    this.storeClock = storeClock;
     this.startMs = loop.nowMs();
     this.stopwatch = new Stopwatch(loop::nowMs);
     peers.serve(TimeQuery.class, query -> CompletableFuture.completedFuture(answer(query)));
@@ -334,11 +340,22 @@ public final class ClusterClock implements TimeOfDay {
       return;
     }
     afterPoll(
-        () -> poll(addressesOf(asked), new TimeQuery(null, null)),
+        () -> pollDeputies(asked),
         poll -> {
-          pace = poll.from(asked).paceSince(lastDeputiesPoll);
-          lastDeputiesPoll = poll.from(asked);
+          pace = poll.paceSince(lastDeputiesPoll);
+          lastDeputiesPoll = poll;
         });
+  }
+
+  private CompletableFuture<Poll> pollDeputies(List<Voter> asked) {
+    if (asked.stream().anyMatch(deputy -> !deputy.id().equals(self.id()))) {
+      return poll(addressesOf(asked), new TimeQuery(null, null))
+          .thenApply(poll -> poll.from(asked));
+    }
+    return timed(
+            STORE,
+            () -> storeClock.get().thenApply(ms -> new Times(STORE, ms, ms, null, 0, null, 0)))
+        .thenApply(reply -> new Poll(reply.stream().toList(), 1));
   }
 
   private void afterPoll(Supplier<CompletableFuture<Poll>> polling, Consumer<Poll> then) {
@@ -414,9 +431,14 @@ public final class ClusterClock implements TimeOfDay {
   }
 
   private CompletableFuture<Optional<Poll.Reply>> ask(String address, TimeQuery query) {
+    return timed(address, () -> peers.ask(address, query, MAX_ROUND_TRIP_MS));
+  }
+
+  private CompletableFuture<Optional<Poll.Reply>> timed(
+      String address, Supplier<CompletableFuture<Times>> asking) {
     long sentMs = loop.nowMs();
-    return peers
-        .ask(address, query, MAX_ROUND_TRIP_MS)
+    return asking
+        .get()
         .thenApply(times -> Optional.of(new Poll.Reply(address, times, sentMs, loop.nowMs())))
         .exceptionally(silent -> Optional.empty())
         .thenApply(reply -> reply.filter(one -> one.receivedMs() - sentMs <= MAX_ROUND_TRIP_MS));

@@ -178,6 +178,7 @@ final class Simulation {
             host.rememberedMs,
             () -> voters,
             List::of,
+            CompletableFuture::new,
             () -> life.core == null ? 1 : Crowd.stretch(life.core.context().directory().view()));
     clocks.noteStart();
     clock

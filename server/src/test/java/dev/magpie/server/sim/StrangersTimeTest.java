@@ -109,6 +109,7 @@ class StrangersTimeTest {
                               new ClusterClock.Voter(voter.equals(ELSEWHERE) ? id : voter, voter))
                       .toList(),
               List::of,
+              CompletableFuture::new,
               () -> 1);
     }
 
