@@ -1,5 +1,8 @@
 package dev.magpie.server.cluster;
 
+import java.util.stream.Stream;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -49,6 +52,32 @@ public record AttributeSchedule(List<Period> periods, long decidedBelowMs) {
   /** Whether this has decided every time up to the given one, and just as the other has. */
   public boolean confirms(AttributeSchedule other, long timeMs) {
     return timeMs < decidedBelowMs && periodsUpTo(timeMs).equals(other.periodsUpTo(timeMs));
+  }
+
+  /** Whether this was made from the other by extending and trimming it, if at all. */
+  public boolean continues(AttributeSchedule other) {
+    List<Period> shared = periodsUpTo(other.decidedBelowMs - 1);
+    int size = other.periods.size();
+    return decidedBelowMs >= other.decidedBelowMs
+        && shared.equals(other.periods.subList(Math.max(0, size - shared.size()), size));
+  }
+
+  public ByteSink writeTo(ByteSink out) {
+    out.signed(decidedBelowMs).unsigned(periods.size());
+    for (Period period : periods) {
+      out.signed(period.fromMs).unsigned(period.keys.size());
+      period.keys.forEach(out::text);
+    }
+    return out;
+  }
+
+  public static AttributeSchedule readFrom(ByteSource in) {
+    long decidedBelowMs = in.signed();
+    List<Period> periods = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      periods.add(new Period(in.signed(), Stream.generate(in::text).limit(in.count()).toList()));
+    }
+    return new AttributeSchedule(periods, decidedBelowMs);
   }
 
   private List<Period> periodsUpTo(long timeMs) {

@@ -1,5 +1,6 @@
 package dev.magpie.server.otlp;
 
+import dev.magpie.server.shard.Groups;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.AttributeSchedule;
@@ -16,7 +17,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * Keeps the cluster's {@link AttributeSchedule} ahead of the spans that this node gets. The times
  * of an export's spans are known only once it is read. So it is read by a proposal, and saved only
  * when the cluster has decided as proposed. No clock or view needs to be right for that.
- * Thread-safe.
+ *
+ * <p>A decision is made in one group's log, since the saved spans outlive metadata that is restored
+ * from a backup. It holds once the metadata has it too, from where every node learns it, and which
+ * outlives entries that are given up. Thread-safe.
  */
 public final class AttributeDecider {
   /**
@@ -31,12 +35,21 @@ public final class AttributeDecider {
   /** Any sender can cause a write to the metadata. */
   private static final long PAUSE_MS = 100;
 
+  private static final int DECIDING_GROUP = 0;
+
+  private static final long ASK_TIMEOUT_MS = 2000;
+
+  /** Enough for a takeover of that group. */
+  private static final long PATIENCE_MS = 5000;
+
   private final Context context;
+  private final Loop loop;
   private final SharedQuestion<Guidance> extension;
   private final AtomicLong latestSpanMs = new AtomicLong();
 
   public AttributeDecider(Context context, Loop loop) {
     this.context = context;
+    this.loop = loop;
     this.extension =
         new SharedQuestion<>(
             loop,
@@ -79,15 +92,25 @@ public final class AttributeDecider {
 
   private CompletableFuture<Guidance> extend() {
     long spanMs = latestSpanMs.get();
-    long endMs = Math.max(spanMs, context.timeMs()) + LEAD_MS;
-    List<String> keys = usualKeys();
+    Groups.ExtendAttributes wish =
+        new Groups.ExtendAttributes(
+            DECIDING_GROUP,
+            decided(),
+            spanMs + LEAD_MS / 2,
+            Math.max(spanMs, context.timeMs()) + LEAD_MS,
+            usualKeys());
+    String log = Context.groupLog(DECIDING_GROUP);
+    return Retry.within(PATIENCE_MS, loop, () -> context.askOwner(log, wish, ASK_TIMEOUT_MS))
+        .thenCompose(this::store);
+  }
+
+  private CompletableFuture<Guidance> store(AttributeSchedule logged) {
     return context
         .directory()
         .amend(
             guidance ->
-                isRunningOut(guidance.spanAttributes(), spanMs)
-                    ? guidance.withSpanAttributes(
-                        guidance.spanAttributes().extended(endMs, keys).trimmed())
+                logged.continues(guidance.spanAttributes())
+                    ? guidance.withSpanAttributes(logged)
                     : guidance);
   }
 

@@ -1,5 +1,6 @@
 package dev.magpie.server.shard;
 
+import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Fingerprint;
@@ -79,6 +80,7 @@ final class GroupOwner {
   private final Throttle savedQuestions = questions();
   private final Throttle sealedQuestions = questions();
   private final Throttle limitQuestions = questions();
+  private final Throttle attributeQuestions = questions();
   private final Context context;
   private final Layout layout;
   private final Tenure tenure;
@@ -201,6 +203,16 @@ final class GroupOwner {
             return confirmOwnership()
                 .thenCompose(confirmed -> CompletableFuture.failedFuture(refusal));
           }
+        });
+  }
+
+  /** Gives the schedule once it is durable. */
+  CompletableFuture<AttributeSchedule> extend(Groups.ExtendAttributes wish) {
+    return whenServing(
+        attributeQuestions,
+        group -> {
+          AttributeSchedule schedule = group.extend(wish);
+          return whenDurable().thenApply(durable -> schedule);
         });
   }
 
@@ -576,6 +588,23 @@ final class GroupOwner {
       state.sessions().checkRoom(batch, open);
       admission.admit(batch, open);
       return state.sessions().add(batch, open);
+    }
+
+    AttributeSchedule extend(Groups.ExtendAttributes wish) {
+      AttributeSchedule logged = state.sessions().spanAttributes();
+      // The metadata has only what was logged first, so otherwise entries have been given up.
+      AttributeSchedule schedule = logged.continues(wish.stored()) ? logged : wish.stored();
+      if (wish.neededMs() >= schedule.decidedBelowMs()) {
+        schedule = schedule.extended(wish.endMs(), wish.keys()).trimmed();
+      }
+      if (!schedule.equals(logged)) {
+        if (!tenure.hasRoom()) {
+          throw Refusal.unavailable("storage is full");
+        }
+        stamp();
+        tenure.append(state.decide(schedule).toBytes(), () -> {});
+      }
+      return schedule;
     }
 
     private void append(List<Batch> batches, OpenWindows open) {

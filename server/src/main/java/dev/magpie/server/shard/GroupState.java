@@ -1,5 +1,8 @@
 package dev.magpie.server.shard;
 
+import dev.magpie.server.cluster.AttributeSchedule;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.OpenWindows;
@@ -140,6 +143,9 @@ final class GroupState {
           // A new owner seals first, so this follows every checkpoint that is torn and not redone.
           parts.clear();
         }
+        case ATTRIBUTES ->
+            sessions.setSpanAttributes(
+                AttributeSchedule.readFrom(new ByteSource(entry.items().get(0))));
         case CHECKPOINT_PART -> parts.put(next, entry.items().get(0));
         case CHECKPOINT_END -> {
           parts.put(next, entry.items().get(0));
@@ -228,6 +234,13 @@ final class GroupState {
     bytesSinceCheckpoint += entry.itemBytes();
     log.accept(entry);
     summarise(columns, entry);
+  }
+
+  /** The entry that makes this the schedule of the spans' attributes. */
+  GroupEntry decide(AttributeSchedule schedule) {
+    sessions.setSpanAttributes(schedule);
+    byte[] item = schedule.writeTo(new ByteSink(128)).toBytes();
+    return newEntry(GroupEntry.Kind.ATTRIBUTES, openWindows(), 0, List.of(item));
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.magpie.server.shard;
 
+import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.BatchLabel;
@@ -49,6 +50,16 @@ public final class Groups {
   public record LimitQuery(int group) implements Peers.Request<Limit> {}
 
   public record Limit(long batchBytes) {}
+
+  /**
+   * Asks an owner for the schedule of the spans' attributes in its log. Unless that goes beyond
+   * {@code neededMs}, it is first extended to {@code endMs} with these keys.
+   *
+   * @param stored the schedule in the metadata, as far as the asker knows it
+   */
+  public record ExtendAttributes(
+      int group, AttributeSchedule stored, long neededMs, long endMs, List<String> keys)
+      implements Peers.Request<AttributeSchedule> {}
 
   /** Tells an owner that another node had no room for one of its group's batches. */
   public record Backpressure(int group, BatchId id) implements Peers.Request<Noted> {}
@@ -100,6 +111,7 @@ public final class Groups {
         SavedQuery.class,
         query -> ask(query.group(), owner -> owner.hasSaved(query)).thenApply(Saved::new));
     peers.serve(LimitQuery.class, query -> ask(query.group(), GroupOwner::limit));
+    peers.serve(ExtendAttributes.class, wish -> ask(wish.group(), owner -> owner.extend(wish)));
     peers.serve(
         Backpressure.class,
         news ->

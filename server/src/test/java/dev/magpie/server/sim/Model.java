@@ -323,7 +323,7 @@ final class Model {
     }
     group.sealedBelow = oldest;
     group.inCheckpoint = kind == 1;
-    if (kind > 2) {
+    if (kind == 3 || kind == 4) {
       scheduler.reach(Rare.SEAL_WITHOUT_A_CHECKPOINT);
     }
     long lastWindow = UNSAVED;

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator changes the attribute that names a span's source, and with it the span's group. */
 @Tag("slow")
@@ -100,9 +99,6 @@ class SpanAttributeScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Metadata from before a change of the attributes has forgotten when it took effect",
-      withExceptions = AssertionError.class)
   void aSpanCountsOnceThoughTheMetadataIsRestoredFromBeforeTheChange() {
     Simulation world = started(1);
     AttributeSchedule backup = scheduleOf(world);
@@ -119,6 +115,59 @@ class SpanAttributeScenariosTest {
     world.scheduler.runFor(2000);
 
     assertThat(readings.get(export).values()).filteredOn(Sent::isSaved).hasSize(1);
+  }
+
+  /** After this restore nothing seems to have changed. By then a checkpoint holds the decision. */
+  @Test
+  void soItDoesIfTheNodesFilesAreRestoredToo() {
+    Simulation world = started(1);
+    send(world, newExport(world.scheduler.timeOfDayMs()));
+    world.scheduler.runFor(2000);
+    AttributeSchedule backup = scheduleOf(world);
+    restart(world, backup, BY_HOST);
+    int export = newExport(backup.decidedBelowMs());
+    send(world, export);
+    world.scheduler.runFor(60_000);
+    assertThat(answered).contains(export);
+
+    restart(world, backup, SpanAttributes.DEFAULT);
+    answered.clear();
+    for (int tries = 0; tries < 3; tries++) {
+      send(world, export);
+      world.scheduler.runFor(2000);
+    }
+
+    assertThat(readings.get(export).values()).filteredOn(Sent::isSaved).hasSize(1);
+    assertThat(answered).contains(export);
+  }
+
+  /** As if the entry with this decision had been given up, and the log had then decided anew. */
+  @Test
+  void theMetadataOverrulesALogThatHasLostADecision() {
+    Simulation world = started(1);
+    long nowMs = world.scheduler.timeOfDayMs();
+    send(world, newExport(nowMs));
+    world.scheduler.runFor(2000);
+    AttributeSchedule lost = AttributeSchedule.NONE.extended(nowMs + 60_000, BY_HOST.keys());
+    restart(world, lost, SpanAttributes.DEFAULT);
+
+    int export = newExport(lost.decidedBelowMs());
+    send(world, export);
+    world.scheduler.runFor(2000);
+
+    assertThat(answered).contains(export);
+    assertThat(scheduleOf(world).periods())
+        .containsExactly(
+            lost.periods().get(0),
+            new AttributeSchedule.Period(lost.decidedBelowMs(), SpanAttributes.DEFAULT.keys()));
+  }
+
+  private static void restart(Simulation world, AttributeSchedule stored, SpanAttributes told) {
+    world.hosts.forEach(Host::crash);
+    world.metadata.amend(guidance -> guidance.withSpanAttributes(stored));
+    world.hosts.forEach(host -> host.tell(world.plan, told));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
   }
 
   private static Simulation started(long seed) {

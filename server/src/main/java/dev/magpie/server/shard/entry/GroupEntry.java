@@ -39,7 +39,9 @@ public record GroupEntry(
     /** Has no items. The sessions are those of the entries before it, and one seal older. */
     SEAL,
     /** Has no items, and makes no session older. */
-    UNTIMELY_SEAL
+    UNTIMELY_SEAL,
+    /** Its one item is the whole schedule of the spans' attributes, as it is decided now. */
+    ATTRIBUTES
   }
 
   /** An entry is closed at this size, which leaves room below the log's limit for a large batch. */

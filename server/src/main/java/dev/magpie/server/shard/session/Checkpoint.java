@@ -23,7 +23,8 @@ final class Checkpoint {
     LIVE_EXPORTER,
     LOSS,
     GENERATION,
-    SHARE_OF_GENERATION
+    SHARE_OF_GENERATION,
+    ATTRIBUTES
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

@@ -1,5 +1,6 @@
 package dev.magpie.server.shard.session;
 
+import dev.magpie.server.cluster.AttributeSchedule;
 import com.google.common.base.Utf8;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
@@ -121,6 +122,9 @@ public final class Sessions {
   // Batches that were made before this time may have been saved in entries that are lost.
   private long lostBelowMs;
 
+  // One group keeps this for all. Like the fingerprints, it is needed to know a span again.
+  private AttributeSchedule spanAttributes = AttributeSchedule.NONE;
+
   public Sessions(ClusterSettings settings, long budgetBytes) {
     this.layout = settings.layout();
     setBudget(budgetBytes);
@@ -177,6 +181,14 @@ public final class Sessions {
   /** From now on a batch from before this time is too old to tell, unless it is known as saved. */
   public void noteLoss(long belowMs) {
     lostBelowMs = Math.max(lostBelowMs, belowMs);
+  }
+
+  public AttributeSchedule spanAttributes() {
+    return spanAttributes;
+  }
+
+  public void setSpanAttributes(AttributeSchedule schedule) {
+    spanAttributes = schedule;
   }
 
   /** As {@link #datingOf}, but a withdrawn batch is not saved. */
@@ -670,6 +682,9 @@ public final class Sessions {
     if (lostBelowMs > 0) {
       checkpoint.begin(Checkpoint.Item.LOSS).unsigned(lostBelowMs);
     }
+    if (!spanAttributes.equals(AttributeSchedule.NONE)) {
+      spanAttributes.writeTo(checkpoint.begin(Checkpoint.Item.ATTRIBUTES));
+    }
     if (untrackedWindow != NOT_LIVE) {
       checkpoint.begin(Checkpoint.Item.UNTRACKED).signed(untrackedWindow);
     }
@@ -694,6 +709,7 @@ public final class Sessions {
         case EARLY_SPANS -> fingerprints.loadEarly(in, this::accountOf);
         case LIVE_EXPORTER -> fingerprints.noteLive(in.text(), in.signed(), accountOf(in.text()));
         case LOSS -> noteLoss(in.unsigned());
+        case ATTRIBUTES -> spanAttributes = AttributeSchedule.readFrom(in);
         case UNTRACKED -> untrackedWindow = in.signed();
         case TOMBSTONE -> tombstones.load(in);
         case FINGERPRINTS -> fingerprints.loadPage(in);
