@@ -36,4 +36,4 @@ The last two replace a test that handed a group one piece of the very batch afte
 
 Someone else read the first part of the fix, and found no way to save a region that was never registered.
 `RegionScenariosTest.anOwnerThatCannotWriteKeepsOnlySoManyQuestionsAndCallsNothingSaved` now covers the wait for durability.
-A third person read the keyed digest. Saves and withdrawals get it in one place, whatever their protocol, and it travels in the label, so no node works it out differently. One long way round it is [a suspicion](suspicions.md).
+A third person read the keyed digest. Saves and withdrawals get it in one place, whatever their protocol, and it travels in the label, so no node works it out differently. One long way round it was [shown and closed](bug-differing-try-vouches-for-region.md).

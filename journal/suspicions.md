@@ -6,8 +6,6 @@ Those who tried to break [the fixes](bugs.md) noted these by reading. None was r
   and before the new owner has written to it, both may be told that they can go on.
 - For its first seconds, a copy of the cluster counts a real node that was left out as up, and can name its URL to clients. A Java client keeps that URL, and the real node has the same cluster id,
   so the client could later save the copy's events there.
-- A try that may differ leaves its digest in one group, although its piece for another group, which has saved that number already, is in a retired region.
-  If that other group forgets the session and its tombstone within the hour, the digest vouches for the piece.
 - All nodes pause for 4 s just as a window is due, run for 100 ms, and pause for 4 s more. The wait for the next tries now ends 6 s after the grace, which is within the second pause.
   So a group may seal the window as it wakes, and redate a punctual sender whose try missed those 100 ms (P36). Before [the second fix for stalls](bug-stutter-holds-window.md), it waited.
 - Several services send large exports without the source attribute, with one token and through one proxy, so they share one window of the `Pacer`. One group is down, and each export of one service waits 2.5 s for it.

@@ -1,5 +1,7 @@
 package dev.magpie.server.ingest;
 
+import java.util.Set;
+import java.util.HashSet;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Fingerprint;
@@ -97,7 +99,7 @@ public final class Ingest {
     CompletableFuture<Receipt> saved =
         regions.knowsAll(batch.regions())
             ? saveOrWithdraw(batch, pieces)
-            : registerRegions(batch, pieces).thenCompose(done -> saveOrWithdraw(batch, pieces));
+            : registerRegions(batch, pieces).thenCompose(letIn -> saveOrWithdraw(batch, letIn));
     CompletableFuture<Receipt> answer = new CompletableFuture<>();
     saved.whenComplete(
         (receipt, failure) -> {
@@ -248,11 +250,12 @@ public final class Ingest {
 
   /**
    * A refusal says that nothing is saved. So a retry is let through if its first try got in before
-   * its region was retired.
+   * its region was retired. Gives the pieces to save.
    */
-  private CompletableFuture<Void> registerRegions(Batch batch, List<Piece> pieces) {
+  private CompletableFuture<List<Piece>> registerRegions(Batch batch, List<Piece> pieces) {
     return regions
         .register(batch.regions(), batch.label().token(), batch.limits().regions())
+        .thenApply(registered -> pieces)
         .exceptionallyCompose(
             failure -> {
               Refusal refusal = Retry.asRefusal(failure);
@@ -264,12 +267,12 @@ public final class Ingest {
                   .thenCompose(
                       answers -> {
                         if (Fingerprint.namesSpans(batch.id())) {
-                          return refuseUnsavedSpans(asked, answers, refusal);
+                          return refuseUnsavedSpans(asked, answers, refusal).thenApply(all -> pieces);
                         }
                         if (answers.stream().noneMatch(Groups.Saved::saved)) {
-                          return refuseRegions(batch, refusal);
+                          return refuseRegions(batch, refusal).thenApply(never -> pieces);
                         }
-                        return checkRetry(asked, answers, refusal);
+                        return checkRetry(batch, pieces, answers, refusal);
                       });
             });
   }
@@ -309,36 +312,56 @@ public final class Ingest {
    * One group's word proves nothing about the pieces of the others, so those are checked here. A
    * retired region passes only if these very events were let in before, while it was registered.
    */
-  private CompletableFuture<Void> checkRetry(
-      List<Piece> pieces, List<Groups.Saved> answers, Refusal refusal) {
-    List<String> unsavedRegions =
-        IntStream.range(0, pieces.size())
-            .filter(i -> !answers.get(i).saved())
-            .mapToObj(i -> pieces.get(i).batch().regions())
-            .flatMap(List::stream)
-            .toList();
+  private CompletableFuture<List<Piece>> checkRetry(
+      Batch batch, List<Piece> pieces, List<Groups.Saved> answers, Refusal refusal) {
+    List<Piece> asked = pieces.stream().filter(Piece::hasEvents).toList();
+    Set<Integer> savedIn = new HashSet<>();
+    List<String> unsavedRegions = new ArrayList<>();
+    for (int i = 0; i < asked.size(); i++) {
+      if (answers.get(i).saved()) {
+        savedIn.add(asked.get(i).group());
+      } else {
+        unsavedRegions.addAll(asked.get(i).batch().regions());
+      }
+    }
     String advice = "; some of the batch is saved, and POST /v1/withdrawals tells which events";
     Refusal conflict =
         Refusal.conflict("region " + refusal.detail() + advice).because(refusal.reason());
     if (!regions.knewAllLately(unsavedRegions)) {
       throw conflict;
     }
-    BatchLabel label = pieces.get(0).batch().label();
-    if (!label.mayDiffer() || regions.knowsAll(unsavedRegions)) {
-      return CompletableFuture.completedFuture(null);
+    if (!batch.label().mayDiffer()) {
+      return CompletableFuture.completedFuture(pieces);
     }
-    return askIfSaved(pieces, label.notAllowedToDiffer())
+    if (unsavedRegions.isEmpty()) {
+      return CompletableFuture.completedFuture(withReminders(pieces, savedIn));
+    }
+    return askIfSaved(asked, batch.label().notAllowedToDiffer())
         .handle(
             (same, failure) -> {
-              if (failure != null) {
-                Refusal answer = Retry.asRefusal(failure);
-                throw answer.retryable() ? answer : conflict;
+              if (failure != null && Retry.asRefusal(failure).retryable()) {
+                throw Retry.asRefusal(failure);
               }
-              if (same.stream().noneMatch(Groups.Saved::saved)) {
+              if (failure == null && same.stream().anyMatch(Groups.Saved::saved)) {
+                return withReminders(pieces, savedIn);
+              }
+              if (!regions.knowsAll(unsavedRegions)) {
                 throw conflict;
               }
-              return null;
+              // Not all of its regions are let in, so it must leave no digest that says they were.
+              Batch disguised = batch.digestedWith(region -> ~regions.secretHashOf(region));
+              return withReminders(Piece.split(disguised, layout), savedIn);
             });
+  }
+
+  /**
+   * These groups have saved some try, which need not be this one. They may forget that at any
+   * moment, and would then take its events unchecked.
+   */
+  private static List<Piece> withReminders(List<Piece> pieces, Set<Integer> savedIn) {
+    return pieces.stream()
+        .map(piece -> savedIn.contains(piece.group()) ? piece.reminder() : piece)
+        .toList();
   }
 
   private CompletableFuture<List<Groups.Saved>> askIfSaved(List<Piece> pieces, BatchLabel label) {

@@ -1,5 +1,6 @@
 package dev.magpie.server.ingest;
 
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchSplitter;
@@ -46,8 +47,17 @@ record Piece(int group, Batch batch) {
 
   /** Takes this piece's name in its group, so that no later try is saved there. */
   Piece withdrawal() {
+    return withoutEvents(batch.label().asWithdrawal());
+  }
+
+  /** Gets the answer of the piece that its group has saved, and can never save an event. */
+  Piece reminder() {
+    return withoutEvents(batch.label());
+  }
+
+  private Piece withoutEvents(BatchLabel label) {
     byte[] bytes = new BatchBuilder().toBytes(batch.id(), 0);
-    return new Piece(group, Batch.parsePiece(bytes, batch.label().asWithdrawal(), batch.limits()));
+    return new Piece(group, Batch.parsePiece(bytes, label, batch.limits()));
   }
 
   boolean hasEvents() {

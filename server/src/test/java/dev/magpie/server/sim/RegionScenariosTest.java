@@ -1,5 +1,6 @@
 package dev.magpie.server.sim;
 
+import org.junit.jupiter.api.Tag;
 import static dev.magpie.server.sim.Scenario.FRESH_MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -77,6 +78,37 @@ class RegionScenariosTest {
 
     assertThat(answerTo(madeUp.allowedToDiffer())).isEqualTo(Refusal.TOO_OLD);
     assertSecondGroupLacks(madeUp);
+  }
+
+  /** The first group takes the second try's digest, though its region was never let in. */
+  @Test
+  @Tag("slow")
+  void norDoesItOnceTheGroupThatAnsweredForThatRegionHasForgottenTheSession() {
+    world.regions.retired.lastFor(Scenario.HOUR_MS);
+    BatchId id = new BatchId(SOURCE, "session", 0);
+    int second = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE) + 1);
+    saveIn(second, Batch.of(id, world.model.send(id, List.of(eventIn(1, "eu"))).events()));
+    world.scheduler.runFor(20_000);
+    // Their tombstones will push out that of the first session.
+    for (int i = 0; i < 4096; i++) {
+      BatchId other = new BatchId(SOURCE, "other-" + i, 0);
+      saveIn(second, Batch.of(other, world.model.send(other, List.of()).events()));
+      world.scheduler.runFor(1);
+    }
+    world.scheduler.runFor(10 * 60_000);
+    List<Event> events = List.of(eventIn(0, "eu"), eventIn(1, Regions.RETIRING));
+    Batch madeUp = Batch.of(id, world.model.send(id, events).events());
+    assertThat(answerTo(madeUp.allowedToDiffer())).isEqualTo(SAVED);
+    world.scheduler.runFor(7 * 60_000);
+    assertSecondGroupLacks(madeUp);
+
+    assertThat(answerTo(madeUp.allowedToDiffer())).isEqualTo(Refusal.TOO_OLD);
+    assertSecondGroupLacks(madeUp);
+  }
+
+  private void saveIn(int group, Batch piece) {
+    Core owner = requireNonNull(world.ownerOf(Context.groupLog(group)).core());
+    var unused = owner.groups().save(group, piece);
   }
 
   @Test
