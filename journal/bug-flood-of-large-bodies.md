@@ -50,4 +50,4 @@ Someone else found no turn that leaks and no waiting body that is not charged, b
 
 So on a core that is already full, even a paced flood of exports can make a live owner stall until it loses its groups.
 
-A third engineer only read the pacing of hidden sources and of exports, and found no way to lose or double an event, since a body waits before any of it is saved. That exports without a source now share one window is among [the suspicions](suspicions.md).
+A third engineer only read the pacing of hidden sources and of exports, and found no way to lose or double an event, since a body waits before any of it is saved. That exports without a source shared one window was [a bug of its own](bug-unnamed-senders-share-a-window.md).

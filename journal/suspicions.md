@@ -8,8 +8,6 @@ Those who tried to break [the fixes](bugs.md) noted these by reading. None was r
   so the client could later save the copy's events there.
 - All nodes pause for 4 s just as a window is due, run for 100 ms, and pause for 4 s more. The wait for the next tries now ends 6 s after the grace, which is within the second pause.
   So a group may seal the window as it wakes, and redate a punctual sender whose try missed those 100 ms (P36). Before [the second fix for stalls](bug-stutter-holds-window.md), it waited.
-- Several services send large exports without the source attribute, with one token and through one proxy, so they share one window of the `Pacer`. One group is down, and each export of one service waits 2.5 s for it.
-  The others' exports then wait behind those, and get 429 after five seconds, even if their own groups are well (P67). The same holds for JSON batches with over 100 keys before `source`.
 - A resumed bookie cuts its copies back without asking whether another copy is left. Members a and b acknowledge entries that c lacks, and a is snapshotted before a mark has recorded them. Then a is resumed, and b is resumed too or loses its disk.
   The cut removes the last copy of entries from before the snapshot. That is about a second's worth, or all since the last mark if the metadata was out of reach. Setting the entries aside would keep them for an operator.
 - A node starts on metadata that is too old to know it, records its start, and is killed before it has registered. At its next start the metadata knows of that start and has no such member,

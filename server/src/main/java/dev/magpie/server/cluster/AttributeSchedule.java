@@ -1,10 +1,10 @@
 package dev.magpie.server.cluster;
 
-import java.util.stream.Stream;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Which attributes make an OpenTelemetry span an event, by the span's own time. They pick its

@@ -1,7 +1,5 @@
 package dev.magpie.server.ingest;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Fingerprint;
@@ -23,9 +21,11 @@ import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.shard.Groups;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
@@ -267,7 +267,8 @@ public final class Ingest {
                   .thenCompose(
                       answers -> {
                         if (Fingerprint.namesSpans(batch.id())) {
-                          return refuseUnsavedSpans(asked, answers, refusal).thenApply(all -> pieces);
+                          return refuseUnsavedSpans(asked, answers, refusal)
+                              .thenApply(all -> pieces);
                         }
                         if (answers.stream().noneMatch(Groups.Saved::saved)) {
                           return refuseRegions(batch, refusal).thenApply(never -> pieces);

@@ -1,8 +1,8 @@
 package dev.magpie.server.ingest;
 
-import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.BatchSplitter;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;

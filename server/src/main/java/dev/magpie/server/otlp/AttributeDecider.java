@@ -1,6 +1,5 @@
 package dev.magpie.server.otlp;
 
-import dev.magpie.server.shard.Groups;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.AttributeSchedule;
@@ -9,6 +8,7 @@ import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.runtime.SharedQuestion;
+import dev.magpie.server.shard.Groups;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the source that has most of an export's spans, without reading those. It is a majority vote
- * (Boyer and Moore, 1991), so where no source has most, it gives any of them.
+ * (Boyer and Moore, 1991), so where no source has most, it gives any of them. Resources without a
+ * source are told apart by their other attributes.
  */
 public final class MainSource {
   private @Nullable String leader;
@@ -24,8 +25,7 @@ public final class MainSource {
     String key = SpanAttributes.of(periods.get(periods.size() - 1).keys()).source();
     MainSource vote = new MainSource();
     try {
-      new SpanReader(encoding.decoderOf(body), attributes)
-          .count((resource, spans) -> vote.add(Export.sourceOf(resource.get(key)), spans));
+      new SpanReader(encoding.decoderOf(body), attributes).count(key, vote::add);
     } catch (IOException malformed) {
       return null;
     }

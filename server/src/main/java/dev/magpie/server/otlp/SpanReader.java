@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the server spans of one export. */
@@ -67,6 +68,7 @@ final class SpanReader {
   private final long decidedBelowMs;
   // A span's time may follow its attributes, so those of every period are kept until its end.
   private final Set<String> wantedKeys = new HashSet<>();
+  private final Predicate<String> isWanted = wantedKeys::contains;
   private final Map<String, String> ofSpan = new HashMap<>();
   private int serverSpans;
 
@@ -89,35 +91,45 @@ final class SpanReader {
         resourceSpans -> {
           Map<String, String> resource = new HashMap<>();
           List<Span> spans = new ArrayList<>();
-          readResource(resource, span -> readSpan(spans));
+          readResource(attribute -> readAttribute(resource), span -> readSpan(spans));
           spans.forEach(span -> sink.accept(resource, span));
         });
   }
 
-  /** The same walk, but it skips the spans, and gives only how many each resource has. */
-  void count(ObjIntConsumer<Map<String, String>> sink) throws IOException {
+  /**
+   * The same walk, but it skips the spans, and gives only who sent each resource and how many it
+   * has. A resource without a source goes by a hash of all its attributes.
+   */
+  void count(String sourceKey, ObjIntConsumer<String> sink) throws IOException {
     in.message(
         EXPORT,
         resourceSpans -> {
           Map<String, String> resource = new HashMap<>();
+          long[] hash = {0};
           int[] spans = {0};
           readResource(
-              resource,
+              field -> {
+                Attribute attribute = readAttribute(key -> true);
+                hash[0] += (long) attribute.key.hashCode() * attribute.value.hashCode();
+                if (attribute.key.equals(sourceKey)) {
+                  resource.put(sourceKey, attribute.value);
+                }
+              },
               span -> {
                 spans[0]++;
                 in.message(List.of(), none -> {});
               });
-          sink.accept(resource, spans[0]);
+          String source = Export.sourceOf(resource.get(sourceKey));
+          sink.accept(source.isEmpty() ? "\n" + hash[0] : source, spans[0]);
         });
   }
 
-  private void readResource(Map<String, String> resource, Decoder.Visitor spans)
-      throws IOException {
+  private void readResource(Decoder.Visitor attributes, Decoder.Visitor spans) throws IOException {
     in.message(
         RESOURCE_SPANS,
         field -> {
           if (field == Field.RESOURCE) {
-            in.message(RESOURCE, attribute -> readAttribute(resource));
+            in.message(RESOURCE, attributes);
           } else {
             in.message(SCOPE_SPANS, spans);
           }
@@ -157,8 +169,15 @@ final class SpanReader {
     }
   }
 
-  /** A value of another type is read as an empty name, which is invalid. */
   private void readAttribute(Map<String, String> owner) throws IOException {
+    Attribute attribute = readAttribute(isWanted);
+    if (isWanted.test(attribute.key)) {
+      owner.put(attribute.key, attribute.value);
+    }
+  }
+
+  /** A value of another type is read as an empty name, which is invalid. */
+  private Attribute readAttribute(Predicate<String> ofInterest) throws IOException {
     Attribute attribute = new Attribute();
     in.message(
         ATTRIBUTE,
@@ -167,13 +186,11 @@ final class SpanReader {
             attribute.key = in.text();
           } else {
             // Most attributes are of no interest, and the key usually comes first.
-            boolean wanted = attribute.key.isEmpty() || wantedKeys.contains(attribute.key);
+            boolean wanted = attribute.key.isEmpty() || ofInterest.test(attribute.key);
             in.message(wanted ? VALUE : List.of(), type -> attribute.value = readValue(type));
           }
         });
-    if (wantedKeys.contains(attribute.key)) {
-      owner.put(attribute.key, attribute.value);
-    }
+    return attribute;
   }
 
   private String readValue(Field type) throws IOException {

@@ -1,6 +1,5 @@
 package dev.magpie.server.shard;
 
-import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Fingerprint;
@@ -10,6 +9,7 @@ import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.Beat;
 import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.retention.Ration;

@@ -1,12 +1,12 @@
 package dev.magpie.server.shard;
 
-import dev.magpie.server.cluster.AttributeSchedule;
-import dev.magpie.protocol.ByteSink;
-import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;

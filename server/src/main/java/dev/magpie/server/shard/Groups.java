@@ -1,12 +1,12 @@
 package dev.magpie.server.shard;
 
-import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.log.DurableMark;

@@ -3,7 +3,9 @@ package dev.magpie.server.api;
 import static dev.magpie.server.api.MemoryBackend.OTHER_NODE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.collect.ImmutableList;
 import dev.magpie.protocol.Batch;
@@ -28,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BinaryTest extends ServedApi {
   private static final Receipt ONE = new Receipt(1, List.of());
@@ -189,25 +190,74 @@ class BinaryTest extends ServedApi {
 
   /** The same flood in JSON is taken one body at a time, with 2.5 s for each. */
   @Test
-  @ExpectedToFail(
-      value = "A source's large frames are not paced, so a flood of them delays results",
-      withExceptions = AssertionError.class)
   void aSourceWithManyLargeFramesIsPaced() throws Exception {
+    assertPaced(30, 1, 4000);
+  }
+
+  @Test
+  void soIsOneThatCutsThemSmall() throws Exception {
+    assertPaced(4, 40, 100);
+  }
+
+  /** Each connection brings a little more than a source's first window. */
+  private void assertPaced(int connections, int framesEach, int events) throws Exception {
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
-    backend.saver = batch -> slow;
-    Event event = new Event(0, "m".repeat(128), "r", 1);
-    int flood = 30;
-    long endNanos = System.nanoTime() + 45_000_000_000L;
-    for (int i = 0; i < flood; i++) {
-      Batch batch = Batch.of(new BatchId("a", "s", i), Collections.nCopies(4000, event));
-      say(open(), frame(batch.bytes()));
-      int sent = i + 1;
-      await(() -> backend.received.size() == sent || System.nanoTime() > endNanos);
+    backend.saver = batch -> batch.id().source().equals("a") ? slow : completedFuture(ONE);
+    List<Socket> flood = new ArrayList<>();
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    long beganNanos = System.nanoTime();
+    for (int i = 0; i < connections; i++) {
+      ByteArrayOutputStream frames = new ByteArrayOutputStream();
+      for (int j = 0; j < framesEach; j++) {
+        frames.writeBytes(frame(withLongNames(i * framesEach + j, events)));
+      }
+      flood.add(open());
+      writes.add(sayMeanwhile(flood.get(i), frames.toByteArray()));
     }
-    int taken = backend.received.size();
+    int taken = settled(backend.received::size);
+    long turnsBegun = 1 + NANOSECONDS.toMillis(System.nanoTime() - beganNanos) / 2500;
+    Batch light = Batch.of(new BatchId("light", "s", 0), List.of(new Event(0, "m", "r", 1)));
+    assertThat(read(say(open(), frame(light.bytes())))).isInstanceOf(Reply.Saved.class);
     slow.complete(ONE);
 
-    assertThat(taken).isLessThan(flood);
+    assertThat((long) taken).isLessThanOrEqualTo(turnsBegun * framesEach);
+    for (int i = 0; i < connections * framesEach; i++) {
+      assertThat(read(flood.get(i / framesEach))).isInstanceOf(Reply.Saved.class);
+    }
+    writes.forEach(CompletableFuture::join);
+  }
+
+  /** They come in one piece with the opening, so all are read before the first has to wait. */
+  @Test
+  void framesBehindOneThatWaitsForItsTurnAreKeptInOrder() throws Exception {
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver = batch -> slow;
+    say(open(), frame(withLongNames(0, 4000)));
+    backend.received.take();
+    ByteArrayOutputStream all = new ByteArrayOutputStream();
+    all.writeBytes(Frames.opening());
+    LongStream.range(1, 200).forEach(i -> all.writeBytes(frame(batch(i, 1))));
+    Socket socket = say(connect(), all.toByteArray());
+    assertThat(read(socket)).isInstanceOf(Reply.Greeting.class);
+
+    slow.complete(ONE);
+
+    for (int i = 1; i < 200; i++) {
+      assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
+      assertThat(backend.received.take().id().sequence()).isEqualTo(i);
+    }
+  }
+
+  private static byte[] withLongNames(long sequence, int events) {
+    Event event = new Event(0, "m".repeat(128), "r", 1);
+    return Batch.of(new BatchId("a", "s", sequence), Collections.nCopies(events, event)).bytes();
+  }
+
+  /** A write stands still while its connection is held up. */
+  private static CompletableFuture<?> sayMeanwhile(Socket socket, byte[] bytes) {
+    return CompletableFuture.runAsync(
+        () -> assertThatCode(() -> say(socket, bytes)).doesNotThrowAnyException(),
+        task -> new Thread(task).start());
   }
 
   private Socket open() throws IOException {

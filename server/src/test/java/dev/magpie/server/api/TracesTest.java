@@ -470,6 +470,32 @@ class TracesTest extends ServedApi {
     assertThat(taken).isLessThanOrEqualTo(turnsBegun);
   }
 
+  /** They come from one address, as through a proxy. */
+  @Test
+  void servicesWithoutASourceDoNotWaitForEachOthersExports() throws Exception {
+    CompletableFuture<Receipt> groupThatIsDown = new CompletableFuture<>();
+    backend.saver = batch -> groupThatIsDown;
+    Span.Builder large = span(1, "acct").setName("x".repeat(600_000));
+    int services = 10;
+    for (int i = 0; i < services; i++) {
+      ResourceSpans.Builder unnamed = resource("", "eu", large).toBuilder();
+      unnamed.getResourceBuilder().setAttributes(0, attribute("service.name", "service-" + i));
+      HTTP.sendAsync(
+          at("/v1/traces")
+              .header("Content-Type", PROTOBUF)
+              .POST(BodyPublishers.ofByteArray(export(unnamed.build())))
+              .build(),
+          BodyHandlers.discarding());
+    }
+
+    // In one window they would take 22 s.
+    long endNanos = System.nanoTime() + Duration.ofSeconds(20).toNanos();
+    await(() -> backend.received.size() == services || System.nanoTime() > endNanos);
+    int taken = backend.received.size();
+    groupThatIsDown.complete(new Receipt(1, List.of()));
+    assertThat(taken).isEqualTo(services);
+  }
+
   private static Export read(byte[] body) {
     return Export.read(Encoding.PROTOBUF, body, MemoryBackend.ATTRIBUTES);
   }

@@ -1,6 +1,5 @@
 package dev.magpie.server.sim;
 
-import org.junit.jupiter.api.Tag;
 import static dev.magpie.server.sim.Scenario.FRESH_MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Batches with regions that the cluster refuses, where a source's shards lie in two groups. */

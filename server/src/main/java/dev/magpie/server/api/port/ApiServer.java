@@ -9,6 +9,7 @@ import dev.magpie.server.api.FairBudget;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Problems;
 import dev.magpie.server.api.http.Router;
+import dev.magpie.server.api.routes.Pacer;
 import dev.magpie.server.api.routes.Routes;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.net.EventLoops;
@@ -56,6 +57,7 @@ public final class ApiServer implements AutoCloseable {
   // Its queue has at most one job for each connection that holds a slot.
   private final ExecutorService workers;
   private final Router router;
+  private final Pacer framePacer;
   private final ChannelGroup channels;
   private final Map<EventExecutor, OnLoop> byLoop = new HashMap<>();
   private final List<Future<?>> tickers = new ArrayList<>();
@@ -93,6 +95,7 @@ public final class ApiServer implements AutoCloseable {
             new DefaultThreadFactory("magpie-api", true));
     audit = security == null ? new AuditLog() : security.audit();
     router = Routes.of(backend, workers, limits, audit, this::describe);
+    framePacer = Pacer.of(limits);
     channels = new DefaultChannelGroup(loops.group().next(), true);
     List<EventExecutor> threads = new ArrayList<>();
     loops.group().forEach(threads::add);
@@ -172,7 +175,7 @@ public final class ApiServer implements AutoCloseable {
       RequestBuffer buffer = new RequestBuffer(arrivingRequests, connection.gate()::caller);
       connection.add(buffer);
       if (Frames.startsOpening(first.getByte(first.readerIndex()))) {
-        BinarySession session = new BinarySession(connection, backend, buffer);
+        BinarySession session = new BinarySession(connection, backend, buffer, framePacer);
         connection.sliceBy(session::bytesToNextFrame);
         context.pipeline().addLast(session);
       } else {

@@ -13,10 +13,12 @@ import dev.magpie.protocol.Reply;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Problems;
+import dev.magpie.server.api.routes.Pacer;
 import dev.magpie.server.runtime.Backlog;
 import dev.magpie.server.security.Grant;
 import dev.magpie.server.security.Scope;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -34,6 +36,7 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   private final Channel channel;
   private final Backend backend;
   private final RequestBuffer payload;
+  private final Pacer pacer;
   // A batch is charged for its own bytes only, so it must not keep a closed session alive.
   private final AtomicReference<@Nullable BinarySession> whileOpen = new AtomicReference<>(this);
 
@@ -43,6 +46,11 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   private int lengthBytesRead = Frames.LENGTH_BYTES;
   private int length = Frames.OPENING_BYTES;
 
+  // Whether the frame in the payload, where it stays charged, waits for its source's turn.
+  private boolean waiting;
+  // What had come behind that frame. No more is taken from the connection until this is read.
+  private @Nullable ByteBuf behind;
+
   private int inFlight;
   // The events that are unanswered, or were refused a moment ago. They bound the work that one
   // connection can cause, and so keep a flood from taking the event loop from the others.
@@ -51,32 +59,43 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
   private long nextHintNanos = System.nanoTime();
   private @Nullable Refusal farewell;
 
-  BinarySession(Connection connection, Backend backend, RequestBuffer payload) {
+  BinarySession(Connection connection, Backend backend, RequestBuffer payload, Pacer pacer) {
     this.connection = connection;
     this.channel = connection.channel();
     this.backend = backend;
     this.payload = payload;
+    this.pacer = pacer;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    read(in);
+  }
+
+  private void read(ByteBuf in) {
     try {
-      while (farewell == null && readLength(in) && readPayload(in)) {
+      while (farewell == null && !waiting && readLength(in) && readPayload(in)) {
         byte[] frame = payload.toBytes();
-        payload.clear();
         lengthBytesRead = 0;
         length = 0;
         connection.tookRequest(in.isReadable());
         if (admitted) {
-          save(frame);
+          pace(frame);
         } else if (opened) {
           greet(new String(frame, US_ASCII));
         } else {
           open(frame);
         }
+        if (!waiting) {
+          payload.clear();
+        }
       }
     } catch (RuntimeException failure) {
       endWith(Problems.refusalOf(failure));
+    }
+    if (waiting || behind != null) {
+      behind = waiting ? Unpooled.copiedBuffer(in) : null;
+      updateHold();
     }
   }
 
@@ -123,27 +142,62 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
     send(new Reply.Greeting(windowMs, backend.ingestUrls(), backend.timeMs(), clusterId));
   }
 
-  private void save(byte[] frame) {
+  private void pace(byte[] frame) {
     connection.gate().checkNotRevoked();
+    Batch.Preview preview;
+    try {
+      preview = Batch.preview(frame);
+    } catch (Refusal refusal) {
+      refuse(frame, null, refusal);
+      return;
+    }
+    CompletableFuture<Pacer.Turn> begun =
+        pacer.await(connection.gate().caller(), preview.source(), frame.length);
+    if (begun.isDone() && !begun.isCompletedExceptionally()) {
+      save(frame, preview, begun.join());
+      return;
+    }
+    waiting = true;
+    AtomicReference<@Nullable BinarySession> waiter = whileOpen;
+    begun.whenCompleteAsync(
+        (turn, failure) -> {
+          BinarySession session = waiter.get();
+          if (session != null && session.farewell == null) {
+            session.resume(preview, turn, failure);
+          } else if (failure == null) {
+            turn.cancel();
+          }
+        },
+        channel.eventLoop());
+  }
+
+  private void resume(Batch.Preview preview, Pacer.Turn turn, @Nullable Throwable failure) {
+    byte[] frame = payload.toBytes();
+    payload.clear();
+    waiting = false;
+    try {
+      connection.gate().checkNotRevoked();
+      if (failure == null) {
+        save(frame, preview, turn);
+      } else {
+        refuse(frame, preview, Problems.refusalOf(failure));
+      }
+    } catch (RuntimeException thrown) {
+      endWith(Problems.refusalOf(thrown));
+    }
+    read(Objects.requireNonNull(behind));
+  }
+
+  private void save(byte[] frame, Batch.Preview preview, Pacer.Turn turn) {
     Batch batch;
-    Batch.Preview preview = null;
     try {
       Grant grant = connection.gate().grant();
-      preview = Batch.preview(frame);
       grant.checkRate();
       backend.checkRoom(grant.token(), preview.source(), frame.length, preview.events());
       batch = grant.admit(Fingerprint.checkAbsent(Batch.parse(frame)));
     } catch (Refusal refusal) {
-      long sequence = Frames.sequenceOf(frame);
-      if (sequence == Frames.NO_SEQUENCE) {
-        throw refusal;
-      }
-      String hint = preview != null && refusal.retryable() ? hintFor(preview.source()) : null;
-      send(new Reply.Refused(sequence, refusal, hint));
-      if (preview != null) {
-        addOutstanding(preview.events());
-        releaseLater(preview.events());
-      }
+      turn.answered(refusal);
+      refuse(frame, preview, refusal);
       return;
     }
     BatchId id = batch.id();
@@ -159,12 +213,26 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
     AtomicReference<@Nullable BinarySession> waiter = whileOpen;
     saving.whenCompleteAsync(
         (receipt, failure) -> {
+          turn.answered(failure);
           BinarySession session = waiter.get();
           if (session != null) {
             session.answer(id, events, receipt, failure);
           }
         },
         channel.eventLoop());
+  }
+
+  private void refuse(byte[] frame, Batch.@Nullable Preview preview, Refusal refusal) {
+    long sequence = Frames.sequenceOf(frame);
+    if (sequence == Frames.NO_SEQUENCE) {
+      throw refusal;
+    }
+    String hint = preview != null && refusal.retryable() ? hintFor(preview.source()) : null;
+    send(new Reply.Refused(sequence, refusal, hint));
+    if (preview != null) {
+      addOutstanding(preview.events());
+      releaseLater(preview.events());
+    }
   }
 
   private void answer(BatchId id, int events, Receipt receipt, @Nullable Throwable failure) {
@@ -191,8 +259,15 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void addOutstanding(int events) {
     eventsOutstanding += events;
+    updateHold();
+  }
+
+  private void updateHold() {
     if (farewell == null) {
-      connection.hold(inFlight >= Limits.MAX_IN_FLIGHT || eventsOutstanding >= Batch.MAX_EVENTS);
+      connection.hold(
+          behind != null
+              || inFlight >= Limits.MAX_IN_FLIGHT
+              || eventsOutstanding >= Batch.MAX_EVENTS);
     }
   }
 

@@ -1,6 +1,14 @@
 package dev.magpie.server.api.routes;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.FairBudget.Caller;
+import dev.magpie.server.api.Limits;
+import dev.magpie.server.runtime.Loop;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,17 +17,19 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Congestion control for each sender's large bodies. A body costs much before any group can refuse
- * it, so a sender may have only a window of them between parsing and answer. The others wait
+ * Congestion control for each sender's bodies and frames. A body costs much before any group can
+ * refuse it, so a sender may have only a window of them between parsing and answer. The others wait
  * unparsed, which costs no processor and keeps their sender from trying again. Thread-safe.
  *
  * <p>The window grows by a body's weight with each prompt answer, and is halved by a slow one or by
  * backpressure. It counts bytes, so a light sender with many bodies gets as much through as a heavy
  * one with few. A sender that waits for each answer before its next body is never held up.
  */
-final class Pacer {
+public final class Pacer {
   /** No window is smaller, and no body weighs more. */
   static final int FULL_BYTES = 512 << 10;
 
@@ -38,6 +48,28 @@ final class Pacer {
     Future<?> schedule(long delayMs, Runnable task);
   }
 
+  private static final class SystemTimers implements Timers {
+    private final ScheduledThreadPoolExecutor thread =
+        new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("magpie-pace", true));
+
+    SystemTimers() {
+      thread.setRemoveOnCancelPolicy(true);
+      // So that there is nothing to close.
+      thread.setKeepAliveTime(10, SECONDS);
+      thread.allowCoreThreadTimeOut(true);
+    }
+
+    @Override
+    public long nowMs() {
+      return NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    @Override
+    public Future<?> schedule(long delayMs, Runnable task) {
+      return thread.schedule(task, delayMs, MILLISECONDS);
+    }
+  }
+
   /** It exists only while its sender has a turn, or waits for one. */
   private static final class Lane {
     final Queue<Turn> waiting = new ArrayDeque<>();
@@ -46,7 +78,7 @@ final class Pacer {
   }
 
   /** One body's place in its sender's window. */
-  final class Turn {
+  public final class Turn {
     private final String sender;
     private final Lane lane;
     private final CompletableFuture<Turn> begun = new CompletableFuture<>();
@@ -60,6 +92,14 @@ final class Pacer {
       this.sender = sender;
       this.lane = lane;
       this.bytes = bytes;
+    }
+
+    /** The body is answered, with this failure if any. */
+    public void answered(@Nullable Throwable failure) {
+      end(
+          failure != null
+              && Loop.cause(failure) instanceof Refusal refusal
+              && refusal.status() == Refusal.OVERLOADED);
     }
 
     /** Only the first call counts. */
@@ -97,8 +137,8 @@ final class Pacer {
       advance(lane);
     }
 
-    /** The body has turned out to be small, so its answer is not waited for. */
-    void cancel() {
+    /** No answer is to be waited for. */
+    public void cancel() {
       if (markEnded()) {
         free();
       }
@@ -141,6 +181,11 @@ final class Pacer {
   private final long patienceMs;
   private final Map<String, Lane> lanes = new HashMap<>();
 
+  public static Pacer of(Limits limits) {
+    return new Pacer(
+        new SystemTimers(), Math.max(16, limits.connections() / 8), limits.patienceMs() / 12);
+  }
+
   /** The limits are those of one sender. */
   Pacer(Timers timers, int mostWaiting, long patienceMs) {
     this.timers = timers;
@@ -149,6 +194,10 @@ final class Pacer {
   }
 
   /** Completes when the body may be parsed, or fails with a {@link Refusal}. */
+  public CompletableFuture<Turn> await(Caller caller, String source, int bytes) {
+    return await(String.join("\n", caller.token(), caller.host(), source), bytes);
+  }
+
   CompletableFuture<Turn> await(String sender, int bytes) {
     Turn turn;
     synchronized (this) {
@@ -157,10 +206,13 @@ final class Pacer {
         return CompletableFuture.failedFuture(tooMuch());
       }
       turn = new Turn(sender, lane, weightOf(bytes));
+      if (lane.runningBytes < lane.windowBytes && lane.waiting.isEmpty()) {
+        begin(turn);
+        return CompletableFuture.completedFuture(turn);
+      }
       turn.timer = timers.schedule(patienceMs, turn::giveUp);
       lane.waiting.add(turn);
     }
-    advance(turn.lane);
     return turn.begun;
   }
 
@@ -169,14 +221,18 @@ final class Pacer {
     synchronized (this) {
       while (lane.runningBytes < lane.windowBytes && !lane.waiting.isEmpty()) {
         Turn turn = lane.waiting.remove();
-        turn.begunMs = timers.nowMs();
-        turn.timer.cancel(false);
-        turn.timer = timers.schedule(LONGEST_TURN_MS, () -> turn.end(true));
-        lane.runningBytes += turn.bytes;
+        begin(turn);
         due.add(turn);
       }
     }
     due.forEach(turn -> turn.begun.complete(turn));
+  }
+
+  private void begin(Turn turn) {
+    turn.begunMs = timers.nowMs();
+    turn.timer.cancel(false);
+    turn.timer = timers.schedule(LONGEST_TURN_MS, () -> turn.end(true));
+    turn.lane.runningBytes += turn.bytes;
   }
 
   private static int weightOf(int bytes) {

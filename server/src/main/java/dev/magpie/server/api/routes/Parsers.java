@@ -3,7 +3,6 @@ package dev.magpie.server.api.routes;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.protocol.Batch;
@@ -13,11 +12,9 @@ import dev.magpie.server.api.FairBudget.Caller;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.runtime.HeapShares;
-import dev.magpie.server.runtime.Loop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
@@ -37,21 +34,6 @@ final class Parsers {
     }
   }
 
-  /** Its tasks are tiny, so they run on the JDK's timer, and there is nothing to close. */
-  private static final class SystemTimers implements Pacer.Timers {
-    @Override
-    public long nowMs() {
-      return NANOSECONDS.toMillis(System.nanoTime());
-    }
-
-    @Override
-    public Future<?> schedule(long delayMs, Runnable task) {
-      CompletableFuture<Boolean> timer = new CompletableFuture<>();
-      timer.thenRun(task);
-      return timer.completeOnTimeout(true, delayMs, MILLISECONDS);
-    }
-  }
-
   /** Larger bodies are parsed here, since the event loops also carry the nodes' pings. */
   private static final int INLINE_BYTES = 64 << 10;
 
@@ -67,7 +49,7 @@ final class Parsers {
         Math.min(HeapShares.ofThisProcess().parsers(), Runtime.getRuntime().availableProcessors());
     int placeCount = count + Math.max(16, limits.connections() / 8);
     places = new FairBudget(placeCount, 7);
-    pacer = new Pacer(new SystemTimers(), placeCount, limits.patienceMs() / 12);
+    pacer = Pacer.of(limits);
     threads =
         new ThreadPoolExecutor(
             count,
@@ -117,17 +99,16 @@ final class Parsers {
   private <T> CompletableFuture<T> paced(
       Request request, String source, Function<byte[], CompletableFuture<T>> work) {
     Caller caller = Caller.of(request.grant().token(), request.caller());
-    String sender = String.join("\n", caller.token(), caller.host(), source);
     // They have places of their own, or a flood that is not paced could keep them all out.
     Caller paced = new Caller(caller.token(), caller.host() + " paced");
     return pacer
-        .await(sender, request.gzipped() ? Pacer.FULL_BYTES : request.body().length)
+        .await(caller, source, request.gzipped() ? Pacer.FULL_BYTES : request.body().length)
         .thenCompose(
             turn ->
                 completedFuture(request)
                     .thenCompose(same -> run(paced, () -> work.apply(contentOf(request, turn))))
                     .thenCompose(Function.identity())
-                    .whenComplete((answer, failure) -> turn.end(isBackpressure(failure))));
+                    .whenComplete((answer, failure) -> turn.answered(failure)));
   }
 
   private static byte[] contentOf(Request request, Pacer.Turn turn) {
@@ -138,12 +119,6 @@ final class Parsers {
       turn.weigh(content.length);
     }
     return content;
-  }
-
-  private static boolean isBackpressure(@Nullable Throwable failure) {
-    return failure != null
-        && Loop.cause(failure) instanceof Refusal refusal
-        && refusal.status() == Refusal.OVERLOADED;
   }
 
   /** Throws a {@link Refusal}, or fails with one, if there is too much to parse. */

@@ -19,18 +19,16 @@ final class SourceFinder {
   /** With quotes, and with an escape for each byte. */
   private static final int LONGEST_NAME_BYTES = 2 + 6 * Names.MAX_BYTES;
 
-  /** A batch has seven keys at most, beside any that are ignored. */
-  private static final int MOST_KEYS = 100;
+  private static final String KEY = "source";
 
   private SourceFinder() {}
 
   /** Null if these bytes, which may be only the start of the body, do not show it. */
   static @Nullable String find(byte[] json) {
     int depth = 0;
-    int keys = 0;
     boolean atValue = false;
     boolean atSource = false;
-    for (int at = 0; at < json.length && keys <= MOST_KEYS; at++) {
+    for (int at = 0; at < json.length; at++) {
       switch (json[at]) {
         case '{', '[' -> depth++;
         case '}', ']' -> depth--;
@@ -43,14 +41,32 @@ final class SourceFinder {
             return nameIn(json, start, at + 1);
           }
           if (depth == 1 && !atValue) {
-            keys++;
-            atSource = "source".equals(nameIn(json, start, at + 1));
+            atSource = at < json.length && spellsKey(json, start + 1, at);
           }
         }
         default -> {}
       }
     }
     return null;
+  }
+
+  /** Each letter may be written as its code. A parser for each of many keys would be dear. */
+  private static boolean spellsKey(byte[] json, int from, int to) {
+    int at = from;
+    for (int i = 0; i < KEY.length(); i++) {
+      char letter = KEY.charAt(i);
+      if (at < to && json[at] == letter) {
+        at++;
+      } else if (at + 6 <= to
+          && json[at] == '\\'
+          && new String(json, at + 1, 5, UTF_8)
+              .equalsIgnoreCase("u00" + Integer.toHexString(letter))) {
+        at += 6;
+      } else {
+        return false;
+      }
+    }
+    return at == to;
   }
 
   /** At or beyond the end if there is none. */

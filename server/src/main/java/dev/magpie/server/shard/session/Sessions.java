@@ -1,6 +1,5 @@
 package dev.magpie.server.shard.session;
 
-import dev.magpie.server.cluster.AttributeSchedule;
 import com.google.common.base.Utf8;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
@@ -17,6 +16,7 @@ import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.TokenLimits;
+import dev.magpie.server.cluster.AttributeSchedule;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;

@@ -1,9 +1,12 @@
 package dev.magpie.server.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,6 +17,7 @@ class SourceFinderTest {
         "\"source\":\"a\"",
         "\"source\" \n : \"é \\\" \\\\\"",
         "\"sourc\\u0065\":\"\\u0061\"",
+        "\"sourc\":\"b\",\"sources\":\"b\",\"\\u0073\\u006Fu\\u0072ce\":\"a\"",
         "\"x\":\"source\",\"y\":\"b\",\"source\":\"a\"",
         "\"x\":[\"source\",{\"source\":\"b\"},{\"y\":[]}],\"source\":\"a\"",
         "\"x\":\"\\\"source\\\":\\\"b\\\" ] } { \\\\\",\"source\":\"a\""
@@ -27,5 +31,13 @@ class SourceFinderTest {
     for (int length = 0; length < json.length; length++) {
       assertThat(SourceFinder.find(Arrays.copyOf(json, length))).isIn(source, null);
     }
+  }
+
+  @Test
+  void itFindsASourceBehindAnyNumberOfKeys() {
+    String keys = IntStream.range(0, 1000).mapToObj(i -> "\"k" + i + "\":0,").collect(joining());
+
+    assertThat(SourceFinder.find(("{" + keys + "\"source\":\"a\"}").getBytes(UTF_8)))
+        .isEqualTo("a");
   }
 }
