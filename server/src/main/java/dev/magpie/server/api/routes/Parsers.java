@@ -63,23 +63,23 @@ final class Parsers {
     patienceNanos = MILLISECONDS.toNanos(limits.patienceMs() / 12);
   }
 
-  /** Parses a batch in JSON, at the pace at which the action answers its sender's large ones. */
+  /** Parses a batch in JSON, at the pace at which the action answers its sender. */
   <T> CompletableFuture<T> withBatch(
       Request request, Function<Batch, CompletableFuture<T>> action) {
-    if (!request.gzipped() && request.body().length <= INLINE_BYTES) {
-      return completedFuture(BatchJson.parse(request.body())).thenCompose(action);
-    }
     Function<byte[], CompletableFuture<T>> work = content -> action.apply(BatchJson.parse(content));
+    int bytes = request.body().length;
+    if (!request.gzipped() && bytes <= INLINE_BYTES) {
+      return paced(request, SourceFinder.find(request.body()), bytes, request.body(), work);
+    }
     String source = SourceFinder.find(request.start(PREVIEW_BYTES));
     return source != null
-        ? paced(request, source, work)
+        ? paced(request, source, request.gzipped() ? Pacer.FULL_BYTES : bytes, null, work)
         : pacedBySource(request, SourceFinder::find, work);
   }
 
   /**
-   * Hands the content to the work on one of these threads. If it is large, its source is looked for
-   * first, which must be cheap, and it waits for that source's turn. Those without one share
-   * theirs.
+   * Hands the content to the work on one of these threads. Its source is looked for first, which
+   * must be cheap, and it waits for that source's turn. Those without one share theirs.
    */
   <T> CompletableFuture<T> pacedBySource(
       Request request,
@@ -89,35 +89,47 @@ final class Parsers {
             request,
             () -> {
               byte[] content = request.content();
-              return content.length <= INLINE_BYTES
-                  ? work.apply(content)
-                  : paced(request, requireNonNullElse(finder.apply(content), ""), work);
+              return paced(request, finder.apply(content), content.length, content, work);
             })
         .thenCompose(Function.identity());
   }
 
+  /**
+   * @param atHand the content, if this thread may work on it. It is not kept while the body waits
+   */
   private <T> CompletableFuture<T> paced(
-      Request request, String source, Function<byte[], CompletableFuture<T>> work) {
+      Request request,
+      @Nullable String source,
+      int bytes,
+      byte @Nullable [] atHand,
+      Function<byte[], CompletableFuture<T>> work) {
     Caller caller = Caller.of(request.grant().token(), request.caller());
+    CompletableFuture<Pacer.Turn> begun =
+        pacer.await(caller, requireNonNullElse(source, ""), bytes);
+    if (atHand != null && begun.isDone()) {
+      return begun.thenCompose(turn -> during(turn, () -> work.apply(atHand)));
+    }
     // They have places of their own, or a flood that is not paced could keep them all out.
     Caller paced = new Caller(caller.token(), caller.host() + " paced");
-    return pacer
-        .await(caller, source, request.gzipped() ? Pacer.FULL_BYTES : request.body().length)
-        .thenCompose(
-            turn ->
-                completedFuture(request)
-                    .thenCompose(same -> run(paced, () -> work.apply(contentOf(request, turn))))
-                    .thenCompose(Function.identity())
-                    .whenComplete((answer, failure) -> turn.answered(failure)));
+    return begun.thenCompose(
+        turn ->
+            during(
+                turn,
+                () ->
+                    run(paced, () -> work.apply(contentOf(request, turn)))
+                        .thenCompose(Function.identity())));
+  }
+
+  private static <T> CompletableFuture<T> during(
+      Pacer.Turn turn, Supplier<CompletableFuture<T>> work) {
+    return completedFuture(turn)
+        .thenCompose(same -> work.get())
+        .whenComplete((answer, failure) -> turn.answered(failure));
   }
 
   private static byte[] contentOf(Request request, Pacer.Turn turn) {
     byte[] content = request.content();
-    if (content.length <= INLINE_BYTES) {
-      turn.cancel();
-    } else {
-      turn.weigh(content.length);
-    }
+    turn.weigh(content.length);
     return content;
   }
 

@@ -16,6 +16,8 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -84,6 +86,30 @@ class ParsersTest {
     long turnsBegun = 1 + NANOSECONDS.toMillis(System.nanoTime() - beganNanos) / 2500;
     answer.complete(true);
     assertThat((long) count).isLessThanOrEqualTo(turnsBegun);
+  }
+
+  /** Each is small enough to be parsed at once, and nine fill a source's first window. */
+  @Test
+  void soIsOneThatCutsItsBodiesSmall() {
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+    AtomicInteger taken = new AtomicInteger();
+    long beganNanos = System.nanoTime();
+    for (int i = 0; i < 25; i++) {
+      answers.add(
+          parsers.withBatch(
+              requestWith("{\"source\":\"heavy\"," + REST + "}" + " ".repeat(60_000)),
+              batch -> {
+                taken.incrementAndGet();
+                return answer;
+              }));
+    }
+
+    int count = taken.get();
+    long turnsBegun = 1 + NANOSECONDS.toMillis(System.nanoTime() - beganNanos) / 2500;
+    answer.complete(true);
+    assertThat((long) count).isLessThanOrEqualTo(9 * turnsBegun);
+    assertThat(answers).allMatch(CompletableFuture::join);
   }
 
   /** Together they are smaller than one body of a flood, which would be taken at once. */
