@@ -18,30 +18,43 @@ A takeover reads the anchor. If that is ahead, it follows the ledgers back to th
 
 A pointer from each ledger to the next would not do alone, since it breaks when the older one has been trimmed. A search through all ledgers takes too long in a BookKeeper that has other users.
 
-**If BookKeeper's metadata goes back too, what the bookies still hold is found, and the rest is reported.** Within about a second of a segment's end, its log's owner writes a tombstone behind the ledger's last entry, which names the next segment.
-A takeover that finds one in a segment which the manifest calls open knows that the log has gone on. If two members still have the next segment's first entry, it enters that ledger in both metadata again, and goes on from there.
+**If only BookKeeper's metadata goes back, its ledgers are entered again.** A log's owner looks every ten seconds, and so does a takeover. Before, the takeover failed for good, and the bookies deleted ledgers that the manifest listed.
+
+**If both go back, what the bookies still hold is found, and the rest is reported.** No entry counts in a new segment until two members of the one before have synced a signpost, a tombstone behind its end that names the new one.
+The anchor moves on only after that, and no segment is continued until it is in the anchor. So every segment but the newest has its signpost, even if it stayed empty or its successor's writer died at once.
+A takeover that finds one in a segment which the manifest calls open knows that the log has gone on. If two members still have the next ledger, it enters that in both metadata again, and goes on from there.
 After the last one it records a gap, as after `give-up`, since the bookies may have begun to delete. So no window is published again. New ledgers [do not take the ids of forgotten ones](bug-external-ledger-id-reused.md).
 
-If the segment that the old metadata calls open had ended only about a second before the step back, or had stayed empty, there is no tombstone and so no sign. To wait for the tombstone would stop a log whose writer is leaving two dead bookies behind.
-If the bookies delete a ledger just as it is entered again, its log says that every copy is lost, and waits.
+At first the signposts were written in the background, about a second late and never for an empty segment. A step back to such a segment left no sign.
+
+A bookie that has deleted a ledger refuses all writes to it, which made BookKeeper's recovery of a found ledger fail for ever. Magpie now closes those itself.
+If the bookies have deleted a ledger that the manifest lists, its log says that every copy is lost, and waits.
 
 ## Why no fix is possible
 
-A bookie deletes every ledger that BookKeeper's metadata does not list, at each round of its garbage collection, and it asks no client. If that round comes while Magpie is stopped, no copy of the forgotten entries is left anywhere.
+What remains is the deletion itself. A bookie deletes every ledger that BookKeeper's metadata does not list, at each round of its garbage collection, and it asks no client. Let the metadata go back to a moment T, and let a round come while Magpie is stopped.
+Then an entry survives only if it lies in a ledger that was listed at T. If T is before Magpie first used that BookKeeper, there is none, and the bookies end up just as if Magpie had never run.
+
+For a later T, the ledgers listed at T are finitely many, and a ledger gives its room back only by being deleted. A client that writes only to ledgers that it made ahead of time protects no more than a fixed stretch, unless it never trims (against P57), or uses their ids again.
+
+That last way was tried, since it would cover every such T: keep each entry in two ledgers of a fixed set, and delete and make anew only one of the two at a time. It fails on stock bookies of version 4.18, with their real garbage collection running.
+One that has deleted a ledger answers a write under that id with "fenced", even a recovery's write, and even if the ledger never was fenced. And one that was down while the id was unlisted keeps the old entries under it, and serves them as the new ledger's.
 
 ## Cost
 
-Each new segment costs two reads and two writes of BookKeeper's metadata, and appends wait for one of each. If that ZooKeeper fails in just that moment, they wait until it is back. A takeover costs one more read. Each log leaves an anchor for good,
-and each closed ledger has one more entry. None of this was measured.
+At each new segment, appends wait while the old ledger is closed and its signpost synced, for a few reads and writes of BookKeeper's metadata, and for one read of Magpie's. If either ZooKeeper fails in just that moment, they wait until it is back. None of this was measured.
+A writer that has lost two of its three bookies used to go on with others. Now its log waits until one returns or both are decommissioned, as a takeover always did.
+The old ledger is fenced at once, so a lagging third member may miss its last entries until BookKeeper repairs them. Each log leaves an anchor for good, and each closed ledger has one more entry.
 
 ## Test
 
 In `ExternalBookKeeperTest`: `entriesThatOldMetadataHasForgottenAreFoundAgain`, `aManifestIsMadeWholeFromAnyOfItsEarlierVersions`, `segmentsThatAllMetadataHasForgottenAreFoundWhileTheBookiesHoldThem` and `entriesThatTheBookiesHaveDroppedAreReportedAsLost`.
-`entriesThatTheBookiesHaveDroppedAreFoundAgain` shows what remains, and is expected to fail.
+In `ExternalStepBackTest`: `aStepBackIsSeenHoweverEmptyAndRecentTheOpenSegment` and `ledgersThatBookKeeperAloneHasForgottenAreEnteredAgainByATakeover`.
+`ExternalBookKeeperTest.entriesThatTheBookiesHaveDroppedAreFoundAgain` shows what remains, and is expected to fail.
 
 ## Review
 
 The first fix only reported the loss. Its reviewer added the record in BookKeeper's metadata and the search along the tombstones.
 
-A third engineer only read both, and found no way for them to harm a log whose metadata has not gone back, unless a copy of the cluster uses the same BookKeeper. That and a search that gives up too soon are among [the suspicions](suspicions.md).
+A third engineer only read both, and found no way for them to harm a log whose metadata has not gone back, unless a copy of the cluster uses the same BookKeeper. [That](bug-copy-writes-to-external-bookkeeper.md), [a search that gave up too soon](bug-external-search-gives-up.md) and [a race over the anchor](bug-external-anchor-race.md) have since been shown.
 The two changed tests are as strict as before: one still demands an exact set of ledgers, and the other's old case must now lose nothing.

@@ -2,8 +2,6 @@
 
 Those who tried to break [the fixes](bugs.md) noted these by reading. None was reproduced, so none has a test. Each needs to be shown and fixed, or refuted.
 
-- With an external BookKeeper, a writer stands still between committing a segment and recording it in the log's anchor, while the metadata goes back. If it wakes just after a takeover has read the anchor,
-  and before the new owner has written to it, both may be told that they can go on.
 - For its first seconds, a copy of the cluster counts a real node that was left out as up, and can name its URL to clients. A Java client keeps that URL, and the real node has the same cluster id,
   so the client could later save the copy's events there.
 - All nodes pause for 4 s just as a window is due, run for 100 ms, and pause for 4 s more. The wait for the next tries now ends 6 s after the grace, which is within the second pause.
@@ -12,9 +10,5 @@ Those who tried to break [the fixes](bugs.md) noted these by reading. None was r
   The cut removes the last copy of entries from before the snapshot. That is about a second's worth, or all since the last mark if the metadata was out of reach. Setting the entries aside would keep them for an operator.
 - A node starts on metadata that is too old to know it, records its start, and is killed before it has registered. At its next start the metadata knows of that start and has no such member,
   so the node is told that it was removed and should empty its folder, which may hold the only copies of entries.
-- With an external BookKeeper, both metadata go back, and a takeover finds the tombstone that names the next segment. Two of that segment's members fail to answer one read just then.
-  The takeover counts that as if they had dropped the ledger and records a gap for good, although they still hold the entries.
-- A copy of the cluster runs against the real cluster's external BookKeeper. It has the same cluster id, so it writes its segments into the real logs' anchors.
-  The next real takeover takes its own manifest for an old one, and lists the copy's segments, with the copy's events.
 
 One more was seen, and not traced. With only the mended judge and the fix for punctuality applied to commit d1b29dd, the simulation's seed 59094576 was still late.

@@ -1,6 +1,7 @@
 package dev.magpie.server.metadata;
 
 import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ZooKeeper;
 
@@ -17,6 +18,22 @@ public final class BookieRegistrations {
   public BookieRegistrations(ZooKeeper zooKeeper, String ledgersRoot) {
     this.zooKeeper = zooKeeper;
     this.root = ledgersRoot;
+  }
+
+  /** Once it has completed, reads through this session see all that was written before the call. */
+  public CompletableFuture<Void> sync() {
+    CompletableFuture<Void> synced = new CompletableFuture<>();
+    zooKeeper.sync(
+        root,
+        (code, path, context) -> {
+          if (code == Code.OK.intValue()) {
+            synced.complete(null);
+          } else {
+            synced.completeExceptionally(KeeperException.create(Code.get(code)));
+          }
+        },
+        null);
+    return synced;
   }
 
   /** The run that was registered at some moment after the call, or {@link #UNKNOWN}. */

@@ -119,13 +119,16 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
 
   /** Keeps them in the BookKeeper with this metadata URI, such as {@code zk://host/ledgers}. */
   public static LedgerLogStore external(
-      String metadataUri, String clusterId, Documents documents, LogSettings settings)
+      String metadataUri, ExternalFleet.Tenant tenant, Documents documents, LogSettings settings)
       throws IOException {
     EventLoopGroup sockets = BookieConnections.newSockets();
     ThreadLoop loop = new ThreadLoop("log", ThreadLoop.HALT, sockets.next());
     try {
       return start(
-          new ExternalFleet(sockets, metadataUri, clusterId, loop), documents, settings, loop);
+          new ExternalFleet(sockets, metadataUri, tenant, documents, loop),
+          documents,
+          settings,
+          loop);
     } catch (IOException | RuntimeException e) {
       loop.close();
       throw e;

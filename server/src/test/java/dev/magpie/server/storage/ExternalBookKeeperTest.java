@@ -38,6 +38,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("slow")
 class ExternalBookKeeperTest extends StorageFixture {
   private static final long ANCHOR = ExternalTails.anchorOf("c", LOG);
+  private static final long ROSTER = ExternalTails.anchorOf("c", "");
 
   private final Written written = new Written(LOG, 20_000);
 
@@ -47,10 +48,8 @@ class ExternalBookKeeperTest extends StorageFixture {
     Documents documents = cluster.metadata.documents();
     try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
       stock.start("a", "b", "c");
-      try (LedgerLogStore one =
-              LedgerLogStore.external(stock.uri, "c", documents, cluster.settings);
-          LedgerLogStore two =
-              LedgerLogStore.external(stock.uri, "c", documents, cluster.settings);
+      try (LedgerLogStore one = stock.store(documents, cluster.settings);
+          LedgerLogStore two = stock.store(documents, cluster.settings);
           BookKeeper other = stock.client()) {
         long foreign = other.createLedger(BookKeeper.DigestType.CRC32C, new byte[0]).getId();
         LogWriter old = StorageCluster.takeOver(one, LOG, 1);
@@ -76,7 +75,10 @@ class ExternalBookKeeperTest extends StorageFixture {
         written.check(one, 0);
 
         two.trim(LOG, written.end()).join();
-        await(() -> ledgersIn(other).equals(Set.of(foreign, ANCHOR, manifestIn(two).openLedger())));
+        await(
+            () ->
+                ledgersIn(other)
+                    .equals(Set.of(foreign, ANCHOR, ROSTER, manifestIn(two).openLedger())));
       }
     }
   }
@@ -143,8 +145,7 @@ class ExternalBookKeeperTest extends StorageFixture {
     try (StockBookies stock = new StockBookies(folder, cluster.metadata)) {
       stock.start("a", "b", "c");
       FaultyDocuments documents = new FaultyDocuments(cluster.metadata.documents());
-      try (LedgerLogStore deposed =
-              LedgerLogStore.external(stock.uri, "c", documents, cluster.settings);
+      try (LedgerLogStore deposed = stock.store(documents, cluster.settings);
           LedgerLogStore next = open(stock)) {
         await(() -> Stream.of("a", "b", "c").allMatch(node -> deposed.health().of(node).isUp()));
         written.append(StorageCluster.takeOver(deposed, LOG, 1), 10);
@@ -412,8 +413,7 @@ class ExternalBookKeeperTest extends StorageFixture {
   private void leaveTheLastEntriesOnOneAbsentBookie(StockBookies stock) throws Exception {
     stock.start("a", "b", "c");
     FaultyDocuments documents = new FaultyDocuments(cluster.metadata.documents());
-    try (LedgerLogStore store =
-        LedgerLogStore.external(stock.uri, "c", documents, cluster.settings)) {
+    try (LedgerLogStore store = stock.store(documents, cluster.settings)) {
       LogWriter writer = StorageCluster.takeOver(store, LOG, 1);
       await(() -> writer.copies() == 3);
       written.append(writer, 10);
@@ -440,7 +440,7 @@ class ExternalBookKeeperTest extends StorageFixture {
   }
 
   private LedgerLogStore open(StockBookies stock) throws IOException {
-    return LedgerLogStore.external(stock.uri, "c", cluster.metadata.documents(), cluster.settings);
+    return stock.store(cluster.metadata.documents(), cluster.settings);
   }
 
   private static Manifest manifestIn(LedgerLogStore store) {

@@ -24,7 +24,9 @@ final class FaultyDocuments implements Documents {
   volatile boolean out;
   // A write sets out only when this completes.
   volatile Function<String, CompletableFuture<?>> delays = name -> completedFuture(null);
-  // And so does a read that may be stale.
+  // The answer to one that has taken effect comes only when this does.
+  volatile Function<String, CompletableFuture<?>> answerDelays = name -> completedFuture(null);
+  // A read that may be stale sets out only when this completes.
   volatile Function<String, CompletableFuture<?>> readDelays = name -> completedFuture(null);
 
   FaultyDocuments(Documents real) {
@@ -48,7 +50,9 @@ final class FaultyDocuments implements Documents {
 
   private CompletableFuture<Boolean> writeNow(String name, byte[] bytes, int version) {
     return switch (out ? Fate.LOST : writes.apply(name)) {
-      case ANSWERED -> real.write(name, bytes, version);
+      case ANSWERED ->
+          real.write(name, bytes, version)
+              .thenCompose(written -> answerDelays.apply(name).thenApply(due -> written));
       case LOST -> noAnswer();
       case ANSWER_LOST -> real.write(name, bytes, version).thenCompose(unused -> noAnswer());
     };

@@ -3,24 +3,30 @@ package dev.magpie.server.storage;
 import static java.util.Objects.requireNonNull;
 
 import dev.magpie.server.FreePorts;
+import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.storage.fleet.ExternalFleet.Tenant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.LedgerStorage;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.meta.MetadataDrivers;
 import org.apache.bookkeeper.meta.zk.ZKMetadataDriverBase;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.replication.AutoRecoveryMain;
 import org.apache.bookkeeper.server.EmbeddedServer;
 import org.apache.bookkeeper.server.conf.BookieConfiguration;
+import org.apache.bookkeeper.versioning.Version;
 import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +104,41 @@ final class StockBookies implements AutoCloseable {
     storage.deleteLedger(ledger);
   }
 
+  /** As when its disk is nearly full, or an operator is about to remove it. */
+  void makeReadOnly(String name) throws Exception {
+    requireNonNull(running.get(name))
+        .getBookieService()
+        .getServer()
+        .getBookie()
+        .getStateManager()
+        .transitionToReadOnlyMode()
+        .get();
+  }
+
+  /** The metadata of every ledger. */
+  static Map<Long, LedgerMetadata> backUp(BookKeeper client) throws IOException {
+    Map<Long, LedgerMetadata> all = new HashMap<>();
+    LedgerManager.LedgerRangeIterator ranges = client.getLedgerManager().getLedgerRanges(5000);
+    while (ranges.hasNext()) {
+      for (long ledger : ranges.next().getLedgers()) {
+        // It may have been deleted since.
+        client
+            .getLedgerMetadata(ledger)
+            .thenAccept(metadata -> all.put(ledger, metadata))
+            .exceptionally(deleted -> null)
+            .join();
+      }
+    }
+    return all;
+  }
+
+  /** Puts the ledgers' metadata back, while no client changes it. */
+  static void restore(Map<Long, LedgerMetadata> backup, BookKeeper client) throws IOException {
+    LedgerManager ledgers = client.getLedgerManager();
+    backUp(client).keySet().forEach(id -> ledgers.removeLedgerMetadata(id, Version.ANY).join());
+    backup.forEach((id, metadata) -> ledgers.createLedgerMetadata(id, metadata).join());
+  }
+
   /** As when the ZooKeeper has gone back to before the first ledger. */
   static void resetLedgerIds(BookKeeper client) throws Exception {
     ZooKeeper zooKeeper = ((ZKMetadataDriverBase) client.getMetadataClientDriver()).getZk();
@@ -117,6 +158,11 @@ final class StockBookies implements AutoCloseable {
             throw new AssertionError(e);
           }
         });
+  }
+
+  /** The logs as a node of the cluster "c" reaches them. */
+  LedgerLogStore store(Documents documents, LogSettings settings) throws IOException {
+    return LedgerLogStore.external(uri, new Tenant("c", "real:1", Set::of), documents, settings);
   }
 
   BookKeeper client() throws Exception {

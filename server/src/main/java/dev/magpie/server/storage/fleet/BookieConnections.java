@@ -148,16 +148,23 @@ public final class BookieConnections implements Bookies {
    */
   @Override
   public CompletableFuture<Added> restore(String node, LedgerEntry entry) {
-    return restore(node, entry, System.nanoTime());
+    return restore(node, entry, BookieProtocol.FLAG_RECOVERY_ADD, System.nanoTime());
   }
 
-  private CompletableFuture<Added> restore(String node, LedgerEntry entry, long began) {
-    return add(restorer, node, entry, BookieProtocol.FLAG_RECOVERY_ADD)
+  /** A stock bookie takes this even when it is read-only, while it has any room. */
+  CompletableFuture<Added> restoreUrgently(String node, LedgerEntry entry) {
+    short flags = BookieProtocol.FLAG_RECOVERY_ADD | BookieProtocol.FLAG_HIGH_PRIORITY;
+    return restore(node, entry, flags, System.nanoTime());
+  }
+
+  private CompletableFuture<Added> restore(
+      String node, LedgerEntry entry, short flags, long began) {
+    return add(restorer, node, entry, flags)
         .thenCompose(
             added ->
                 added == Added.FAILED && Futures.millisSince(began) < RESTORE_RETRY_FOR_MS
                     ? Futures.after(RESTORE_PAUSE_MS)
-                        .thenCompose(unused -> restore(node, entry, began))
+                        .thenCompose(unused -> restore(node, entry, flags, began))
                     : CompletableFuture.completedFuture(added));
   }
 

@@ -103,7 +103,7 @@ final class ExternalBookies implements Bookies {
 
   @Override
   public CompletableFuture<Added> restore(String node, LedgerEntry entry) {
-    return connections.restore(node, entry);
+    return connections.restoreUrgently(node, entry);
   }
 
   @Override

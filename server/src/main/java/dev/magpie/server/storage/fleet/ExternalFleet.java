@@ -5,6 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.metadata.BookieRegistrations;
 import dev.magpie.server.runtime.Futures;
@@ -24,6 +27,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +36,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -70,12 +75,24 @@ public final class ExternalFleet implements Fleet {
   // Far above what BookKeeper's counter gives its other users, and below the anchors.
   private static final long FIRST_LEDGER = 1L << 61;
   private static final int RANDOM_BITS = 24;
+  private static final long CHECK_AGAIN_SECONDS = 10;
+
+  /**
+   * A node, and the cluster that it takes itself to be part of.
+   *
+   * @param address at which the other nodes reach this one
+   * @param members gives the same for each member
+   */
+  public record Tenant(String clusterId, String address, Supplier<Set<String>> members) {}
 
   private final String clusterId;
+  private final Documents documents;
   private final BookKeeper bookKeeper;
   private final LedgerIdGenerator ids;
   private final ExternalBookies bookies;
   private final BookieRegistrations registrations;
+  private final ExternalLedgers ledgers;
+  private final Roster roster;
   private final ExternalTails tails;
   private final Signposts signposts;
   private final Loop loop;
@@ -88,15 +105,21 @@ public final class ExternalFleet implements Fleet {
   private final ScheduledExecutorService calls = Threads.scheduler("log-external");
   private final ScheduledExecutorService chores = Threads.scheduler("log-chores");
   private final Map<String, Manifest> untidy = new ConcurrentHashMap<>();
+  // The last manifest of each log whose open segment was made here.
+  private final Map<String, Manifest> watched = new ConcurrentHashMap<>();
+  // The calls of deliverTail that are under way, by their logs.
+  private final Multiset<String> deliveries = ConcurrentHashMultiset.create();
   // The ledgers of this cluster that are known to exist, by log.
   private final Map<Long, String> ours = new ConcurrentHashMap<>();
   // Those known to be closed, each with the ledger that its signpost names.
-  private final Map<Long, Long> closed = new HashMap<>();
+  private final Map<Long, Long> closed = new ConcurrentHashMap<>();
   private long scannedAt = System.nanoTime() - Duration.ofDays(1).toNanos();
 
-  public ExternalFleet(EventLoopGroup sockets, String metadataUri, String clusterId, Loop loop)
+  public ExternalFleet(
+      EventLoopGroup sockets, String metadataUri, Tenant tenant, Documents documents, Loop loop)
       throws IOException {
-    this.clusterId = clusterId;
+    this.clusterId = tenant.clusterId();
+    this.documents = documents;
     this.loop = loop;
     ClientConfiguration conf = BookieConnections.configuration();
     conf.setMetadataServiceUri(metadataUri);
@@ -123,8 +146,10 @@ public final class ExternalFleet implements Fleet {
             driver.getZk(), ZKMetadataDriverBase.resolveZkLedgersRootPath(conf));
     bookies =
         new ExternalBookies(sockets, bookKeeper.getBookieAddressResolver(), key, registrations);
-    tails = new ExternalTails(bookKeeper.getLedgerManager(), clusterId, PASSWORD);
-    signposts = new Signposts(bookies);
+    ledgers = new ExternalLedgers(bookKeeper.getLedgerManager(), PASSWORD);
+    roster = new Roster(ledgers, clusterId, tenant.address(), tenant.members(), () -> writable);
+    tails = new ExternalTails(ledgers, clusterId);
+    signposts = new Signposts(bookies, registrations::isDecommissioned);
     RegistrationClient registry = bookKeeper.getMetadataClientDriver().getRegistrationClient();
     registry.watchWritableBookies(
         registered -> {
@@ -137,6 +162,8 @@ public final class ExternalFleet implements Fleet {
           known.addAll(writable);
         });
     chores.scheduleWithFixedDelay(this::tidy, 1, 1, SECONDS);
+    chores.scheduleWithFixedDelay(
+        this::checkAgain, CHECK_AGAIN_SECONDS, CHECK_AGAIN_SECONDS, SECONDS);
   }
 
   @Override
@@ -170,6 +197,9 @@ public final class ExternalFleet implements Fleet {
 
   @Override
   public CompletableFuture<Long> create(String log, List<String> members, boolean rollOver) {
+    if (rollOver && deliveries.contains(log)) {
+      return LogException.failed("the open segment is not in the anchor yet");
+    }
     CompletableFuture<Long> id = new CompletableFuture<>();
     calls.execute(
         () ->
@@ -213,20 +243,31 @@ public final class ExternalFleet implements Fleet {
   }
 
   @Override
+  public CompletableFuture<Void> checkMetadata() {
+    return inTime(roster.admit());
+  }
+
+  @Override
   public CompletableFuture<Void> deliverTail(
       String log, Manifest manifest, @Nullable Segment former) {
     CompletableFuture<Void> recorded = new CompletableFuture<>();
+    deliveries.add(log);
+    recorded.whenComplete((done, cancelled) -> deliveries.remove(log));
     recordTail(log, manifest, recorded);
     return recorded;
   }
 
-  /** A writer whose segment has been succeeded is never told that it may go on. */
+  /** A writer whose segment has been succeeded or forgotten is never told that it may go on. */
   private void recordTail(String log, Manifest manifest, CompletableFuture<Void> recorded) {
     if (!recorded.isDone()) {
       loop.after(
-          inTime(supplyAsync(() -> tails.record(log, manifest), calls).thenCompose(call -> call)),
-          isNewest -> {
-            if (isNewest) {
+          inTime(
+              supplyAsync(() -> record(log, manifest), calls)
+                  .thenCompose(call -> call)
+                  .thenCompose(
+                      isNewest -> isNewest ? isStillOpen(log, manifest) : completedFuture(false))),
+          mayGoOn -> {
+            if (mayGoOn) {
               recorded.complete(null);
             }
           },
@@ -234,20 +275,95 @@ public final class ExternalFleet implements Fleet {
     }
   }
 
+  /**
+   * A writer asks this after it has written the anchor, and a takeover reads the anchor after the
+   * manifest. So if our metadata forgets the segment, one of the two finds out. What this node has
+   * seen of the manifest must not count, since that may be what was forgotten.
+   */
+  private CompletableFuture<Boolean> isStillOpen(String log, Manifest manifest) {
+    return new Manifests(documents)
+        .readLatest(log)
+        .thenApply(latest -> latest.manifest().openLedger() == manifest.openLedger());
+  }
+
+  /**
+   * Brings the anchor up to this manifest, and says whether that is the newest.
+   *
+   * <p>Invariant: each segment before the anchor's has its signpost. It holds because no segment is
+   * continued, by a takeover or a roll-over, until it is in the anchor.
+   */
+  private CompletableFuture<Boolean> record(String log, Manifest manifest) {
+    return tails.record(
+        log,
+        manifest,
+        former -> {
+          long recorded = former.map(Segment::ledger).orElse(-1L);
+          List<Segment> later =
+              manifest.segments().stream().filter(each -> each.ledger() > recorded).toList();
+          return Futures.all(later.stream().map(each -> enterIfForgotten(log, each)).toList())
+              .thenCompose(
+                  done ->
+                      former.isEmpty() ? completedFuture(null) : sign(former.get(), later.get(0)));
+        });
+  }
+
+  private CompletableFuture<Void> sign(Segment former, Segment next) {
+    long entries = former.entryOf(Signposts.endOf(former, next));
+    return closeLedger(former.ledger(), entries)
+        .thenCompose(known -> signposts.put(former, known, next));
+  }
+
+  /** The bookies delete a ledger that BookKeeper's metadata does not list. */
+  private CompletableFuture<?> enterIfForgotten(String log, Segment segment) {
+    return ledgers
+        .read(segment.ledger())
+        .thenCompose(
+            stored -> {
+              if (stored.isPresent()) {
+                return completedFuture(stored.get());
+              }
+              LOG.error(
+                  "BookKeeper had forgotten ledger {} of log {}, which is entered again",
+                  segment.ledger(),
+                  log);
+              closed.remove(segment.ledger());
+              LedgerMetadata bare = metadataOf(segment.ledger(), log, segment.members(), Map.of());
+              Map<String, byte[]> custom = new HashMap<>(bare.getCustomMetadata());
+              custom.put(FOUND, new byte[0]);
+              return bookKeeper
+                  .getLedgerManager()
+                  .createLedgerMetadata(
+                      segment.ledger(),
+                      LedgerMetadataBuilder.from(bare).withCustomMetadata(custom).build());
+            });
+  }
+
   /** Corrects a manifest that is behind, and fails, so that the takeover begins again. */
   @Override
   public CompletableFuture<End> recover(
       String log, Manifest manifest, Manifests manifests, Health health) {
     newestLedger.accumulateAndGet(manifest.openLedger(), Math::max);
-    return inTime(tails.correctionOf(log, manifest))
+    Segment open = manifest.open();
+    return inTime(registrations.sync().thenCompose(synced -> tails.correctionOf(log, manifest)))
         .thenCompose(
-            correction ->
-                correction.isEmpty()
-                    ? Fleet.super
-                        .recover(log, manifest, manifests, health)
-                        .thenCompose(end -> unlessContinued(end, log, manifest.open(), manifests))
-                    : correct(log, correction.get(), manifests)
-                        .thenCompose(done -> LogException.failed("its manifest has changed")));
+            correction -> {
+              if (correction.isPresent()) {
+                return correct(log, correction.get(), manifests).thenCompose(done -> changed());
+              }
+              return open == null
+                  ? completedFuture(End.at(0))
+                  : inTime(record(log, manifest))
+                      .thenCompose(recorded -> successorOf(open))
+                      .thenCompose(
+                          next ->
+                              next.isEmpty()
+                                  ? recover(open)
+                                  : follow(log, open, next.get(), manifests));
+            });
+  }
+
+  private static <T> CompletableFuture<T> changed() {
+    return LogException.failed("its manifest has changed");
   }
 
   /**
@@ -267,45 +383,36 @@ public final class ExternalFleet implements Fleet {
             });
   }
 
-  /** If the bookies still hold a segment that all metadata has forgotten, lists it and fails. */
-  private CompletableFuture<End> unlessContinued(
-      End end, String log, @Nullable Segment open, Manifests manifests) {
-    if (open == null || !end.mayHaveGoneOn()) {
-      return completedFuture(end);
-    }
-    return signposts
-        .successorOf(open)
-        .thenCompose(
-            next ->
-                next.isEmpty()
-                    ? completedFuture(end)
-                    : listAgain(log, open, next.get(), manifests)
-                        .thenCompose(
-                            listed ->
-                                listed
-                                    ? LogException.failed("its manifest has changed")
-                                    : completedFuture(end)));
+  private CompletableFuture<Optional<Segment>> successorOf(Segment open) {
+    return inTime(
+        bookKeeper
+            .getLedgerMetadata(open.ledger())
+            .thenCompose(
+                stored ->
+                    signposts.successorOf(open, (node, claim) -> weigh(node, claim, stored))));
   }
 
-  private CompletableFuture<Boolean> listAgain(
+  /**
+   * The open segment has a signpost. If the bookies still hold the segment that it names, lists
+   * that again and fails. Otherwise nothing says how far the log had come.
+   */
+  private CompletableFuture<End> follow(
       String log, Segment open, Segment next, Manifests manifests) {
-    LedgerMetadata entered = metadataOf(next.ledger(), log, next.members(), Map.of());
-    Map<String, byte[]> custom = new HashMap<>(entered.getCustomMetadata());
-    custom.put(FOUND, new byte[0]);
-    LedgerMetadata found = LedgerMetadataBuilder.from(entered).withCustomMetadata(custom).build();
-    // An earlier try may have entered it already.
-    return inTime(
-            bookKeeper
-                .getLedgerManager()
-                .createLedgerMetadata(next.ledger(), found)
-                .handle((made, failure) -> next.ledger())
-                .thenCompose(bookKeeper::getLedgerMetadata))
+    return manifests
+        .readLatest(log)
         .thenCompose(
-            stored ->
-                wasFound(stored)
-                    ? correct(log, now -> continued(now, open, next), manifests)
-                        .thenApply(now -> true)
-                    : completedFuture(false));
+            latest ->
+                latest.manifest().openLedger() == open.ledger()
+                    ? inTime(signposts.isHeld(next))
+                    : changed())
+        .thenCompose(
+            held ->
+                held
+                    ? inTime(enterIfForgotten(log, next))
+                        .thenCompose(
+                            entered -> correct(log, now -> continued(now, open, next), manifests))
+                        .thenCompose(listed -> changed())
+                    : completedFuture(new End(Signposts.endOf(open, next), true)));
   }
 
   private static Manifest continued(Manifest manifest, Segment open, Segment next) {
@@ -339,9 +446,11 @@ public final class ExternalFleet implements Fleet {
                             (node, claim) -> weigh(node, claim, metadata))
                         .beyond(metadata.isClosed() ? metadata.getLastEntryId() : -1)))
         .thenCompose(Recovery::run)
-        .thenCompose(end -> closeLedger(open.ledger()).thenApply(n -> end.atLeast(open.indexOf(n))))
-        .thenCombine(
-            stored, (end, metadata) -> wasFound(metadata) ? new End(end.index(), true) : end);
+        .thenCompose(
+            end ->
+                wasFound(stored.join())
+                    ? completedFuture(new End(end.index(), true))
+                    : closeLedger(open.ledger()).thenApply(n -> end.atLeast(open.indexOf(n))));
   }
 
   /** To decommission a bookie is the operator's way of giving it up. */
@@ -408,6 +517,7 @@ public final class ExternalFleet implements Fleet {
   @Override
   public void changed(String log, Manifest manifest) {
     untidy.put(log, manifest);
+    watched.put(log, manifest);
   }
 
   @Override
@@ -441,6 +551,29 @@ public final class ExternalFleet implements Fleet {
         .build();
   }
 
+  /**
+   * For a segment that has ended. BookKeeper's recovery cannot close a ledger that one of its
+   * bookies has deleted, so one that was entered again is simply declared to have so many entries.
+   */
+  private CompletableFuture<Long> closeLedger(long ledger, long entries) {
+    LedgerManager manager = bookKeeper.getLedgerManager();
+    return inTime(manager.readLedgerMetadata(ledger))
+        .thenCompose(
+            old -> {
+              if (!wasFound(old.getValue()) || old.getValue().isClosed()) {
+                return closeLedger(ledger);
+              }
+              LedgerMetadata ended =
+                  LedgerMetadataBuilder.from(old.getValue())
+                      .withClosedState()
+                      .withLastEntryId(entries - 1)
+                      .withLength(0)
+                      .build();
+              return inTime(manager.writeLedgerMetadata(ledger, ended, old.getVersion()))
+                  .thenApply(written -> entries);
+            });
+  }
+
   /** Fences and closes it with BookKeeper's own recovery, and gives the number of its entries. */
   private CompletableFuture<Long> closeLedger(long ledger) {
     return inTime(
@@ -458,7 +591,24 @@ public final class ExternalFleet implements Fleet {
                 }));
   }
 
+  /** BookKeeper's metadata may go back while nothing changes here. */
+  private void checkAgain() {
+    watched.forEach(untidy::putIfAbsent);
+    updateRoster();
+  }
+
+  private void updateRoster() {
+    try {
+      inTime(roster.update()).join();
+    } catch (RuntimeException e) {
+      LOG.debug("Will try again to list the members in BookKeeper", e);
+    }
+  }
+
   private void tidy() {
+    if (roster.isOutOfDate()) {
+      updateRoster();
+    }
     for (Map.Entry<String, Manifest> change : Map.copyOf(untidy).entrySet()) {
       try {
         if (tidy(change.getKey(), change.getValue())) {
@@ -472,13 +622,14 @@ public final class ExternalFleet implements Fleet {
 
   /** Says whether it has done all. */
   private boolean tidy(String log, Manifest manifest) throws IOException {
+    checkMetadata().join();
+    // First, or an older manifest could come back that lists what is deleted here.
+    if (manifest.open() != null && !inTime(record(log, manifest)).join()) {
+      watched.remove(log, manifest);
+    }
     if (Futures.millisSince(scannedAt) > Duration.ofHours(1).toMillis()) {
       scan();
       scannedAt = System.nanoTime();
-    }
-    if (manifest.open() != null) {
-      // First, or an older manifest could come back that lists what is deleted here.
-      inTime(tails.record(log, manifest)).join();
     }
     manifest.segments().forEach(segment -> ours.put(segment.ledger(), log));
     LongPredicate garbage = manifest.garbage();
@@ -498,9 +649,10 @@ public final class ExternalFleet implements Fleet {
         continue;
       }
       long entries = segment.entryOf(manifest.endOf(place));
-      long known = closeLedger(segment.ledger()).join();
+      long known = closeLedger(segment.ledger(), entries).join();
       if (known >= entries || lengthen(segment, entries)) {
-        signposts.put(segment, Math.max(known, entries), next);
+        // It has one already, which may name a segment that stayed empty and is deleted.
+        signposts.put(segment, known, next).exceptionally(failure -> null);
         closed.put(segment.ledger(), next.ledger());
         bookies.forget(segment.ledger());
       } else {
@@ -517,8 +669,8 @@ public final class ExternalFleet implements Fleet {
    * @return false if that cannot be done yet
    */
   private boolean lengthen(Segment segment, long entries) {
-    LedgerManager ledgers = bookKeeper.getLedgerManager();
-    Versioned<LedgerMetadata> old = inTime(ledgers.readLedgerMetadata(segment.ledger())).join();
+    LedgerManager manager = bookKeeper.getLedgerManager();
+    Versioned<LedgerMetadata> old = inTime(manager.readLedgerMetadata(segment.ledger())).join();
     List<String> holders = holdersIn(old.getValue());
     long bytes = old.getValue().getLength();
     for (long next = old.getValue().getLastEntryId() + 1; next < entries; ) {
@@ -535,7 +687,7 @@ public final class ExternalFleet implements Fleet {
             .withLastEntryId(Math.max(entries - 1, old.getValue().getLastEntryId()))
             .withLength(bytes)
             .build();
-    inTime(ledgers.writeLedgerMetadata(segment.ledger(), longer, old.getVersion())).join();
+    inTime(manager.writeLedgerMetadata(segment.ledger(), longer, old.getVersion())).join();
     return true;
   }
 

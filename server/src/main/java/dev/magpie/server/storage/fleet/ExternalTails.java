@@ -3,25 +3,19 @@ package dev.magpie.server.storage.fleet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.ManifestTail;
 import dev.magpie.server.storage.manifest.Segment;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.apache.bookkeeper.client.BKException;
-import org.apache.bookkeeper.client.LedgerMetadataBuilder;
-import org.apache.bookkeeper.client.api.DigestType;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
-import org.apache.bookkeeper.meta.LedgerManager;
-import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
 
 /**
@@ -55,14 +49,12 @@ public final class ExternalTails {
     }
   }
 
-  private final LedgerManager ledgers;
+  private final ExternalLedgers ledgers;
   private final String clusterId;
-  private final byte[] password;
 
-  ExternalTails(LedgerManager ledgers, String clusterId, byte[] password) {
+  ExternalTails(ExternalLedgers ledgers, String clusterId) {
     this.ledgers = ledgers;
     this.clusterId = clusterId;
-    this.password = password;
   }
 
   public static long anchorOf(String clusterId, String log) {
@@ -73,24 +65,37 @@ public final class ExternalTails {
    * Records a manifest that has been committed and has a segment. It fails if somebody else changes
    * the same metadata meanwhile.
    *
+   * @param advance must succeed before the anchor moves on. It is given the segment that the anchor
+   *     has called open so far, if there is an anchor.
    * @return false if a later segment has been recorded
    */
-  CompletableFuture<Boolean> record(String log, Manifest manifest) {
+  CompletableFuture<Boolean> record(
+      String log, Manifest manifest, Function<Optional<Segment>, CompletableFuture<?>> advance) {
     Anchor ours = new Anchor(ManifestTail.of(log, manifest), manifest.firstIndex());
-    CompletableFuture<?> linked = link(ours.tail());
     long id = anchorOf(clusterId, log);
-    return read(id)
+    return ledgers
+        .read(id)
         .thenCompose(
-            old ->
-                old.isEmpty()
-                    ? ledgers.createLedgerMetadata(id, emptyLedger(id, ours))
-                    : raise(id, old.get(), ours))
-        .thenCombine(linked, (now, done) -> !anchorIn(now).tail().isAheadOf(manifest));
+            old -> {
+              Optional<Segment> former = old.map(stored -> anchorIn(stored).tail().open());
+              CompletableFuture<?> ready =
+                  former.isPresent() && former.get().ledger() >= manifest.openLedger()
+                      ? completedFuture(null)
+                      : advance.apply(former).thenCompose(done -> link(ours.tail()));
+              String bookie = ours.tail().open().members().get(0);
+              return ready.thenCompose(
+                  done ->
+                      old.isEmpty()
+                          ? ledgers.createEmpty(id, bookie, ours.fields())
+                          : raise(id, old.get(), ours));
+            })
+        .thenApply(now -> !anchorIn(now).tail().isAheadOf(manifest));
   }
 
   /** If the manifest is older than the record, gives the change that brings it up to date. */
   CompletableFuture<Optional<UnaryOperator<Manifest>>> correctionOf(String log, Manifest manifest) {
-    return read(anchorOf(clusterId, log))
+    return ledgers
+        .read(anchorOf(clusterId, log))
         .thenCompose(
             stored -> {
               if (stored.isEmpty()) {
@@ -132,7 +137,8 @@ public final class ExternalTails {
           "the metadata has gone back, and BookKeeper does not know what came before entry "
               + oldest.first());
     }
-    return read(known.get(place).ledger())
+    return ledgers
+        .read(known.get(place).ledger())
         .thenCompose(
             stored -> {
               List<Segment> longer =
@@ -153,60 +159,24 @@ public final class ExternalTails {
 
   private CompletableFuture<?> link(ManifestTail tail) {
     long id = tail.open().ledger();
-    return read(id)
+    return ledgers
+        .read(id)
         .thenCompose(
             old ->
                 old.isEmpty() || old.get().getValue().getCustomMetadata().containsKey(TAIL)
                     ? completedFuture(null)
-                    : write(id, old.get(), Map.of(TAIL, tail.toBytes())));
+                    : ledgers.write(id, old.get(), Map.of(TAIL, tail.toBytes())));
   }
 
   private CompletableFuture<Versioned<LedgerMetadata>> raise(
       long id, Versioned<LedgerMetadata> old, Anchor ours) {
     Anchor raised = anchorIn(old).max(ours);
-    return raised.equals(anchorIn(old)) ? completedFuture(old) : write(id, old, raised.fields());
+    return raised.equals(anchorIn(old))
+        ? completedFuture(old)
+        : ledgers.write(id, old, raised.fields());
   }
 
   private static Anchor anchorIn(Versioned<LedgerMetadata> stored) {
     return Anchor.in(stored.getValue().getCustomMetadata());
-  }
-
-  private CompletableFuture<Versioned<LedgerMetadata>> write(
-      long id, Versioned<LedgerMetadata> old, Map<String, byte[]> fields) {
-    Map<String, byte[]> custom = new HashMap<>(old.getValue().getCustomMetadata());
-    custom.putAll(fields);
-    return ledgers.writeLedgerMetadata(
-        id,
-        LedgerMetadataBuilder.from(old.getValue()).withCustomMetadata(custom).build(),
-        old.getVersion());
-  }
-
-  private CompletableFuture<Optional<Versioned<LedgerMetadata>>> read(long id) {
-    return ledgers
-        .readLedgerMetadata(id)
-        .thenApply(Optional::of)
-        .exceptionallyCompose(
-            failure ->
-                BKException.getExceptionCode(failure)
-                        == BKException.Code.NoSuchLedgerExistsOnMetadataServerException
-                    ? completedFuture(Optional.empty())
-                    : failedFuture(failure));
-  }
-
-  /** BookKeeper demands a bookie for each ledger, though this one is sent nothing. */
-  private LedgerMetadata emptyLedger(long id, Anchor anchor) {
-    return LedgerMetadataBuilder.create()
-        .withId(id)
-        .withEnsembleSize(1)
-        .withWriteQuorumSize(1)
-        .withAckQuorumSize(1)
-        .withDigestType(DigestType.CRC32C)
-        .withPassword(password)
-        .withCustomMetadata(anchor.fields())
-        .newEnsembleEntry(0, List.of(BookieId.parse(anchor.tail().open().members().get(0))))
-        .withClosedState()
-        .withLastEntryId(-1)
-        .withLength(0)
-        .build();
   }
 }
