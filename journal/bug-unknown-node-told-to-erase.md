@@ -29,4 +29,4 @@ One more read at a node's start.
 The engineer who had found the bug showed one more case. A node is removed, emptied, and joins again. If the metadata then goes back to just after the removal, it has a record of the node's starts, so the node was again told to empty its folder.
 The file `first-start` was added for that.
 
-Someone else only read that addition. A node that is killed between recording its start and registering [may still be told to empty its folder](suspicions.md).
+Someone else only read that addition. A node that is killed between recording its start and registering [was still told to empty its folder](bug-unregistered-node-told-to-erase.md), so removals now leave a record of their own.

@@ -5,8 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * Which of a node's starts began to fill its data directory. Metadata that has not heard of that
- * start is older than the directory, so a removal which it shows was that of an earlier one.
+ * Which of a node's starts began to fill its data directory. A removal from before that start was
+ * that of an earlier directory.
  */
 final class FirstStart {
   private static final String FILE = "first-start";

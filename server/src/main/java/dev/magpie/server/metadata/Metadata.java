@@ -208,9 +208,8 @@ public final class Metadata implements AutoCloseable {
   }
 
   private void enter() throws JoinRefused, InterruptedException {
-    // Metadata that has gone back may not know the node, whose disk is then needed to restore it.
     int firstStart = FirstStart.of(config.dataDir());
-    if (stamped && persist(() -> presence.knowsOf(firstStart))) {
+    if (stamped) {
       persist(this::ownEntry);
     }
     persist(presence::hold);
@@ -279,22 +278,28 @@ public final class Metadata implements AutoCloseable {
 
   /** A twin that has come and gone has left its own address under our id. */
   private boolean correctAddress() throws JoinRefused, ExecutionException, InterruptedException {
-    if (!ownEntry().url().equals(config.url())) {
+    if (ownEntry().filter(entry -> entry.url().equals(config.url())).isEmpty()) {
       directory.register(config.member()).get();
     }
     return true;
   }
 
-  /** For a node that has joined before. */
-  private Member ownEntry() throws JoinRefused, ExecutionException, InterruptedException {
-    Document stored = store.read(StoredDirectory.MEMBERS + "/" + config.id()).get();
-    if (!stored.exists()) {
+  /**
+   * For a node that has joined before. Metadata that has gone back may have no entry for it, and
+   * the node's disk is then needed to restore that metadata.
+   */
+  private Optional<Member> ownEntry() throws JoinRefused, ExecutionException, InterruptedException {
+    Document stored = store.readLatest(StoredDirectory.MEMBERS + "/" + config.id()).get();
+    if (stored.exists()) {
+      return Optional.of(Json.read(stored.bytes(), Member.class));
+    }
+    if (Removals.cameAfter(store, config.id(), FirstStart.of(config.dataDir()))) {
       throw new JoinRefused(
           config.id()
               + " was removed from the cluster; to join as a new node, empty "
               + config.dataDir());
     }
-    return Json.read(stored.bytes(), Member.class);
+    return Optional.empty();
   }
 
   /** A full disk must not keep a node from joining, so this is tried until it works. */

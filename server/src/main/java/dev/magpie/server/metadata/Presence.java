@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  * run that finds a later signature there has been replaced for good.
  */
 final class Presence {
-  private static final String STARTS = "starts";
+  static final String STARTS = "starts";
 
   private static final long ASK_MS = 1000;
   private static final long LOOK_MS = 250;
@@ -122,11 +122,6 @@ final class Presence {
           .completeOnTimeout(false, ASK_MS, MILLISECONDS)
           .join();
     }
-  }
-
-  /** Whether the metadata knows of this start, or a later one. That outlasts the node's removal. */
-  boolean knowsOf(int start) throws ExecutionException, InterruptedException {
-    return store.readLatest(recordPath()).get().version() >= start;
   }
 
   /** The number of this run's start, which is higher than those of the node's earlier ones. */

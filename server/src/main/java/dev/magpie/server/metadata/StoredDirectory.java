@@ -147,7 +147,9 @@ final class StoredDirectory implements Directory {
 
   @Override
   public CompletableFuture<Void> expel(String node) {
-    return store.delete(MEMBERS + "/" + node).thenAccept(wasThere -> {});
+    return Removals.record(store, node)
+        .thenCompose(recorded -> store.delete(MEMBERS + "/" + node))
+        .thenAccept(wasThere -> {});
   }
 
   /** An absent document means that the member was removed. */

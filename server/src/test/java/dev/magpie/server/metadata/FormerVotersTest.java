@@ -265,6 +265,23 @@ class FormerVotersTest {
     }
   }
 
+  @Test
+  void norIsOneThatWasKilledThereBeforeItHadRegistered() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
+      cluster.start("n");
+      cluster.node("n").join();
+      cluster.stop("n");
+      cluster.forgetRegistration("v0", "n");
+      cluster.start("n");
+      assertThatCode(cluster.node("n")::join).doesNotThrowAnyException();
+
+      cluster.stop("n");
+      cluster.node("v0").join().directory().expel("n").get();
+      cluster.start("n");
+      assertThatCode(cluster.node("n")::join).hasMessageContaining("was removed");
+    }
+  }
+
   /** The node was removed, and joined again with an empty disk, which has held copies since. */
   @Test
   void norIsOneThatJoinedAgainAfterTheRemovalWhichOlderMetadataShows() throws Exception {
