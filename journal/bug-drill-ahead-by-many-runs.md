@@ -1,6 +1,6 @@
 # A drill's metadata was believed once it was 64 runs ahead
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -14,17 +14,17 @@ A history lists 64 runs. A disk whose last run is older than those passed as mer
 
 Before a history drops the first of 64 runs, it stores them as a page of their own. A node whose last run is no longer listed looks it up there.
 
-Each node has 256 pages, and the oldest is written over, so that a bookie which keeps failing cannot fill the metadata store. A disk that is more than 16,000 runs behind therefore still passes.
-That takes half a day of restarts on a failing disk. To object instead would turn a cluster whose disks were all full for that long into one that waits for a restore.
+At first each node had 256 pages, and the oldest was written over, so that a bookie which keeps failing could not fill the metadata store. A disk that was more than 16,000 runs behind then still passed, which takes half a day of restarts on a failing disk.
+Now no page is written over, and a bookie that starts again within its process goes on with the token that it had. A copy of the cluster has processes of its own, so it still draws other tokens.
 
 ## Cost
 
-One more write in 64 starts of a bookie, and about 1 MB for each node at most.
+One more write in 64 starts of a node, and about 60 bytes of metadata for each start, for good. A process that is restarted every five seconds adds 1 MB a day.
 
 ## Test
 
-`RestoreTest.theMetadataOfADrillIsNoticedAfterMoreRunsThanAHistoryLists` and `anOldDiskIsTakenAfterMoreRunsThanAHistoryLists`. `soIsThatOfOneWhichRestartedForHalfADay` shows what remains, and is expected to fail.
+`RestoreTest.theMetadataOfADrillIsNoticedAfterMoreRunsThanAHistoryLists` and `anOldDiskIsTakenAfterMoreRunsThanAHistoryLists`. `soIsThatOfOneWhichRestartedForHalfADay` has 16,500 runs, and `aBookieThatStartsAgainInItsProcessAddsNoRun` shows the bound.
 
 ## Review
 
-Someone else only read the fix, and found no fault. A page that is missing or has been written over lets a disk pass, as before, and raises no false alarm.
+Someone else only read the first fix, and found no fault.

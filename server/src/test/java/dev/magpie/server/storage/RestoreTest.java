@@ -10,6 +10,7 @@ import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.fleet.OwnFleet;
 import dev.magpie.server.storage.manifest.Histories;
 import dev.magpie.server.storage.manifest.History;
+import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Segment;
 import java.io.IOException;
 import java.util.HashMap;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The metadata is restored from the disks after the cluster and a copy of it have been mixed up.
@@ -117,11 +117,19 @@ class RestoreTest extends OldMetadataFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the page that had the disk's last run has been written over",
-      withExceptions = AssertionError.class)
   void soIsThatOfOneWhichRestartedForHalfADay() throws Exception {
     assertCObjectsToADrillThatIsAheadBy(16_500);
+  }
+
+  /** A history is never cut, so a bookie that keeps failing must not add to it. */
+  @Test
+  void aBookieThatStartsAgainInItsProcessAddsNoRun() throws Exception {
+    cluster.start("c");
+    LedgerIds ids = ((OwnFleet) cluster.node("c").store().fleet()).ids();
+    long superseding = ids.beginRun("c", 0).join();
+    await(() -> ids.runOf("c") > superseding);
+
+    assertThat(historyOf("c").runs()).hasSize(1);
   }
 
   @Test

@@ -13,9 +13,6 @@ import java.util.function.Consumer;
 /** The storage nodes' {@link History histories} in the metadata store, and their objections. */
 public final class Histories {
   private static final String OBJECTIONS = "storage/objections";
-  // For each node. The oldest is written over, so a bookie that keeps failing cannot fill the
-  // store.
-  private static final int PAGES = 256;
 
   /** Why a storage node does not accept the metadata. */
   public enum Objection {
@@ -112,7 +109,7 @@ public final class Histories {
   }
 
   private static String pageOf(String node, long run) {
-    return "storage/runs-" + run / History.RUNS_KEPT % PAGES + "-" + node;
+    return "storage/runs-" + run / History.RUNS_KEPT + "-" + node;
   }
 
   private static String nameOf(String node) {

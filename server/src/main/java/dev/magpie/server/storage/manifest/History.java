@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * unless it has gone back in time, or the two come from different branches of the cluster.
  *
  * @param forgotten how many runs came before those that are listed
- * @param runs the last mark of each run of the node's bookie, oldest first
+ * @param runs the last mark of each run of the node's process, oldest first
  * @param progress by ledger, for those that may still be open
  */
 public record History(long forgotten, List<Mark> runs, Map<Long, Progress> progress) {
