@@ -39,7 +39,7 @@ final class LedgerOpener {
     return fleet
         .create(log, members, rollOver)
         .thenComposeAsync(
-            id -> await(new LedgerWriter(log, id, members, fleet.bookies(), health, loop)), loop);
+            id -> await(new LedgerWriter(log, id, members, fleet, health, loop)), loop);
   }
 
   /** Whether a new ledger would be better off than this one. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Bookies.Added;
+import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.fleet.Health;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.Segment;
@@ -22,6 +23,10 @@ import java.util.function.Predicate;
  * Sends one ledger's entries to its members, and counts how many are durable. Each member is fed at
  * its own pace, so a slow one holds up nothing; one that falls too far behind is left to repair.
  * Confined to the store's loop.
+ *
+ * <p>A member on the writer's own machine is sent an entry only once another member has synced it.
+ * If the machine is resumed from a snapshot, the writer uses ids again, and that member has
+ * forgotten them too. Only a member elsewhere can refuse the new bytes.
  */
 final class LedgerWriter {
   private static final int IN_FLIGHT_BYTES = 4 << 20;
@@ -37,6 +42,8 @@ final class LedgerWriter {
   private static final class Copy {
     final String node;
     final Health.State health;
+    // It is on the writer's machine, and another member is not.
+    final boolean comesSecond;
     final Set<Long> syncedOutOfOrder = new HashSet<>();
     long synced;
     long next;
@@ -46,7 +53,10 @@ final class LedgerWriter {
     long bytesInFlight;
     boolean failed;
     boolean dropped;
-    // Another member had synced the entries below this, so many ticks ago.
+    // The marker has stood in for the entries below these: it was sent to it, and was synced.
+    long standInSent;
+    long standInSynced;
+    // Another member had kept pace with the entries below this, so many ticks ago.
     long target;
     int ticksBehind;
     // For how long it has had entries in flight without a break.
@@ -55,9 +65,15 @@ final class LedgerWriter {
     // Its last trial failed, and it is not known to have synced anything since.
     boolean failedTrial;
 
-    Copy(String node, Health.State health) {
+    Copy(String node, Health.State health, boolean comesSecond) {
       this.node = node;
       this.health = health;
+      this.comesSecond = comesSecond;
+    }
+
+    /** How far it would have got, had no entry been held back from it. */
+    long pace() {
+      return Math.max(synced, standInSynced);
     }
 
     boolean isLive() {
@@ -81,19 +97,27 @@ final class LedgerWriter {
   private long triedMs = Long.MIN_VALUE / 2;
   private Runnable onChange = () -> {};
   private long added;
+  private long addedAtLastTick;
+  // A member on another machine has synced the entries below this. The marker needs none.
+  private long syncedElsewhere = 1;
   private long bytes;
   private long durable;
   private boolean fenced;
 
   /** Begins with the marker. */
   LedgerWriter(
-      String log, long ledger, List<String> members, Bookies bookies, Health health, Loop loop) {
+      String log, long ledger, List<String> members, Fleet fleet, Health health, Loop loop) {
     this.ledger = ledger;
-    this.bookies = bookies;
+    this.bookies = fleet.bookies();
     this.health = health;
     this.loop = loop;
     this.createdMs = loop.nowMs();
-    this.copies = members.stream().map(node -> new Copy(node, health.of(node))).toList();
+    List<String> here = members.stream().filter(fleet::isOnThisMachine).toList();
+    boolean spread = here.size() < members.size();
+    this.copies =
+        members.stream()
+            .map(node -> new Copy(node, health.of(node), spread && here.contains(node)))
+            .toList();
     this.quorum = Segment.quorumOf(members.size());
     this.begunSpent = isSpent();
     add(log.getBytes(UTF_8));
@@ -249,6 +273,33 @@ final class LedgerWriter {
         copy.next = copy.synced;
       }
       feed(copy);
+      sendStandIn(copy);
+    }
+    addedAtLastTick = added;
+  }
+
+  /**
+   * Two slow members show only beside a fast one. So while they hold entries back from the third,
+   * that one syncs the marker again in their place, which changes no copy.
+   */
+  private void sendStandIn(Copy copy) {
+    if (!copy.comesSecond
+        || Math.max(syncedElsewhere, copy.standInSent) >= addedAtLastTick
+        || !isFed(copy)) {
+      return;
+    }
+    long upTo = added;
+    copy.standInSent = upTo;
+    bookies
+        .append(copy.node, marker)
+        .thenAccept(answer -> loop.execute(() -> stoodIn(copy, upTo, answer)));
+  }
+
+  private void stoodIn(Copy copy, long upTo, Added answer) {
+    if (answer == Added.SYNCED) {
+      copy.health.noteSynced();
+      copy.standInSynced = Math.max(copy.standInSynced, upTo);
+      unansweredSinceMs.headMap(upTo).clear();
     }
   }
 
@@ -257,8 +308,8 @@ final class LedgerWriter {
    * that answers no probe either has another fault than its disk.
    */
   private void checkPace(Copy copy) {
-    if (copy.synced >= copy.target || copy.failed || !isFed(copy)) {
-      copy.target = copies.stream().mapToLong(other -> other.synced).max().orElseThrow();
+    if (copy.pace() >= copy.target || copy.failed || !isFed(copy)) {
+      copy.target = copies.stream().mapToLong(Copy::pace).max().orElseThrow();
       copy.ticksBehind = 0;
     } else if (++copy.ticksBehind >= SLOW_TICKS && copy.health.hasJustAnswered()) {
       copy.health.markSlow();
@@ -287,7 +338,7 @@ final class LedgerWriter {
   }
 
   private void feed(Copy copy) {
-    while (copy.next < added
+    while (copy.next < (copy.comesSecond ? syncedElsewhere : added)
         && copy.bytesInFlight < IN_FLIGHT_BYTES
         && copy.entriesInFlight < IN_FLIGHT_ENTRIES
         && !copy.failed
@@ -331,8 +382,11 @@ final class LedgerWriter {
     while (count(c -> c.synced > durable) >= quorum) {
       durable++;
     }
+    if (!copy.comesSecond) {
+      syncedElsewhere = Math.max(syncedElsewhere, copy.synced);
+    }
     forget();
-    feed(copy);
+    copies.forEach(this::feed);
     if (durable > before || fenced) {
       onChange.run();
     }

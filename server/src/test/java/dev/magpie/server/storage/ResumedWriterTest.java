@@ -15,6 +15,8 @@ import dev.magpie.server.storage.manifest.Progress;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -63,32 +65,62 @@ class ResumedWriterTest extends OldMetadataFixture {
     assertTheForgottenEntriesAreKept(cluster.client());
   }
 
-  /** The bookie on its own machine went back with it, and took other bytes under the same ids. */
-  @Test
-  void whatItsOwnBookieTookAfterTheResumeIsNeitherBelievedNorKept() throws Exception {
-    Client client = cluster.client();
-    writeTen(client);
-    LogWriter other = StorageCluster.takeOver(cluster.node("a").store(), "other", 1);
-    cluster.node("a").documents().out = true;
+  /** The bookie on its own machine went back with it, and would take other bytes for those ids. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsOwnBookieIsLeftWithNoWrongBytes(boolean restartedBeforeItNotices) throws Exception {
+    Client own = cluster.node("a").client();
+    LogWriter writer = writeToThree(own, 1);
+    written.append(writer, 10);
+    awaitTenOnAll();
+    LogWriter other = own.takeOver("other", 1);
+    own.documents.out = true;
     addMarksThatAHasForgotten();
-    send(client, FORGOTTEN, 5, "b", "c");
-    send(client, AFTER_THE_RESUME, 7, "a");
+    send(own, FORGOTTEN, 5, "b", "c");
+    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("taken over");
 
     Client next = cluster.client();
     next.to("c").pause();
     assertThatThrownBy(next.store.takeOver(LOG, 2)::join).hasMessageContaining("waiting for");
     next.to("c").resume();
+    next.to("a").pause();
     assertTheForgottenEntriesAreKept(next);
+    next.to("a").reset(cluster.node("a").port);
 
-    cluster.node("a").documents().out = false;
-    await(() -> historyOf("a").runs().size() > 1);
-    assertThatThrownBy(other.append(AFTER_THE_RESUME)::join).hasMessageContaining("writer of log");
+    if (restartedBeforeItNotices) {
+      cluster.stop("a");
+      cluster.start("a");
+    } else {
+      cluster.node("a").documents().out = false;
+      await(() -> historyOf("a").runs().size() > 1);
+      assertThatThrownBy(other.append(AFTER_THE_RESUME)::join)
+          .hasMessageContaining("writer of log");
+    }
     next.takeOver("other", 2);
     cluster.node("a").awaitRepair();
     Client reader = cluster.client();
     reader.to("b").reset(1);
     reader.to("c").reset(1);
     assertThat(reader.store.read(LOG, 10, 11).join()).containsExactly(FORGOTTEN);
+  }
+
+  /** The snapshot has five entries that no mark had recorded, and their other copy is gone. */
+  @Test
+  void aResumedBookieKeepsWhatItHadBeforeTheSnapshot() throws Exception {
+    Client client = cluster.client();
+    writeTen(client);
+    cluster.node("a").documents().out = true;
+    addMarksThatAHasForgotten();
+    send(client, FORGOTTEN, 5, "a", "b");
+    cluster.stop("b");
+    cluster.node("b").wipe();
+    cluster.start("b");
+
+    cluster.node("a").documents().out = false;
+    await(() -> historyOf("a").runs().size() > 1);
+    Client next = cluster.client();
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(15);
+    assertThat(next.store.read(LOG, 10, 11).join()).containsExactly(FORGOTTEN);
   }
 
   @Test
@@ -109,10 +141,14 @@ class ResumedWriterTest extends OldMetadataFixture {
     LogWriter writer = writeToThree(client, 1);
     client.documents.out = true;
     written.append(writer, 10);
+    awaitTenOnAll();
+    return writer;
+  }
+
+  private void awaitTenOnAll() throws Exception {
     for (String node : ALL) {
       await(() -> recordedBy(node) == 11);
     }
-    return writer;
   }
 
   private long recordedBy(String node) {

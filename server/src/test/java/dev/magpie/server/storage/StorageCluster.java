@@ -158,7 +158,7 @@ public final class StorageCluster implements AutoCloseable {
     }
 
     void start() throws IOException {
-      client = client(id);
+      client = StorageCluster.this.client(id);
       storage =
           StorageNode.start(
               client.store,
@@ -175,6 +175,10 @@ public final class StorageCluster implements AutoCloseable {
 
     StorageNode storage() {
       return requireNonNull(storage);
+    }
+
+    Client client() {
+      return requireNonNull(client);
     }
 
     LedgerLogStore store() {

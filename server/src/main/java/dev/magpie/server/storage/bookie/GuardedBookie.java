@@ -81,11 +81,6 @@ final class GuardedBookie implements Bookie, LocalStore {
     return store.lastId(ledger) + 1 >= recorded.entries();
   }
 
-  /** Drops the ledger's entries from this one on. Called before the bookie listens. */
-  void cutBack(long ledger, long entries) throws IOException {
-    store.cutBack(ledger, entries);
-  }
-
   BookieGuard guard() {
     return guard;
   }

@@ -210,16 +210,6 @@ record LedgerFiles(Path folder, long ledger) {
     }
   }
 
-  /** Drops the entries from this id on, as if they had never come. */
-  void cutBack(long entries) throws IOException {
-    if (slots() > entries) {
-      try (FileChannel index = FileChannel.open(indexFile(), WRITE)) {
-        index.truncate(entries * Slot.BYTES);
-      }
-      rollBack();
-    }
-  }
-
   /**
    * Whether a block cannot be read without which no entry can be added: any of the index, or the
    * last of the indexed entries, which the file system must read in order to write behind it.

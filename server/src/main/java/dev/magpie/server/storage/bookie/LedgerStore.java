@@ -228,11 +228,6 @@ final class LedgerStore implements AutoCloseable {
     toDelete.add(ledger);
   }
 
-  /** Drops the ledger's entries from this one on. Only before anything is added to this store. */
-  void cutBack(long ledger, long entries) throws IOException {
-    filesOf(ledger).cutBack(entries);
-  }
-
   /** Leaves the journal for the next start, just as a crash does. */
   @Override
   public void close() {

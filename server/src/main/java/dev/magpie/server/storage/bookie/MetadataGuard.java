@@ -57,8 +57,6 @@ final class MetadataGuard {
   // The highest count of this run that may have been written.
   private long attempted;
   private boolean putBack;
-  // By ledger, the first entry that may have come after this machine was put back with its memory.
-  private final Map<Long, Long> doubtfulFrom = new HashMap<>();
 
   MetadataGuard(OwnFleet fleet, Manifests manifests, Disk disk, Path restoreSignal) {
     this.fleet = fleet;
@@ -84,25 +82,33 @@ final class MetadataGuard {
 
   /** Comes before the bookie listens, and before anything else is written to the metadata. */
   void beginRun(GuardedBookie bookie) throws IOException {
-    for (Map.Entry<Long, Long> ledger : doubtfulFrom.entrySet()) {
-      bookie.cutBack(ledger.getKey(), ledger.getValue());
-    }
-    doubtfulFrom.clear();
     putBack = false;
-    attempted = 0;
     if (restoreWanted) {
       restore(bookie.tails().all());
       Files.deleteIfExists(restoreSignal);
       restoreWanted = false;
     }
     failure = null;
-    long token = new SecureRandom().nextLong();
     Versioned read;
     do {
       read = readFitting();
-    } while (!commit(read, read.history().nextRun(token), checkedAgainst(bookie, read.history())));
+    } while (!commit(read, firstMarkAfter(read.history()), checkedAgainst(bookie, read.history())));
     histories.amendObjections(objections -> objections.remove(fleet.self())).join();
     save(List.of(), Map.of());
+  }
+
+  /**
+   * A copy of the cluster starts processes of its own, so only a new process needs a new token. A
+   * bookie that fails again and again therefore adds nothing to the history.
+   */
+  private Mark firstMarkAfter(History recorded) {
+    Mark next = recorded.nextRun(new SecureRandom().nextLong());
+    Mark own = mark == null ? null : recorded.latestOf(requireNonNull(mark));
+    if (own != null && own.run() + 1 == next.run() && own.count() <= attempted) {
+      return own.next();
+    }
+    attempted = 0;
+    return next;
   }
 
   /** Whether the run that has just ended had been resumed from a snapshot of its memory. */
@@ -149,13 +155,6 @@ final class MetadataGuard {
    */
   void endRun(SyncedAppends synced) {
     synced.stop();
-    if (putBack) {
-      // A writer on this machine went back too, and may have used the same ids for other bytes.
-      for (long ledger : synced.progress().keySet()) {
-        long recorded = history.progress().getOrDefault(ledger, Progress.NONE).entries();
-        doubtfulFrom.put(ledger, Math.max(1, recorded));
-      }
-    }
     if (failure != null) {
       return;
     }

@@ -74,6 +74,11 @@ public interface Fleet extends AutoCloseable {
     return (manifest, newcomers) -> true;
   }
 
+  /** Whether the bookie would go back in time with this process, if their machine did. */
+  default boolean isOnThisMachine(String node) {
+    return false;
+  }
+
   /** In a cluster too large for all to probe all, the nodes that have a session. */
   default Optional<Set<String>> presentInCrowd() {
     return Optional.empty();

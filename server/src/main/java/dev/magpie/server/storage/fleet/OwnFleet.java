@@ -130,6 +130,14 @@ public final class OwnFleet implements Fleet {
     return member != null && !member.has(Role.STORAGE);
   }
 
+  @Override
+  public boolean isOnThisMachine(String node) {
+    Map<String, Member> members = views.get().members();
+    Member own = members.get(self);
+    Member other = members.get(node);
+    return own != null && other != null && own.machine().equals(other.machine());
+  }
+
   private List<Site> sitesIn(ClusterView view) {
     return view.members().values().stream()
         .filter(member -> member.has(Role.STORAGE))
