@@ -1,6 +1,6 @@
-# A segment that the metadata has lost is deleted without a sign
+# A segment that the metadata has lost was deleted without a sign
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -12,13 +12,16 @@ Their tail says that the segment was once listed, and the manifest now has a lat
 
 ## Fix
 
-None was built. The ledger's entries do not tell the two cases apart, since a dropped segment can hold entries too: unacknowledged ones, or ones that a roll-over also wrote to the successor. A report based on them would be a false alarm after ordinary faults.
-A segment could instead record which ledgers it has replaced. A node whose tail names a ledger that is neither listed, replaced nor trimmed could then keep it and say so.
+A segment now records the ledgers of the empty segments that it has replaced. Before a node deletes anything, it compares each segment of its tails with the manifest. One that is neither listed, replaced nor trimmed was lost.
+If the node has entries of it, it links the ledger into the folder `lost-segments`, and `status` reports that until an operator deletes the folder. A tail is deleted only after this check, since a newer one may arrive first.
+A node whose store cannot open cannot read its tails, so it deletes no ledger that might be such a segment.
+
+The ledger's entries could not have told the two cases apart, since a dropped segment can hold entries too: unacknowledged ones, or ones that a roll-over also wrote to the successor.
 
 ## Cost
 
-None so far.
+A segment has a new field, with 32 ledgers at most. So a node reports a loss that never happened if it holds unacknowledged entries of a dropped segment, and 32 more segments in a row stayed empty while it was away.
 
 ## Test
 
-`ManifestTailTest.thoseThatKnowOfItReportItsLossWhenTheyReturn` is expected to fail.
+`ManifestTailTest.thoseThatKnowOfItReportItsLossWhenTheyReturn`. `aSegmentThatWasDroppedAsEmptyIsNotReported` shows that an ordinary takeover raises no alarm.

@@ -31,7 +31,7 @@ Two cases remain, in which the nodes that answer hold no evidence:
 - If a node has not run since its disk was copied, the copy's later state is exactly what its own disk would hold had the metadata gone back. No rule can tell them apart, so logs wait for it as for a node that is down.
 - While all nodes that know more are down, the others are just as they would be had nothing more happened. To wait for every absent node would stop the cluster at each single failure.
   Above 32 nodes a takeover asks only the last listed members for tails, since it may not connect to every node.
-  If the log goes on meanwhile and the step back undid no mark, the nodes that return [delete the lost segment without a sign](bug-lost-segment-deleted-silently.md), which could be mended.
+  If the log goes on meanwhile and the step back undid no mark, the nodes that return [keep the lost segment and report it](bug-lost-segment-deleted-silently.md).
 
 ## Cost
 

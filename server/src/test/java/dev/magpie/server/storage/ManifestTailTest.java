@@ -9,9 +9,13 @@ import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.storage.StorageCluster.Client;
+import dev.magpie.server.storage.bookie.Disk;
 import dev.magpie.server.storage.fleet.Fleet;
+import dev.magpie.server.storage.fleet.LedgerEntry;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
@@ -39,9 +43,6 @@ class ManifestTailTest extends OldMetadataFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the segment looks like one that stayed empty and was dropped",
-      withExceptions = AssertionError.class)
   void thoseThatKnowOfItReportItsLossWhenTheyReturn() throws Exception {
     loseASegmentThatOnlyDAndEKnow();
     cluster.start(ALL);
@@ -50,6 +51,31 @@ class ManifestTailTest extends OldMetadataFixture {
     cluster.start("d", "e");
     cluster.node("d").awaitRepair();
     assertThat(cluster.node("d").storage().waitingFor().toString()).contains("segment");
+
+    Path kept = cluster.node("d").files("lost-segments/.*entries").get(0);
+    await(() -> cluster.node("d").files("ledgers/" + kept.getFileName()).isEmpty());
+    assertThat(Files.size(kept)).isGreaterThan(5000);
+    Disk.delete(cluster.node("d").files("lost-segments").get(0));
+    await(() -> cluster.node("d").storage().waitingFor().isEmpty());
+  }
+
+  /** The entry on c was never acknowledged, so the takeovers rightly drop its segment. */
+  @Test
+  void aSegmentThatWasDroppedAsEmptyIsNotReported() throws Exception {
+    cluster.start(ALL);
+    Client client = cluster.client();
+    long ledger = writeToThree(client, 1).mark().segment();
+    await(() -> !cluster.node("c").files("entries.tail").isEmpty());
+    client.documents.out = true;
+    client.store.fleet().bookies().append("c", LedgerEntry.of(ledger, 1, 0, 7, new byte[7])).join();
+    cluster.stop("c");
+    Client next = cluster.client();
+    next.takeOver(LOG, 2);
+    written.append(next.takeOver(LOG, 3), 1);
+
+    cluster.start("c");
+    await(() -> cluster.node("c").files("ledgers/" + ledger + ".entries").isEmpty());
+    assertThat(cluster.node("c").files("lost-segments")).isEmpty();
   }
 
   /** It might be from a copy of the cluster, so it takes an operator to believe it. */

@@ -54,6 +54,7 @@ public final class Disk implements AutoCloseable {
   private volatile long files;
   private volatile boolean hasRoom = true;
   private volatile boolean spent;
+  private volatile boolean hasLostSegments;
 
   /** The cluster's id is in the folder's name, where damage to a file's bytes cannot change it. */
   Disk(Path directory, String clusterId, long maxStoredBytes) throws IOException {
@@ -119,8 +120,27 @@ public final class Disk implements AutoCloseable {
    * manifests may lack a ledger, which would then be taken for garbage.
    */
   void keepLedgers() throws IOException {
-    Path kept = Files.createDirectories(folder.resolve("kept"));
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(ledgers())) {
+    link("*", folder.resolve("kept"));
+  }
+
+  /** The same for a ledger that its log has gone on without. */
+  void keepAsLost(long ledger) throws IOException {
+    link(ledger + ".*", lostSegments());
+    hasLostSegments = true;
+  }
+
+  /** Does not block. */
+  boolean hasLostSegments() {
+    return hasLostSegments;
+  }
+
+  private Path lostSegments() {
+    return folder.resolve("lost-segments");
+  }
+
+  private void link(String glob, Path kept) throws IOException {
+    Files.createDirectories(kept);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(ledgers(), glob)) {
       for (Path file : files) {
         if (Files.notExists(kept.resolve(file.getFileName()))) {
           Files.createLink(kept.resolve(file.getFileName()), file);
@@ -224,6 +244,7 @@ public final class Disk implements AutoCloseable {
     LongSummaryStatistics sizes = sizesIn(store().toFile()).summaryStatistics();
     storedBytes.set(sizes.getSum());
     files = sizes.getCount();
+    hasLostSegments = Files.exists(lostSegments());
     measureFree();
   }
 

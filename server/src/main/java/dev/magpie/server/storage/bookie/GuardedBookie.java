@@ -11,11 +11,15 @@ import dev.magpie.server.storage.fleet.Fleet.Report;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.fleet.OwnFleet;
 import dev.magpie.server.storage.manifest.History.Mark;
+import dev.magpie.server.storage.manifest.LedgerIds;
+import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.ManifestTail;
 import dev.magpie.server.storage.manifest.Progress;
+import dev.magpie.server.storage.manifest.Segment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,12 +35,15 @@ import org.apache.bookkeeper.common.util.Watcher;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What BookKeeper's server calls: takes and says only what its {@link BookieGuard} allows. It has
  * the part of BookKeeper's protocol that Magpie's nodes speak, which is to add, fence and read.
  */
 final class GuardedBookie implements Bookie, LocalStore {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedBookie.class);
   // How far back from a ledger's end it looks for an intact entry.
   private static final int TAIL_ENTRIES = 1000;
 
@@ -224,6 +231,24 @@ final class GuardedBookie implements Bookie, LocalStore {
   @Override
   public void checkMetadata() throws IOException {
     requireNonNull(metadata).check();
+  }
+
+  @Override
+  public void keepLostSegments(List<Manifest> manifests) throws IOException {
+    for (ManifestTail tail : tails.stored()) {
+      int log = LedgerIds.logNumberOf(tail.id());
+      if (log >= manifests.size() || tail.isAheadOf(manifests.get(log))) {
+        continue;
+      }
+      for (Segment segment : tail.segments()) {
+        if (manifests.get(log).hasSkipped(segment.ledger()) && store.lastId(segment.ledger()) > 0) {
+          checkMetadata();
+          LOG.error("Log {} has gone on without its ledger {}", tail.log(), segment.ledger());
+          disk.keepAsLost(segment.ledger());
+        }
+      }
+      tails.deleteIfSuperseded(tail);
+    }
   }
 
   @Override

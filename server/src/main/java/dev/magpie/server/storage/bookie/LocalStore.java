@@ -1,6 +1,8 @@
 package dev.magpie.server.storage.bookie;
 
+import dev.magpie.server.storage.manifest.Manifest;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 
 /** This node's own ledgers, as {@link Repair} sees them. Thread-safe, and calls may block. */
@@ -23,6 +25,13 @@ public interface LocalStore {
 
   /** Throws unless the metadata that has been read so far may decide what this disk deletes. */
   default void checkMetadata() throws IOException {}
+
+  /**
+   * Sets aside the segments that these manifests have lost. Call it before deleting by them.
+   *
+   * @param manifests by the numbers of their logs
+   */
+  default void keepLostSegments(List<Manifest> manifests) throws IOException {}
 
   void delete(long ledger) throws IOException;
 

@@ -327,6 +327,7 @@ public final class Repair {
 
   /** Runs on a worker. */
   private void collectGarbage(List<Manifest> manifests) throws IOException {
+    disk.keepLostSegments(manifests);
     Set<Long> ledgers = new TreeSet<>(disk.ledgers());
     ledgers.addAll(guard.ledgers());
     ledgers.addAll(disk.tailIds());

@@ -8,6 +8,7 @@ import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.LedgerLogStore;
 import dev.magpie.server.storage.fleet.OwnFleet;
+import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -103,6 +104,11 @@ public final class StorageNode implements AutoCloseable {
   public List<String> waitingFor() {
     Repair running = repair;
     List<String> reasons = new ArrayList<>(running == null ? List.of(problem) : running.problems());
+    if (disk.hasLostSegments()) {
+      reasons.add(
+          "holds a segment that the metadata had lost, and its log has gone on without those"
+              + " entries; see \"When the metadata does not fit a disk\" in docs/operations.md");
+    }
     if (!disk.hasRoom()) {
       reasons.add("has no room for new events");
     }
@@ -160,7 +166,10 @@ public final class StorageNode implements AutoCloseable {
       }
       for (long ledger :
           Garbage.among(LedgerFiles.ledgersIn(disk.ledgers()), manifests, metadata::check)) {
-        disk.discard(ledger);
+        // The tails, which tell a lost segment from an abandoned ledger, are in the store.
+        if (!manifests.get(LedgerIds.logNumberOf(ledger)).hasSkipped(ledger)) {
+          disk.discard(ledger);
+        }
       }
     } catch (IOException | ExecutionException | RuntimeException e) {
       LOG.debug("Could not delete what has expired", e);
@@ -232,7 +241,6 @@ public final class StorageNode implements AutoCloseable {
       }
       if (round % 10 == 0) {
         tendBallast();
-        run.bookie().tails().deleteSuperseded();
       }
     }
   }

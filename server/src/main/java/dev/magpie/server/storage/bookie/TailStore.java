@@ -2,11 +2,9 @@ package dev.magpie.server.storage.bookie;
 
 import dev.magpie.server.storage.bookie.LedgerFiles.DamagedException;
 import dev.magpie.server.storage.fleet.LedgerEntry;
-import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.ManifestTail;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +16,8 @@ import java.util.stream.Collectors;
 final class TailStore {
   private final LedgerStore store;
   private final Map<Long, ManifestTail> byKey = new ConcurrentHashMap<>();
+  // With those that are superseded, and not deleted yet.
+  private final Map<Long, ManifestTail> byId = new ConcurrentHashMap<>();
 
   TailStore(LedgerStore store) {
     this.store = store;
@@ -68,12 +68,16 @@ final class TailStore {
     return byKey.values().stream().map(ManifestTail::id).collect(Collectors.toSet());
   }
 
-  void deleteSuperseded() {
-    Map<Integer, Long> newest = new HashMap<>();
-    ids().forEach(id -> newest.merge(LedgerIds.logNumberOf(id), id, Math::max));
-    storedIds().stream()
-        .filter(id -> id < newest.getOrDefault(LedgerIds.logNumberOf(id), 0L))
-        .forEach(store::delete);
+  /** With the superseded ones, which may name a segment that the metadata has lost. */
+  List<ManifestTail> stored() {
+    return List.copyOf(byId.values());
+  }
+
+  void deleteIfSuperseded(ManifestTail tail) {
+    if (byKey.getOrDefault(ManifestTail.keyOf(tail.log()), tail).id() > tail.id()) {
+      byId.remove(tail.id());
+      store.delete(tail.id());
+    }
   }
 
   private List<Long> storedIds() {
@@ -81,6 +85,7 @@ final class TailStore {
   }
 
   private void keep(ManifestTail tail) {
+    byId.put(tail.id(), tail);
     byKey.merge(ManifestTail.keyOf(tail.log()), tail, (a, b) -> a.id() >= b.id() ? a : b);
   }
 }

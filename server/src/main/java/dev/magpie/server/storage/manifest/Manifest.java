@@ -73,6 +73,23 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
     return ledger -> ledger < Math.max(openLedger(), ledgersFrom) && !listed.contains(ledger);
   }
 
+  /**
+   * Whether the log has gone on past this ledger, which it neither lists, nor has trimmed or
+   * dropped as empty. Either it was never listed, or the metadata has gone back in time and lost
+   * it.
+   */
+  public boolean hasSkipped(long ledger) {
+    if (ledger >= openLedger()) {
+      return false;
+    }
+    Segment next = segments.stream().filter(s -> s.ledger() >= ledger).findFirst().orElseThrow();
+    boolean trimmed =
+        next.first() == firstIndex()
+            && next.first() > 0
+            && next.replaced().stream().allMatch(empty -> empty > ledger);
+    return next.ledger() != ledger && !next.replaced().contains(ledger) && !trimmed;
+  }
+
   /** Whether a takeover or a roll-over may still continue the log with this ledger. */
   public boolean mayYetList(long ledger) {
     return ledger > openLedger() && ledger >= ledgersFrom;
@@ -86,9 +103,7 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
       throw new IllegalArgumentException(next + " cannot follow " + open);
     }
     if (open != null && open.first() == next.first()) {
-      list.set(
-          list.size() - 1,
-          new Segment(next.ledger(), next.first(), next.members(), open.lostBefore()));
+      list.set(list.size() - 1, next.replacing(open));
     } else {
       list.add(next);
     }

@@ -2,6 +2,7 @@ package dev.magpie.server.storage.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A stretch of a log, held in one ledger. It ends where the next segment begins; whatever the
@@ -14,14 +15,24 @@ import java.util.List;
  * @param members the nodes that should hold it
  * @param lostBefore so many indexes before {@code first} belong to no segment. They stand for
  *     entries that an operator gave up when no disk could tell how many there were.
+ * @param replaced the ledgers of the last segments that began here too, and were dropped from the
+ *     manifest because they had stayed empty, oldest first
  */
 public record Segment(
     long ledger,
     long first,
     List<String> members,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lostBefore) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lostBefore,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> replaced) {
+  private static final int REPLACED_KEPT = 32;
+
   public Segment {
     members = List.copyOf(members);
+    replaced = replaced == null ? List.of() : List.copyOf(replaced);
+  }
+
+  public Segment(long ledger, long first, List<String> members, long lostBefore) {
+    this(ledger, first, members, lostBefore, List.of());
   }
 
   public Segment(long ledger, long first, List<String> members) {
@@ -29,7 +40,18 @@ public record Segment(
   }
 
   Segment withMembers(List<String> nodes) {
-    return new Segment(ledger, first, nodes, lostBefore);
+    return new Segment(ledger, first, nodes, lostBefore, replaced);
+  }
+
+  /** This one in the place of a segment that has stayed empty. */
+  Segment replacing(Segment empty) {
+    List<Long> all =
+        Stream.of(empty.replaced, List.of(empty.ledger), replaced)
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
+    int from = Math.max(0, all.size() - REPLACED_KEPT);
+    return new Segment(ledger, first, members, empty.lostBefore, all.subList(from, all.size()));
   }
 
   /** How many of a ledger's members must have an entry before it is acknowledged. */
