@@ -37,3 +37,9 @@ five threads, 63 of 3,013 reserved ranges were then "in use". The probe now only
 One of 100,000 new seeds (20369506) said that a node did not learn the time within five seconds of the last fault. The node had been paused in the middle of
 a clean restart. It exited just as the faults were declared over, and the simulation itself then kept it down for 5.3 s. The faults now count as over only
 once no node is still stopping. No limit was changed.
+
+## A drained node that the simulation found listed again
+
+Of 60,000 new seeds from 730000000 on, at commit 72bdd788, only 730016495 failed. A node was called drained, and then got a copy of the first segment of the log `overflow`.
+The fault was the simulation's. It kept a list of its own of the logs that a drain bars, and that list lacked this log, which `magpie drain` does bar. Both now use `Context.allLogsOf`.
+The check is unchanged, and the seed passes.

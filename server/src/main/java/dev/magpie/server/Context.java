@@ -57,6 +57,13 @@ public record Context(
         .toList();
   }
 
+  /** Those, and the logs that the owner of the results log writes beside it. */
+  public static List<String> allLogsOf(Layout layout) {
+    return Stream.concat(
+            logsOf(layout).stream(), Stream.of(SUMMARIES_LOG, BLOCKS_LOG, OVERFLOW_LOG))
+        .toList();
+  }
+
   public static FoldSettings foldSettings(ClusterSettings settings) {
     Layout layout = settings.layout();
     return new FoldSettings(

@@ -13,7 +13,6 @@ import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.placement.Drains;
 import dev.magpie.server.storage.LedgerLogStore;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -81,8 +80,7 @@ record Departures(Context context, LedgerLogStore logs, SeatKeeper seatKeeper, N
     int owned =
         (int) view.owners().values().stream().filter(log -> log.owner().equals(node)).count();
     boolean draining = guidance.isDraining(node);
-    List<String> names = new ArrayList<>(Context.logsOf(context.layout()));
-    names.addAll(List.of(Context.SUMMARIES_LOG, Context.BLOCKS_LOG, Context.OVERFLOW_LOG));
+    List<String> names = Context.allLogsOf(context.layout());
     return logs.release(node, guidance.drains().getOrDefault(node, 0L), names)
         .thenApply(
             segments ->

@@ -182,8 +182,7 @@ final class StorageNemesis {
     if (asked == null || asked.life.host.paused.isOn()) {
       return;
     }
-    List<String> names = new ArrayList<>(Context.logsOf(world.plan.layout()));
-    names.addAll(List.of(Context.SUMMARIES_LOG, Context.BLOCKS_LOG));
+    List<String> names = Context.allLogsOf(world.plan.layout());
     world
         .metadata
         .truth()
