@@ -32,7 +32,7 @@ for node in $nodes; do
   install -d -m 750 "@CONFIG_DIR@/$node"
   install -d -m 700 "@DATA_DIR@/$node"
   # The node keeps two notes that outlast its data folder, and may not make files beside that.
-  touch "@DATA_DIR@/$node.retired" "@DATA_DIR@/$node.attendance"
+  touch "@DATA_DIR@/$node.retired"
   install -m $mode "$here/$node"/* "@CONFIG_DIR@/$node"
 done
 [ $# -eq 1 ] || exit 0
@@ -41,7 +41,7 @@ id magpie >/dev/null 2>&1 ||
   useradd --system --user-group --no-create-home --shell /usr/sbin/nologin magpie
 for node in $nodes; do
   chown -R root:magpie "@CONFIG_DIR@/$node"
-  chown magpie:magpie "@DATA_DIR@/$node" "@DATA_DIR@/$node.retired" "@DATA_DIR@/$node.attendance"
+  chown magpie:magpie "@DATA_DIR@/$node" "@DATA_DIR@/$node.retired"
   install -m 644 "$here/$node/magpie-$node.service" /etc/systemd/system
 done
 systemctl daemon-reload

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.metadata.voter.Seating;
+import dev.magpie.server.metadata.voter.StoredNotes;
 import dev.magpie.server.metadata.voter.Voter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,9 +127,6 @@ class BranchTest {
 
   /** This drill runs on the cluster's own machines. */
   @Test
-  @ExpectedToFail(
-      value = "The real voters then look like one old disk and one that lags",
-      withExceptions = AssertionError.class)
   void norIsThatOfADrillWithTwoVoters() throws Throwable {
     giveV2TheDiskOfADrillBesideAStoppedCluster(
         () -> {
@@ -139,6 +137,48 @@ class BranchTest {
 
     cluster.start(ALL);
     cluster.awaitWaiting("v2", "went back in time");
+
+    cluster.stop("v2");
+    Rig.delete(cluster.dataDir("v2"));
+    cluster.start("v2");
+    cluster.assertNothingLost(ALL);
+  }
+
+  /** It has written, but has not yet noted whom it has seen. */
+  @Test
+  void norIsThatOfADrillWhichRanForAMoment() throws Throwable {
+    giveV2TheDiskOfADrillBesideAStoppedCluster(
+        () -> {
+          cluster.restart(ALL);
+          cluster.writeInACopy("v2");
+        });
+    StoredNotes.keepOnlyTheAdmission(cluster.dataDir("v2"));
+
+    cluster.start(ALL);
+    cluster.awaitWaiting("v2", "v0, v1 went back in time");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoterThatWasGivenUpHelpsToMendADiskThatIsEmptyOrFromAfterThat(boolean empty)
+      throws Exception {
+    cluster.found().stopAll();
+    cluster.start("v1", "v2");
+    cluster.overrule("v1", "v2");
+    cluster.write("v1", 1);
+    cluster.stop("v1");
+    Path old = cluster.backUp("v1");
+    cluster.start("v1");
+    cluster.overrule("v1");
+    cluster.write("v2", 5);
+    cluster.stopAll();
+    Rig.delete(cluster.dataDir("v1"));
+    if (!empty) {
+      Rig.copy(old, cluster.dataDir("v1"));
+    }
+
+    cluster.start(ALL);
+    cluster.assertNothingLost(ALL);
   }
 
   @Test
@@ -429,7 +469,8 @@ class BranchTest {
       beyondTheCut.write("v2", 20);
       beyondTheCut.stopAll();
       Rig.copy(beyondTheCut.dataDir("v2"), cluster.dataDir("v2"));
-      Rig.delete(cluster.attendanceBeside("v2"));
+      // Real voters beyond a cut need no restart and no overrule.
+      cluster.forgetAttendance("v2");
       cluster.expectWritesOf(beyondTheCut);
     }
     await("v0 has been cut off for a while", () -> System.nanoTime() - cutNanos > CUT_NANOS);

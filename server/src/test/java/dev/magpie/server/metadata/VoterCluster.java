@@ -160,11 +160,6 @@ final class VoterCluster implements AutoCloseable {
     return Path.of(dataDir(id) + ".retired");
   }
 
-  /** The copy of its attendance that a voter keeps beside its data folder. */
-  Path attendanceBeside(String id) {
-    return Path.of(dataDir(id) + ".attendance");
-  }
-
   void start(String... ids) throws IOException {
     for (String id : ids) {
       if (!running.containsKey(id)) {

@@ -1,7 +1,6 @@
 package dev.magpie.server.metadata.voter;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -10,82 +9,74 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The last of this voter's epochs in which it has seen each other voter. It outlives restarts.
+ * What this voter has seen the others do. It outlives restarts.
  *
- * <p>An epoch is on a voter's disk before that voter tells of it. So one that now shows an earlier
- * epoch has a bad disk, or else this record was made in a copy of the cluster. A second copy of it
- * lies beside the data folder, and so stays with the machine when a disk is exchanged.
+ * <p>A voter has an epoch on its disk before it tells of it. So if it now lacks one of these, it
+ * has a bad disk, or else these notes were made in a copy of the cluster.
  */
 final class Attendance {
+  /** The last of this voter's epochs in which it has seen another. */
   record Entry(long seat, long epoch) {}
+
+  /**
+   * The first epoch that this voter entered after its last start. It needed a quorum of the others
+   * for that, or an operator's overrule in place of those that were missing.
+   *
+   * @param promisers the seats of the others that had promised that epoch
+   */
+  record Admission(long epoch, List<Long> promisers) {
+    /** Whether a voter with data has gone back to before it, or has been away since. */
+    boolean isUnknownTo(long seat, long acceptedEpoch, long lastEpoch) {
+      return lastEpoch > 0 && (promisers.contains(seat) ? acceptedEpoch : lastEpoch) < epoch;
+    }
+  }
+
+  record Notes(List<Entry> entries, Admission admission) {
+    static final Notes NONE = new Notes(List.of(), new Admission(0, List.of()));
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(Attendance.class);
 
   private final Path file;
-  private final Path beside;
   private final Map<Long, Entry> bySeat = new ConcurrentSkipListMap<>();
-  private List<Entry> saved = List.of();
-  private List<Entry> savedBeside = List.of();
-  private volatile boolean fromElsewhere;
+  private volatile Notes saved = Notes.NONE;
 
-  Attendance(Path dataDir, Path databaseDir) {
+  Attendance(Path databaseDir) {
     file = databaseDir.resolve("attendance");
-    beside = Path.of(dataDir + ".attendance");
     try {
-      saved = ListFile.read(file, Entry[].class);
-      // One that cannot be kept up to date says nothing.
-      savedBeside = Files.isWritable(beside) ? ListFile.read(beside, Entry[].class) : List.of();
+      saved = ListFile.read(file, Notes[].class).stream().findAny().orElse(Notes.NONE);
     } catch (IOException e) {
       LOG.debug("A file that cannot be read counts as none", e);
     }
-    fromElsewhere = !savedBeside.isEmpty() && lastEpoch(savedBeside) < lastEpoch(saved);
-    saved.forEach(entry -> bySeat.put(entry.seat(), entry));
+    saved.entries().forEach(entry -> bySeat.put(entry.seat(), entry));
   }
 
-  List<Entry> entries() {
-    return List.copyOf(bySeat.values());
-  }
-
-  /** Whether the data folder had come further than this machine, and has not served here since. */
-  boolean isFromElsewhere() {
-    return fromElsewhere;
-  }
-
-  void hasServedHere() {
-    fromElsewhere = false;
+  Notes notes() {
+    return new Notes(List.copyOf(bySeat.values()), saved.admission());
   }
 
   void note(long seat, long epoch) {
     bySeat.put(seat, new Entry(seat, epoch));
   }
 
-  /** For one thread only. Nothing waits for this, and the earlier file is still true. */
-  void save() {
-    List<Entry> now = entries();
-    saveBeside(now);
+  /** Call before the database takes anything of that epoch. */
+  synchronized void admit(Admission admission) throws IOException {
+    write(new Notes(notes().entries(), admission));
+  }
+
+  /** Nothing waits for this, and the earlier file is still true. */
+  synchronized void save() {
     try {
-      if (!now.equals(saved)) {
-        ListFile.write(file, now);
-        saved = now;
-      }
+      write(notes());
     } catch (IOException e) {
       LOG.debug("Cannot note who attends yet", e);
     }
   }
 
-  /** Comes first, or a crash could make the folder seem to be from elsewhere. */
-  private void saveBeside(List<Entry> now) {
-    try {
-      if (!fromElsewhere && lastEpoch(now) != lastEpoch(savedBeside)) {
-        ListFile.writeInPlace(beside, now);
-        savedBeside = now;
-      }
-    } catch (IOException e) {
-      LOG.debug("Cannot note beside the data folder who attends", e);
+  private void write(Notes now) throws IOException {
+    if (!now.equals(saved)) {
+      ListFile.write(file, List.of(now));
+      saved = now;
     }
-  }
-
-  private static long lastEpoch(List<Entry> entries) {
-    return entries.stream().mapToLong(Entry::epoch).max().orElse(0);
   }
 }

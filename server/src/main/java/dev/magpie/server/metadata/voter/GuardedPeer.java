@@ -114,6 +114,7 @@ final class GuardedPeer extends QuorumPeer {
       database.enterEpochOfData();
     }
     promisedEpoch = getAcceptedEpoch();
+    otherVoters.accept(promisedEpoch);
     // The chain is written first, and has a checksum, which ZooKeeper's files of epochs lack.
     long epoch = database.history().lastEpoch();
     if (epoch > getCurrentEpoch() && epoch <= promisedEpoch) {
@@ -254,8 +255,7 @@ final class GuardedPeer extends QuorumPeer {
         promisedEpoch,
         term,
         otherVoters.witness().testify(),
-        otherVoters.attendance().entries(),
-        otherVoters.attendance().isFromElsewhere());
+        otherVoters.attendance().notes());
   }
 
   /** ZooKeeper calls this when, and only when, it promises an epoch that it never has before. */
@@ -268,6 +268,7 @@ final class GuardedPeer extends QuorumPeer {
     // In this order, or we would seem for a moment to have promised the epoch to someone else.
     term = promise;
     promisedEpoch = epoch;
+    otherVoters.accept(epoch);
   }
 
   @Override

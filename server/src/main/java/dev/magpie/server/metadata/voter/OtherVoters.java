@@ -21,7 +21,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The other voters, as one voter hears them. */
@@ -43,6 +42,7 @@ final class OtherVoters {
   // By id: those whose last answer was of another cluster, or of another branch of this one.
   private final Map<String, Standing> conflicting = new ConcurrentHashMap<>();
   private volatile @Nullable String clusterId;
+  private volatile long ownAcceptedEpoch;
 
   OtherVoters(
       Seating seating,
@@ -105,6 +105,11 @@ final class OtherVoters {
     return seating.seats().size() == 1;
   }
 
+  /** Our own disk has promised this epoch. */
+  void accept(long epoch) {
+    ownAcceptedEpoch = epoch;
+  }
+
   /** Notes that a voter has accepted this epoch, and returns the highest of any so far. */
   long highestEpoch(long accepted) {
     return highestEpoch.accumulateAndGet(accepted, Math::max);
@@ -116,41 +121,50 @@ final class OtherVoters {
    */
   int count(Map<String, Standing> heard) {
     Collection<History> all = historiesBySeat(heard).values();
-    long bad = all.stream().filter(its -> its.lastEpoch() == 0).count() + suspects(heard);
+    long bad = all.stream().filter(its -> its.lastEpoch() == 0).count() + goneBack(heard).size();
     return heard.size()
         - (all.stream().anyMatch(History::hasServed) ? (int) Math.max(0, bad - 1) : 0);
   }
 
   /**
-   * Where one voter seems to have gone back, a disk from elsewhere may be what makes it seem so.
+   * Those of these and us that have data, but lack an epoch in which another has seen them. If a
+   * whole quorum knows nothing of another's admission, all of it counts, also those that were given
+   * up. Either that took two bad disks, or the admission was in a copy of the cluster.
    */
-  private long suspects(Map<String, Standing> heard) {
-    Set<String> suspects = new HashSet<>(goneBack(heard));
-    if (!suspects.isEmpty()) {
-      heard.entrySet().stream()
-          .filter(its -> its.getValue().fromElsewhere())
-          .forEach(its -> suspects.add(its.getKey()));
-      if (attendance.isFromElsewhere()) {
-        suspects.add(seating.self().id());
-      }
-    }
-    return suspects.size();
-  }
-
-  /** Those of these and us that have data, but lack an epoch in which another has seen them. */
   List<String> goneBack(Map<String, Standing> heard) {
     Map<Long, History> histories = historiesBySeat(heard);
+    Map<Long, Long> accepted = new HashMap<>(Map.of(number, ownAcceptedEpoch));
+    Map<Long, Attendance.Notes> notes = new HashMap<>(Map.of(number, attendance.notes()));
+    for (Standing its : heard.values()) {
+      accepted.put(its.number(), its.acceptedEpoch());
+      notes.put(its.number(), its.attendance());
+    }
+    Set<Long> behind = new HashSet<>();
+    notes.forEach(
+        (author, its) -> {
+          for (Attendance.Entry seen : its.entries()) {
+            long epoch = histories.getOrDefault(seen.seat(), History.EMPTY).lastEpoch();
+            if (epoch > 0 && epoch < seen.epoch()) {
+              behind.add(seen.seat());
+            }
+          }
+          Set<Long> unaware = new HashSet<>();
+          histories.forEach(
+              (seat, theirs) -> {
+                long promised = accepted.getOrDefault(seat, 0L);
+                if (!seat.equals(author)
+                    && its.admission().isUnknownTo(seat, promised, theirs.lastEpoch())) {
+                  unaware.add(seat);
+                }
+              });
+          if (unaware.size() >= quorum()) {
+            behind.addAll(unaware);
+          }
+        });
     List<Endpoint> holders = seating.holders();
-    return Stream.concat(
-            attendance.entries().stream(),
-            heard.values().stream().flatMap(its -> its.attendance().stream()))
-        .filter(
-            seen -> {
-              long epoch = histories.getOrDefault(seen.seat(), History.EMPTY).lastEpoch();
-              return epoch > 0 && epoch < seen.epoch() && seen.seat() <= holders.size();
-            })
-        .map(seen -> holders.get((int) seen.seat() - 1).id())
-        .distinct()
+    return behind.stream()
+        .filter(seat -> seat <= holders.size())
+        .map(seat -> holders.get(seat.intValue() - 1).id())
         .sorted()
         .toList();
   }
@@ -344,7 +358,7 @@ final class OtherVoters {
                 history.get(),
                 number,
                 witness.testify().company(),
-                attendance.entries()),
+                attendance.notes()),
             ASK_MS)
         .thenCompose(its -> learn(seat, voter.id(), its).thenApply(ours -> ours ? its : null))
         .thenAccept(

@@ -284,7 +284,7 @@ public final class SeatKeeper implements AutoCloseable {
     List<Seat> seats = seating.seats();
     long number = Seating.indexOf(config.id(), seats) + 1L;
     // One that serves has a quorum behind it, so it gives no cause to doubt its disk.
-    List<Attendance.Entry> attendance = now == null || serves() ? List.of() : now.attendance();
+    Attendance.Notes attendance = now == null || serves() ? Attendance.Notes.NONE : now.attendance();
     long recorded = seating.recordedHandover();
     return peers
         .ask(

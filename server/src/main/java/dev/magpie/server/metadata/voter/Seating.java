@@ -159,8 +159,9 @@ public final class Seating {
     Attendance.Entry itself = new Attendance.Entry(teller.number(), teller.history().lastEpoch());
     return own > 0
         && epoch > 0
-        && Stream.concat(Stream.of(itself), teller.attendance().stream())
-            .anyMatch(seen -> seen.seat() == own && seen.epoch() > epoch);
+        && (teller.attendance().admission().epoch() > epoch
+            || Stream.concat(Stream.of(itself), teller.attendance().entries().stream())
+                .anyMatch(seen -> seen.seat() == own && seen.epoch() > epoch));
   }
 
   /** Whether we would take that list's word for the seat, if we believed the list. */

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * @param term the last that it entered; kept in memory, so that a restart withdraws it
  * @param testimony what it has lately seen of the other voters
  * @param attendance the epochs in which it has seen them
- * @param fromElsewhere its data folder has last run on another machine
  */
 record Standing(
     long number,
@@ -39,8 +38,7 @@ record Standing(
     long acceptedEpoch,
     @Nullable Term term,
     Witness.Testimony testimony,
-    List<Attendance.Entry> attendance,
-    boolean fromElsewhere) {
+    Attendance.Notes attendance) {
 
   /** How far a voter's history reaches, in the order by which ZooKeeper elects. */
   record Position(long epoch, long zxid) {
@@ -70,11 +68,11 @@ record Standing(
       History history,
       long number,
       List<Witness.Sighting> company,
-      List<Attendance.Entry> attendance)
+      Attendance.Notes attendance)
       implements Peers.Request<Standing> {
     /** From a node that only wants the answer. */
     static Ask tellingNothing(@Nullable String clusterId, History history) {
-      return new Ask(clusterId, List.of(), 0, List.of(), history, 0, List.of(), List.of());
+      return new Ask(clusterId, List.of(), 0, List.of(), history, 0, List.of(), Attendance.Notes.NONE);
     }
 
     @Override

@@ -117,7 +117,7 @@ public final class Voter implements AutoCloseable {
             peers,
             this::history,
             roster,
-            new Attendance(config.dataDir(), dir));
+            new Attendance(dir));
     fitness = new LeaderFitness(otherVoters, peers, this::isProven, this::resign);
     seating.checkAgainst(this::recordedSeats, this::history);
     noteMembership();
@@ -257,8 +257,8 @@ public final class Voter implements AutoCloseable {
         || otherVoters.isOfACopy(its.told(), known ? its.number() : 0);
   }
 
-  List<Attendance.Entry> attendance() {
-    return otherVoters.attendance().entries();
+  Attendance.Notes attendance() {
+    return otherVoters.attendance().notes();
   }
 
   /** A founder, or a voter that began with an empty disk, learns these only as it runs. */
@@ -338,8 +338,7 @@ public final class Voter implements AutoCloseable {
             0,
             null,
             otherVoters.witness().testify(),
-            otherVoters.attendance().entries(),
-            otherVoters.attendance().isFromElsewhere())
+            otherVoters.attendance().notes())
         : now.standing();
   }
 
@@ -442,7 +441,6 @@ public final class Voter implements AutoCloseable {
       noteMembership();
       if (running.serving()) {
         obstacle = "is electing a leader";
-        otherVoters.attendance().hasServedHere();
         vouchedFor = false;
         backOffMs = ROUND_MS;
         damagedBefore = false;
@@ -506,7 +504,7 @@ public final class Voter implements AutoCloseable {
                   ? "waits because more than one voter has an empty database, so the rest may be out of date;"
                   : "waits because more than one voter has a bad disk ("
                       + String.join(", ", behind)
-                      + " went back in time), or else another has a disk from a copy of the cluster;")
+                      + " went back in time or stayed away after give-up), or else another has a disk from a copy of the cluster;")
               + " see \"Histories that conflict\" in docs/metadata.md");
       return false;
     }

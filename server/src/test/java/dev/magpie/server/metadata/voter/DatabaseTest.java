@@ -193,6 +193,21 @@ class DatabaseTest {
     assertThat(database.truncateLog(zxidOf(15))).isFalse();
   }
 
+  /** The chain no longer says where the first epoch ended, but a snapshot went beyond write 10. */
+  @Test
+  void aDamagedSnapshotAmongForgottenEpochsCountsAsAHole() throws IOException {
+    List<History.Epoch> chain = new ArrayList<>(List.of(new History.Epoch(1, 0, 0)));
+    for (long epoch = 3; chain.size() < History.KEPT_EPOCHS; epoch++) {
+      chain.add(new History.Epoch(epoch, 0, zxidOf(20)));
+    }
+    database.enter(1, chain);
+    reopen();
+    assertThat(database.hasHoles()).isFalse();
+
+    Files.createFile(dir.resolve("version-2/damaged.snapshot." + Long.toHexString(zxidOf(10) + 5)));
+    assertThat(database.hasHoles()).isTrue();
+  }
+
   private Path snapshot() throws IOException {
     return database
         .files()

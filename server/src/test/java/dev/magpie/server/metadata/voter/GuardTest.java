@@ -100,14 +100,14 @@ class GuardTest {
     List<Seat> moved = Seating.with(real, 1, new Seat("v2", "drill", real.get(1).ports(), 0, 1));
 
     voters
-        .learn(new Standing.Ask(null, moved, 0, List.of(), History.EMPTY, 0, List.of(), List.of()))
+        .learn(new Standing.Ask(null, moved, 0, List.of(), History.EMPTY, 0, List.of(), Attendance.Notes.NONE))
         .get();
     assertThat(voters.seating().seats()).isEqualTo(real);
 
     voters
         .learn(
             new Standing.Ask(
-                null, moved, 0, List.of(run(2)), History.EMPTY, 0, List.of(), List.of()))
+                null, moved, 0, List.of(run(2)), History.EMPTY, 0, List.of(), Attendance.Notes.NONE))
         .get();
     assertThat(voters.seating().seats()).isEqualTo(moved);
   }
@@ -152,8 +152,7 @@ class GuardTest {
                     6,
                     null,
                     NOTHING,
-                    List.of(),
-                    false)
+                    Attendance.Notes.NONE)
                 : in(run(2), OURS, true));
     answers.put(3, () -> in(run(3), OURS, true));
 
@@ -185,8 +184,7 @@ class GuardTest {
                 8,
                 theirs,
                 NOTHING,
-                List.of(),
-                false));
+                Attendance.Notes.NONE));
     assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
 
     answers.put(3, () -> in(run(3), theirs, true));
@@ -216,7 +214,7 @@ class GuardTest {
         () ->
             new Standing(
                 2, List.of(), 0, null, run(2), roster, true, SERVED, true, 7, OURS, NOTHING,
-                List.of(), false));
+                Attendance.Notes.NONE));
     assertThatIOException()
         .isThrownBy(() -> guard.awaitBackers(OURS))
         .withMessageContaining("another process");
@@ -279,8 +277,7 @@ class GuardTest {
         term.epoch(),
         term,
         NOTHING,
-        List.of(),
-        false);
+        Attendance.Notes.NONE);
   }
 
   private Guard guard(int voters) throws IOException {
@@ -294,7 +291,7 @@ class GuardTest {
     }
     NodeConfig config = NodeConfig.parse(toml.toString(), Path.of("."));
     return new OtherVoters(
-        new Seating(config), 1, new Script(), () -> SERVED, roster(), new Attendance(dir, dir));
+        new Seating(config), 1, new Script(), () -> SERVED, roster(), new Attendance(dir));
   }
 
   private final class Script implements Peers {

@@ -54,7 +54,7 @@ class LeaderFitnessTest {
             peers,
             () -> History.EMPTY,
             new Roster(dir, Runnable::run, voter -> {}),
-            new Attendance(dir, dir));
+            new Attendance(dir));
     try (LeaderFitness fitness =
         new LeaderFitness(others, peers, () -> true, () -> resigned = true)) {
       for (tick = 0; tick < 60; tick++) {
