@@ -390,9 +390,10 @@ class BranchTest {
     }
   }
 
-  /** The copy of v1 looks like v1 at a new address, and is let in. The other two must not be. */
-  @Test
-  void aDrillTakesOnlyTheSeatOfAVoterThatIsDown() throws Exception {
+  /** The copy of v1 has the real x on its disk, and would look like v1 at a new address. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneTakeTheSeatOfAVoterThatIsDown(boolean startsEmpty) throws Exception {
     String[] seated = {"v1", "v2", "x"};
     cluster.found().handOver("v0", "x");
     for (String voter : seated) {
@@ -403,21 +404,45 @@ class BranchTest {
       for (String voter : seated) {
         Rig.copy(cluster.dataDir(voter), drill.dataDir(voter));
       }
+      if (startsEmpty) {
+        Rig.delete(drill.dataDir("v1").resolve("voter"));
+      }
       cluster.restart(seated);
       cluster.write("x", 20);
       cluster.stop("v1");
-      drill.startListing("v1", seated);
-      drill.awaitServing("v1");
+
+      VoterCluster.Node copy = drill.startListing("v1", seated);
+      drill.awaitWaiting("v1", "unless this is a copy");
+      assertThat(copy.seatKeeper.servers()).doesNotContain(cluster.endpoint("x"));
       drill.startListing("v2", seated);
       drill.startListing("x", seated);
+      drill.awaitServing(seated);
 
-      Thread.sleep(3 * SEARCH_MS);
       for (String voter : List.of("v2", "x")) {
         assertThat(cluster.node(voter).seatKeeper.seating().holders())
-            .contains(cluster.endpoint("v2"), cluster.endpoint("x"));
+            .allMatch(holder -> holder.equals(cluster.endpoint(holder.id())));
       }
-      cluster.assertNothingLost("v2", "x");
+      cluster.start("v1");
+      cluster.assertNothingLost(seated);
     }
+  }
+
+  @Test
+  void norDoesANodeOfADrillUseTheRealMetadata() throws Exception {
+    cluster.found().handOver("v0", "x");
+    cluster.start("n");
+    cluster.node("n").join();
+    cluster.awaitNoted("n", "x");
+    cluster.stop("n");
+    try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
+      Rig.copy(cluster.dataDir("n"), drill.dataDir("n"));
+      drill.start("n");
+
+      drill.awaitWaiting("n", "unless this is a copy");
+      assertThat(drill.node("n").seatKeeper.servers()).doesNotContain(cluster.endpoint("x"));
+    }
+    cluster.start("n");
+    await("the real one does", () -> cluster.node("n").seatKeeper.servers().size() == 3);
   }
 
   /** Each restarts with a name where there was a number, and the old address still reaches it. */

@@ -54,7 +54,7 @@ class SeatsTest {
     }
 
     Node join() throws Exception {
-      metadata = Metadata.join(config, peers, seatKeeper.seating()::holders, () -> 0);
+      metadata = Metadata.join(config, peers, seatKeeper::servers, () -> 0);
       seatKeeper.joined(metadata);
       await(config.id() + " serves", () -> seatKeeper.waitingFor().isEmpty());
       return this;

@@ -65,7 +65,7 @@ final class VoterCluster implements AutoCloseable {
 
     Metadata join() throws Exception {
       if (metadata == null) {
-        metadata = Metadata.join(config, peers, seatKeeper.seating()::holders, () -> 0);
+        metadata = Metadata.join(config, peers, seatKeeper::servers, () -> 0);
         seatKeeper.joined(metadata);
       }
       return metadata;

@@ -110,6 +110,12 @@ final class Database extends ZKDatabase {
             .toList();
   }
 
+  boolean hasMember(String id, String peerAddress) {
+    DataNode entry = getNode(Metadata.MEMBERS_PATH + "/" + id);
+    return entry != null
+        && Json.read(entry.getData(), Member.class).peerAddress().equals(peerAddress);
+  }
+
   /** Call once the files hold all that the last of these epochs began with. */
   void enter(int seats, List<History.Epoch> chain) throws IOException {
     synchronized (historyFileLock) {

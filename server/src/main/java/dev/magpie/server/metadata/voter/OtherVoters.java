@@ -238,6 +238,10 @@ final class OtherVoters {
 
   /** Tells {@code found} the address of each that has a handover which we did not know. */
   CompletableFuture<Void> askForHeirs(List<String> members, BiConsumer<String, Long> found) {
+    if (!members.contains(seating.self().peerAddress())) {
+      // This database was made elsewhere. In a copy of the cluster, its members are the real ones.
+      return CompletableFuture.completedFuture(null);
+    }
     List<String> seated = seating.holders().stream().map(Endpoint::peerAddress).toList();
     Standing.Ask ask = Standing.Ask.tellingNothing(clusterId, history.get());
     return CompletableFuture.allOf(
@@ -358,7 +362,8 @@ final class OtherVoters {
                 history.get(),
                 number,
                 witness.testify().company(),
-                attendance.notes()),
+                attendance.notes(),
+ seating.introductionTo(voter.peerAddress())),
             ASK_MS)
         .thenCompose(its -> learn(seat, voter.id(), its).thenApply(ours -> ours ? its : null))
         .thenAccept(

@@ -15,6 +15,7 @@ import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Identity;
 import dev.magpie.server.metadata.Metadata;
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Threads;
 import java.io.IOException;
@@ -22,7 +23,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +54,10 @@ public final class SeatKeeper implements AutoCloseable {
   private final Seating seating;
   private final Thread thread = Threads.daemon("seats", this::keep);
   private final Map<String, CompletableFuture<?>> reminders = new HashMap<>();
+  private final Map<String, CompletableFuture<?>> introductions = new HashMap<>();
+  // The addresses of the voters that have answered this node.
+  private final Set<String> welcomeAt = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable String rebuff;
   private volatile @Nullable Voter voter;
   private volatile @Nullable Metadata metadata;
   private volatile @Nullable String clusterId;
@@ -92,6 +99,18 @@ public final class SeatKeeper implements AutoCloseable {
     return seating;
   }
 
+  /**
+   * The voters whose metadata this node may use. In a copy of the cluster, the disks also name real
+   * voters. So one that the configuration does not list must first have answered this node.
+   */
+  public List<Endpoint> servers() {
+    return seating.holders().stream().filter(voter -> mayUse(voter.peerAddress())).toList();
+  }
+
+  private boolean mayUse(String address) {
+    return seating.introductionTo(address) == null || welcomeAt.contains(address);
+  }
+
   /** Whether the node has a seat, if this is the latest guidance. */
   public boolean isVoter(String node, Guidance latest) {
     seating.learn(latest.seats(), true);
@@ -111,7 +130,11 @@ public final class SeatKeeper implements AutoCloseable {
           "%s has passed its seat on, as %s says, so it looks for today's voters, or waits for an operator; see \"Former voters\" in docs/metadata.md"
               .formatted(config.id(), Retirement.fileOf(config)));
     }
-    return now == null ? List.of() : now.waitingFor();
+    List<String> reasons = now == null ? List.of() : now.waitingFor();
+    String refused = rebuff;
+    return refused == null || metadata != null || (now != null && reasons.isEmpty())
+        ? reasons
+        : Stream.concat(reasons.stream(), Stream.of(refused)).toList();
   }
 
   @Override
@@ -131,6 +154,7 @@ public final class SeatKeeper implements AutoCloseable {
   private void keep() {
     try {
       for (long tick = 1; ; tick++) {
+        introduce(tick % TICKS_BETWEEN_SEARCHES == 0);
         Thread.sleep(TICK_MS);
         Metadata member = metadata;
         if (member != null && member.connected()) {
@@ -152,6 +176,16 @@ public final class SeatKeeper implements AutoCloseable {
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void introduce(boolean again) {
+    if (again) {
+      introductions.values().removeIf(CompletableFuture::isDone);
+    }
+    seating.holders().stream()
+        .map(Endpoint::peerAddress)
+        .filter(address -> !mayUse(address))
+        .forEach(address -> introductions.computeIfAbsent(address, this::ask));
   }
 
   /**
@@ -290,8 +324,9 @@ public final class SeatKeeper implements AutoCloseable {
         .ask(
             address,
             new Standing.Ask(
-                clusterId, seats, recorded, List.of(), ours, number, List.of(), attendance),
+                clusterId, seats, recorded, List.of(), ours, number, List.of(), attendance, seating.introductionTo(address)),
             ASK_MS)
+        .whenComplete((its, failure) -> noteReception(address, its, failure))
         .thenApply(Optional::of)
         .exceptionally(silence -> Optional.empty())
         .thenApply(
@@ -301,6 +336,18 @@ public final class SeatKeeper implements AutoCloseable {
                         !OtherVoters.isStranger(clusterId, its.clusterId())
                             && (now == null || !now.disowns(address, its))
                             && (!its.proven() || seating.learnFrom(its))));
+  }
+
+  private void noteReception(String address, @Nullable Standing its, @Nullable Throwable failure) {
+    if (its != null) {
+      welcomeAt.add(address);
+    } else if (failure != null
+        && Loop.cause(failure) instanceof Refusal refusal
+        && refusal.status() == Refusal.FORBIDDEN) {
+      rebuff =
+          "the voter %s; unless this is a copy of its cluster, list today's voters there"
+              .formatted(refusal.getMessage());
+    }
   }
 
   /** May be repeated. A handover is one compare-and-set, and all else follows from that. */

@@ -40,6 +40,8 @@ public final class Seating {
 
   private final Endpoint self;
   private final Path file;
+  // The addresses of the voters in the configuration.
+  private final List<String> listed;
   // Empty if the disk knew the seats.
   private final List<Seat> configured;
   private final boolean unseatedByNote;
@@ -55,6 +57,7 @@ public final class Seating {
   public Seating(NodeConfig config) throws IOException {
     self = config.self();
     file = config.dataDir().resolve("voters");
+    listed = config.voters().stream().map(Endpoint::peerAddress).toList();
     seats = config.voters().stream().map(voter -> voter.inSeat(0, 0)).toList();
     List<Seat> kept = ListFile.read(file, Seat[].class);
     if (!seats.isEmpty() && !kept.isEmpty()) {
@@ -89,6 +92,22 @@ public final class Seating {
 
   List<Seat> seats() {
     return seats;
+  }
+
+  boolean isListed(String address) {
+    return listed.contains(address);
+  }
+
+  Standing.@Nullable Introduction introductionTo(String address) {
+    return isListed(address) || address.equals(self.peerAddress())
+        ? null
+        : new Standing.Introduction(self.id(), self.peerAddress(), listed);
+  }
+
+  /** Whether that node, or a voter in its configuration, is where we know or list a voter. */
+  boolean sharesAVoterWith(Standing.Introduction other) {
+    return Stream.concat(listed.stream(), holders().stream().map(Endpoint::peerAddress))
+        .anyMatch(known -> known.equals(other.address()) || other.listed().contains(known));
   }
 
   /** Whether only the {@link Retirement} kept this node from taking a seat as it started. */

@@ -55,10 +55,18 @@ record Standing(
   record Term(VoterRun leader, long epoch, Position from) {}
 
   /**
+   * Who asks a voter whose address it has only from its disk, or from hearsay.
+   *
+   * @param listed the addresses of the voters in its configuration
+   */
+  record Introduction(String node, String address, List<String> listed) {}
+
+  /**
    * Tells a voter what we know and asks for its standing.
    *
    * @param number that of the asker's seat, or 0 if it does not ask as a voter
    * @param company the asker's process, and those with which it is in touch
+   * @param introduction null if the asker's configuration lists the voter that it asks
    */
   record Ask(
       @Nullable String clusterId,
@@ -68,11 +76,12 @@ record Standing(
       History history,
       long number,
       List<Witness.Sighting> company,
-      Attendance.Notes attendance)
+      Attendance.Notes attendance,
+      @Nullable Introduction introduction)
       implements Peers.Request<Standing> {
     /** From a node that only wants the answer. */
     static Ask tellingNothing(@Nullable String clusterId, History history) {
-      return new Ask(clusterId, List.of(), 0, List.of(), history, 0, List.of(), Attendance.Notes.NONE);
+      return new Ask(clusterId, List.of(), 0, List.of(), history, 0, List.of(), Attendance.Notes.NONE, null);
     }
 
     @Override
@@ -112,7 +121,8 @@ record Standing(
         history,
         number,
         testimony.company(),
-        attendance);
+        attendance,
+        null);
   }
 
   /** Whether its database is known to hold that position. */

@@ -2,6 +2,7 @@ package dev.magpie.server.metadata.voter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
@@ -132,9 +133,7 @@ public final class Voter implements AutoCloseable {
   static Voter start(NodeConfig config, Peers peers, Seating seating, Seating.Place place)
       throws IOException {
     Voter voter = new Voter(config, peers, seating, place);
-    peers.serve(
-        Standing.Ask.class,
-        ask -> voter.otherVoters.learn(ask).thenApply(done -> voter.standing()));
+    peers.serve(Standing.Ask.class, voter::answer);
     peers.serve(
         Standing.Vouch.class, vouch -> CompletableFuture.completedFuture(voter.accept(vouch)));
     voter.thread.start();
@@ -303,6 +302,30 @@ public final class Voter implements AutoCloseable {
     } catch (RuntimeException stoppedMeanwhile) {
       LOG.debug("The server stopped as it resigned", stoppedMeanwhile);
     }
+  }
+
+  private CompletableFuture<Standing> answer(Standing.Ask ask) {
+    return isFromOutside(ask)
+        ? CompletableFuture.failedFuture(
+            new Refusal(
+                Refusal.FORBIDDEN,
+                null,
+                config.id() + " knows neither this node nor any voter in its configuration"))
+        : otherVoters.learn(ask).thenApply(done -> standing());
+  }
+
+  /**
+   * The nodes of a copy of the cluster have our address on their disks. But they are at new
+   * addresses, and list only each other. So may a real heir seem to us, if we missed its handover.
+   */
+  private boolean isFromOutside(Standing.Ask ask) {
+    Standing.Introduction asker = ask.introduction();
+    Seating seating = otherVoters.seating();
+    GuardedPeer now = peer;
+    return asker != null
+        && !seating.sharesAVoterWith(asker)
+        && ask.recordedHandover() <= Seating.lastHandover(seating.seats())
+        && (now == null || !now.database().hasMember(asker.node(), asker.address()));
   }
 
   private Standing.Vouched accept(Standing.Vouch vouch) {

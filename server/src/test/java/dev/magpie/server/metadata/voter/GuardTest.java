@@ -100,14 +100,14 @@ class GuardTest {
     List<Seat> moved = Seating.with(real, 1, new Seat("v2", "drill", real.get(1).ports(), 0, 1));
 
     voters
-        .learn(new Standing.Ask(null, moved, 0, List.of(), History.EMPTY, 0, List.of(), Attendance.Notes.NONE))
+        .learn(new Standing.Ask(null, moved, 0, List.of(), History.EMPTY, 0, List.of(), Attendance.Notes.NONE, null))
         .get();
     assertThat(voters.seating().seats()).isEqualTo(real);
 
     voters
         .learn(
             new Standing.Ask(
-                null, moved, 0, List.of(run(2)), History.EMPTY, 0, List.of(), Attendance.Notes.NONE))
+                null, moved, 0, List.of(run(2)), History.EMPTY, 0, List.of(), Attendance.Notes.NONE, null))
         .get();
     assertThat(voters.seating().seats()).isEqualTo(moved);
   }
