@@ -102,29 +102,25 @@ class FormerVotersTest {
       // Each node searches for the voters once a second.
       Thread.sleep(2000);
       assertThat(cluster.node("v2").hasSeat()).isTrue();
-      cluster.overrule("v0", "v2");
+      giveUpV1(cluster);
       if (!heirHasNotedIt) {
         cluster.node("v0").join();
       }
 
       await("the handover goes ahead", () -> !cluster.node("v2").hasSeat());
-      cluster.overrule("v0", "x");
       cluster.assertNothingLost("v0", "x");
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A leaver votes again only when it is restarted",
-      withExceptions = AssertionError.class)
   void norDoesOneWhoseLeaverRunsOn() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       stopAllButTheLeaverV2BeforeItsHeirHasADatabase(cluster);
-      cluster.start("v0");
-      Voter.goOnWithout("v1", cluster.rig.voters, cluster.node("v0").peers).get();
+      cluster.start("v0", "x");
+      await("the leaver votes again", () -> cluster.node("v2").hasSeat());
+      giveUpV1(cluster);
 
-      Thread.sleep(2000);
-      assertThat(cluster.node("v2").hasSeat()).isTrue();
+      cluster.assertNothingLost("v0", "x");
     }
   }
 
@@ -319,6 +315,15 @@ class FormerVotersTest {
       assertThat(theirs.readLatest("stray").get().exists()).isFalse();
       assertThat(member.evicted().get(1, SECONDS)).hasMessageContaining("belongs to cluster");
     }
+  }
+
+  /** Gives the command once, when both voters that are left are up. */
+  private static void giveUpV1(VoterCluster cluster) throws Exception {
+    for (String voter : List.of("v0", "v2")) {
+      await("it is up", () -> Voter.hasDatabase(cluster.endpoint(voter), cluster.node("v0").peers).get());
+    }
+    assertThat(Voter.goOnWithout("v1", cluster.rig.voters, cluster.node("v0").peers).get())
+        .containsExactly("v0", "v2");
   }
 
   private static void crashWhenOnlyV1AndTheLeaverV2HaveTheHandover(VoterCluster cluster)

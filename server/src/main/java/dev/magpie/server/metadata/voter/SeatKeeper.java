@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +58,7 @@ public final class SeatKeeper implements AutoCloseable {
   private final Map<String, CompletableFuture<?>> introductions = new HashMap<>();
   // The addresses of the voters that have answered this node.
   private final Set<String> welcomeAt = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<List<Standing>> found = new AtomicReference<>(List.of());
   private volatile @Nullable String rebuff;
   private volatile @Nullable Voter voter;
   private volatile @Nullable Metadata metadata;
@@ -163,6 +165,7 @@ public final class SeatKeeper implements AutoCloseable {
         } else if (tick % TICKS_BETWEEN_SEARCHES == 0) {
           search();
         }
+        returnIfMissed(requireNonNull(found.getAndSet(List.of())));
         try {
           List<Seat> seats = seating.seats();
           matchSeat();
@@ -209,6 +212,31 @@ public final class SeatKeeper implements AutoCloseable {
       if (voters.stream().noneMatch(other -> other.history().conflictsWith(its.history()))) {
         seating.learnFrom(its);
       }
+    }
+    found.set(voters);
+  }
+
+  /**
+   * The voters that have logged the handover may be gone for good. If all that are left still count
+   * on this node, it does as it would after a restart.
+   */
+  private void returnIfMissed(List<Standing> voters) {
+    Seating.Place place = left;
+    if (place == null) {
+      return;
+    }
+    int index = (int) place.number() - 1;
+    List<Seat> views =
+        voters.stream()
+            .filter(its -> its.loaded() && its.history().hasServed() && index < its.seats().size())
+            .map(its -> its.seats().get(index))
+            .toList();
+    if (!views.isEmpty()
+        && views.stream()
+            .allMatch(
+                seat -> seat.node().equals(config.id()) && seat.handover() == place.handover())) {
+      LOG.info("This node votes again, since no voter that it reaches knows of its handover");
+      seating.takeBack(index, views.get(0));
     }
   }
 

@@ -244,6 +244,11 @@ public final class Seating {
     return agree(seats, heard);
   }
 
+  synchronized void takeBack(int index, Seat own) {
+    seats = with(seats, index, own);
+    claimAddress(seats);
+  }
+
   /** If these seats have this node at another address, moves its seat here. */
   synchronized void claimAddress(List<Seat> known) {
     int index = indexOf(self.id(), seats);

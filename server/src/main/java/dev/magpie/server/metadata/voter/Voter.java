@@ -1,6 +1,7 @@
 package dev.magpie.server.metadata.voter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.Seat;
@@ -84,6 +85,7 @@ public final class Voter implements AutoCloseable {
   }
 
   private final NodeConfig config;
+  private final Peers peers;
   private final Seating.Place place;
   private final Path dir;
   private final ExecutorService disk =
@@ -96,6 +98,8 @@ public final class Voter implements AutoCloseable {
   private volatile @Nullable GuardedPeer peer;
   private volatile Supplier<History> history;
   private volatile boolean vouchedFor;
+  // The ids of the voters that an operator's last overrule named; empty once it is not needed.
+  private volatile Set<String> overruled = Set.of();
   private volatile String obstacle = "is starting";
   private volatile boolean closed;
   private long backOffMs = ROUND_MS;
@@ -105,6 +109,7 @@ public final class Voter implements AutoCloseable {
   private Voter(NodeConfig config, Peers peers, Seating seating, Seating.Place place)
       throws IOException {
     this.config = config;
+    this.peers = peers;
     this.place = place;
     // A database from an earlier seat is not an earlier state of this one's.
     dir = config.dataDir().resolve(place.handover() == 0 ? "voter" : "voter-" + place.handover());
@@ -336,6 +341,7 @@ public final class Voter implements AutoCloseable {
     if (!isProven()) {
       LOG.warn("An operator vouches for this voter's disk");
       vouchedFor = true;
+      overruled = vouch.voters().stream().map(Endpoint::id).collect(toUnmodifiableSet());
     }
     // Only now, or a server that starts at this moment could miss the vouch.
     GuardedPeer now = peer;
@@ -343,6 +349,36 @@ public final class Voter implements AutoCloseable {
       now.guard().vouch();
     }
     return new Standing.Vouched(true);
+  }
+
+  /**
+   * A handover that was under way at an overrule ends after it, and the heir would wait for the
+   * same voter. While only a bare quorum is in touch, each of it has all that it has committed.
+   */
+  private void passOnOverrule(GuardedPeer running) {
+    Set<String> named = overruled;
+    if (named.isEmpty()) {
+      return;
+    }
+    long inTouch =
+        otherVoters.bySeat().keySet().stream()
+            .filter(seat -> otherVoters.witness().holderOf(seat).isPresent())
+            .count();
+    Seating seating = otherVoters.seating();
+    if (inTouch >= otherVoters.quorum()) {
+      overruled = Set.of();
+    } else if (!running.serving()
+        && running.guard().proven()
+        && seating.recordedHandover() >= Seating.lastHandover(seating.seats())) {
+      List<Endpoint> holders = seating.holders();
+      vouchFor(voter -> !named.contains(voter.id()), holders, peers)
+          .thenAccept(
+              reached -> {
+                if (!reached.isEmpty()) {
+                  overruled = Set.of();
+                }
+              });
+    }
   }
 
   private Standing standing() {
@@ -459,6 +495,7 @@ public final class Voter implements AutoCloseable {
       running.followSeats();
       running.renewProof();
       running.adjustPatience();
+      passOnOverrule(running);
       database.saveCommitted();
       otherVoters.attendance().save();
       noteMembership();

@@ -7,6 +7,7 @@ import dev.magpie.server.metadata.voter.Witness.Sighting;
 import dev.magpie.server.metadata.voter.Witness.Testimony;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WitnessTest {
   private static final long POLL_MS = 250;
@@ -23,6 +24,19 @@ class WitnessTest {
 
     assertThat(List.of(a.lapses(), b.lapses())).containsOnly(0L);
     assertThat(c.lapses()).isPositive();
+  }
+
+  /** With a lapse, b needs c or an operator, although no disk is bad. */
+  @Test
+  @ExpectedToFail(
+      value = "To b, a may have gone on with c, and then have been resumed from a snapshot",
+      withExceptions = AssertionError.class)
+  void norIfOneIsPausedJustAsTheThirdGoesDown() {
+    inTouch(1000, a, b, c);
+    nowMs += OUT_OF_TOUCH_MS + 1000;
+    inTouch(1000, a, b);
+
+    assertThat(List.of(a.lapses(), b.lapses())).containsOnly(0L);
   }
 
   @Test
