@@ -14,6 +14,8 @@ import java.util.List;
 
 /** One connection in the binary protocol, which sends whatever bytes it is given. */
 final class BinaryCaller implements AutoCloseable {
+  final Reply greeting;
+
   private final Socket socket;
   private final DataInputStream in;
   private final DataOutputStream out;
@@ -25,7 +27,7 @@ final class BinaryCaller implements AutoCloseable {
     out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
     out.write(Frames.opening());
     out.flush();
-    read();
+    greeting = read();
   }
 
   /** Returns as many replies, in the order in which they came. */

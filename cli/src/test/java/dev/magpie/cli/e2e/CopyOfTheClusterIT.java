@@ -1,15 +1,27 @@
 package dev.magpie.cli.e2e;
 
 import static dev.magpie.cli.e2e.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.protocol.Reply;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Identity;
 import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.net.NettyPeers;
 import dev.magpie.server.shard.Groups;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A copy of the cluster runs at other addresses, with the same id and the same list of members. */
@@ -30,6 +42,52 @@ class CopyOfTheClusterIT {
           () ->
               assertThatThrownBy(() -> copy.ask(address, new Groups.SealedQuery(0), 5000).get())
                   .hasMessageContaining("knows no member at elsewhere:7501"));
+    }
+  }
+
+  /** The copy has left n4 out, and has inherited its session. */
+  @Test
+  void itNamesNoRealNodeToItsClients() throws Exception {
+    try (Rig real = new Rig(4, 16);
+        Rig copy = new Rig(3, 16)) {
+      real.cluster.start();
+      String leftOut = real.node(4).url().toString();
+      eventually(() -> assertThat(namedBy(real.node(4))).hasSize(4));
+      eventually(() -> assertThat(namedBy(real.node(1))).contains(leftOut));
+      for (int number = 1; number <= 3; number++) {
+        real.node(number).kill();
+        copy.node(number).wipe();
+        copyFolder(real.node(number).dataDir(), copy.node(number).dataDir());
+      }
+      for (LocalNode node : copy.cluster.nodes()) {
+        node.start();
+      }
+
+      Set<String> named = new HashSet<>();
+      eventually(
+          () -> {
+            named.addAll(namedBy(copy.node(1)));
+            assertThat(named).containsAll(copy.cluster.urls().stream().map(URI::toString).toList());
+          });
+      assertThat(named).doesNotContain(leftOut);
+      assertThat(ClusterApi.discover(List.of(copy.node(1).url()), "ingest").urls())
+          .doesNotContain(real.node(4).url());
+    }
+  }
+
+  private static void copyFolder(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+
+  private static List<String> namedBy(LocalNode node) {
+    try (BinaryCaller caller = new BinaryCaller(node.url())) {
+      return caller.greeting instanceof Reply.Greeting greeting ? greeting.nodes() : List.of();
+    } catch (IOException notUpYet) {
+      return List.of();
     }
   }
 }

@@ -43,13 +43,16 @@ public final class ClusterApi {
     this.patienceMs = patienceMs;
   }
 
-  /** The given nodes, and a few more with this role that the first to answer knows of. */
+  /**
+   * The given nodes, and a few more with this role that are up for the first to answer. A copy of
+   * the cluster has the same id, and lists the real nodes that it left out as down.
+   */
   public static ClusterApi discover(List<URI> urls, String role) throws IOException {
     Set<URI> all = new LinkedHashSet<>(urls);
     ClusterPin pin = new ClusterPin();
     ClusterApi given = new ClusterApi(urls, SILENCE_MS, PATIENCE_MS, pin);
     for (ClusterStatus.Node node : given.readOnce(NodeApi::status).nodes()) {
-      if (all.size() < MAX_NODES && node.has(role)) {
+      if (all.size() < MAX_NODES && node.has(role) && node.up()) {
         all.add(URI.create(node.url()));
       }
     }

@@ -86,7 +86,9 @@ class ClusterApiTest {
     URI taker = serve(200, "{}".getBytes(UTF_8));
     String status =
         """
-        {"nodes": [{"url": "%s", "roles": ["api"]}, {"url": "%s", "roles": ["ingest"]}]}\
+        {"nodes": [{"url": "%s", "up": true, "roles": ["api"]},
+          {"url": "%s", "up": true, "roles": ["ingest"]},
+          {"url": "http://left-out:7400", "up": false, "roles": ["ingest"]}]}\
         """;
     URI named = serve(200, status.formatted(reader, taker).getBytes(UTF_8));
     ClusterApi cluster = ClusterApi.discover(List.of(named), "ingest");
@@ -116,7 +118,8 @@ class ClusterApiTest {
               exchange.sendResponseHeaders(200, -1);
               exchange.close();
             });
-    String status = "{\"nodes\": [{\"url\": \"" + stranger + "\", \"roles\": [\"ingest\"]}]}";
+    String status =
+        "{\"nodes\": [{\"url\": \"" + stranger + "\", \"up\": true, \"roles\": [\"ingest\"]}]}";
     URI given =
         serve(
             exchange -> {

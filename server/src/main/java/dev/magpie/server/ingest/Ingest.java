@@ -243,7 +243,10 @@ public final class Ingest {
     }
     Member best =
         owner.has(Role.INGEST) ? owner : ingestNodes().forSource(source, group, layout.groups());
-    return best != null && !best.id().equals(context.self()) && view.stays(best)
+    return best != null
+            && !best.id().equals(context.self())
+            && view.stays(best)
+            && view.present().contains(best.id())
         ? best.url()
         : null;
   }

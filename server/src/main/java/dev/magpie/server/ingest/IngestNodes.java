@@ -6,6 +6,7 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,11 @@ public record IngestNodes(ClusterView view, List<Member> nodes) {
   }
 
   /** A client needs a few to turn to, not the whole crowd. Each number gives another few. */
-  public List<String> someUrls(int number) {
-    return IntStream.range(0, Math.min(Crowd.SMALL, nodes.size()))
+  public List<String> someUrls(int number, Predicate<String> fit) {
+    return IntStream.range(0, nodes.size())
         .mapToObj(i -> nodes.get(Math.floorMod((long) number + i, nodes.size())).url())
+        .filter(fit)
+        .limit(Crowd.SMALL)
         .toList();
   }
 

@@ -20,6 +20,7 @@ import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.net.NettyPeers;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.InnerPorts;
@@ -135,6 +136,8 @@ public final class Node implements AutoCloseable {
     peers.belongTo(member.clusterId());
     metadata = member;
     seatKeeper.joined(member);
+    Peers members = peers.servingOnly(address -> member.directory().view().hasMemberAt(address));
+    Fellows fellows = new Fellows(config.id(), member, members, control);
     // The rest of the disk then belongs to that history too, and must not be served or tidied up.
     while (seatKeeper.hasAnotherHistory()) {
       Thread.sleep(1000);
@@ -154,7 +157,7 @@ public final class Node implements AutoCloseable {
             member.firstWindow(),
             member.directory(),
             storage.logs(),
-            peers.servingOnly(address -> member.directory().view().hasMemberAt(address)),
+            members,
             clock,
             processors.compute(),
             new HeapShares(
@@ -174,7 +177,7 @@ public final class Node implements AutoCloseable {
             processors,
             seatKeeper::leads);
     WarmUp.giveWayTo(api::connections, core::events);
-    backend.begin(new NodeBackend.Joined(member, storage, clock, core));
+    backend.begin(new NodeBackend.Joined(member, storage, clock, core, fellows));
     LOG.info("{} has joined, and listens at {}", config.id(), config.url());
     throw member.evicted().get();
   }

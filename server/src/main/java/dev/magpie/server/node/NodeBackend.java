@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** What a node does for its clients. Until it has joined, that is only to say what it waits for. */
 final class NodeBackend implements Backend {
   /** The parts that exist once the node has joined. */
-  record Joined(Metadata metadata, Storage storage, ClusterClock clock, Core core) {}
+  record Joined(
+      Metadata metadata, Storage storage, ClusterClock clock, Core core, Fellows fellows) {}
 
   private final NodeConfig config;
   private final NettyPeers peers;
@@ -131,7 +132,8 @@ final class NodeBackend implements Backend {
 
   @Override
   public @Nullable String betterNodeFor(String source) {
-    return joined.isDone() ? parts().core().ingest().betterNodeFor(source) : null;
+    String url = joined.isDone() ? parts().core().ingest().betterNodeFor(source) : null;
+    return url != null && parts().fellows().mayName(url) ? url : null;
   }
 
   @Override
@@ -143,7 +145,11 @@ final class NodeBackend implements Backend {
 
   @Override
   public List<String> ingestUrls() {
-    return parts().core().ingest().ingestNodes().someUrls(ThreadLocalRandom.current().nextInt());
+    return parts()
+        .core()
+        .ingest()
+        .ingestNodes()
+        .someUrls(ThreadLocalRandom.current().nextInt(), parts().fellows()::mayName);
   }
 
   @Override

@@ -320,7 +320,9 @@ class FormerVotersTest {
   /** Gives the command once, when both voters that are left are up. */
   private static void giveUpV1(VoterCluster cluster) throws Exception {
     for (String voter : List.of("v0", "v2")) {
-      await("it is up", () -> Voter.hasDatabase(cluster.endpoint(voter), cluster.node("v0").peers).get());
+      await(
+          "it is up",
+          () -> Voter.hasDatabase(cluster.endpoint(voter), cluster.node("v0").peers).get());
     }
     assertThat(Voter.goOnWithout("v1", cluster.rig.voters, cluster.node("v0").peers).get())
         .containsExactly("v0", "v2");

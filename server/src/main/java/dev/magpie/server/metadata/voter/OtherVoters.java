@@ -363,7 +363,7 @@ final class OtherVoters {
                 number,
                 witness.testify().company(),
                 attendance.notes(),
- seating.introductionTo(voter.peerAddress())),
+                seating.introductionTo(voter.peerAddress())),
             ASK_MS)
         .thenCompose(its -> learn(seat, voter.id(), its).thenApply(ours -> ours ? its : null))
         .thenAccept(

@@ -346,13 +346,22 @@ public final class SeatKeeper implements AutoCloseable {
     List<Seat> seats = seating.seats();
     long number = Seating.indexOf(config.id(), seats) + 1L;
     // One that serves has a quorum behind it, so it gives no cause to doubt its disk.
-    Attendance.Notes attendance = now == null || serves() ? Attendance.Notes.NONE : now.attendance();
+    Attendance.Notes attendance =
+        now == null || serves() ? Attendance.Notes.NONE : now.attendance();
     long recorded = seating.recordedHandover();
     return peers
         .ask(
             address,
             new Standing.Ask(
-                clusterId, seats, recorded, List.of(), ours, number, List.of(), attendance, seating.introductionTo(address)),
+                clusterId,
+                seats,
+                recorded,
+                List.of(),
+                ours,
+                number,
+                List.of(),
+                attendance,
+                seating.introductionTo(address)),
             ASK_MS)
         .whenComplete((its, failure) -> noteReception(address, its, failure))
         .thenApply(Optional::of)

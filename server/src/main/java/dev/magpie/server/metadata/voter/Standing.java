@@ -81,7 +81,8 @@ record Standing(
       implements Peers.Request<Standing> {
     /** From a node that only wants the answer. */
     static Ask tellingNothing(@Nullable String clusterId, History history) {
-      return new Ask(clusterId, List.of(), 0, List.of(), history, 0, List.of(), Attendance.Notes.NONE, null);
+      return new Ask(
+          clusterId, List.of(), 0, List.of(), history, 0, List.of(), Attendance.Notes.NONE, null);
     }
 
     @Override

@@ -117,13 +117,7 @@ public final class Voter implements AutoCloseable {
     history = () -> stored;
     Roster roster = new Roster(config.dataDir(), disk, this::hangUpOn);
     otherVoters =
-        new OtherVoters(
-            seating,
-            place.number(),
-            peers,
-            this::history,
-            roster,
-            new Attendance(dir));
+        new OtherVoters(seating, place.number(), peers, this::history, roster, new Attendance(dir));
     fitness = new LeaderFitness(otherVoters, peers, this::isProven, this::resign);
     seating.checkAgainst(this::recordedSeats, this::history);
     noteMembership();

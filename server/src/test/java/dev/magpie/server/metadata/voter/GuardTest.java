@@ -100,14 +100,32 @@ class GuardTest {
     List<Seat> moved = Seating.with(real, 1, new Seat("v2", "drill", real.get(1).ports(), 0, 1));
 
     voters
-        .learn(new Standing.Ask(null, moved, 0, List.of(), History.EMPTY, 0, List.of(), Attendance.Notes.NONE, null))
+        .learn(
+            new Standing.Ask(
+                null,
+                moved,
+                0,
+                List.of(),
+                History.EMPTY,
+                0,
+                List.of(),
+                Attendance.Notes.NONE,
+                null))
         .get();
     assertThat(voters.seating().seats()).isEqualTo(real);
 
     voters
         .learn(
             new Standing.Ask(
-                null, moved, 0, List.of(run(2)), History.EMPTY, 0, List.of(), Attendance.Notes.NONE, null))
+                null,
+                moved,
+                0,
+                List.of(run(2)),
+                History.EMPTY,
+                0,
+                List.of(),
+                Attendance.Notes.NONE,
+                null))
         .get();
     assertThat(voters.seating().seats()).isEqualTo(moved);
   }
@@ -213,7 +231,18 @@ class GuardTest {
         2,
         () ->
             new Standing(
-                2, List.of(), 0, null, run(2), roster, true, SERVED, true, 7, OURS, NOTHING,
+                2,
+                List.of(),
+                0,
+                null,
+                run(2),
+                roster,
+                true,
+                SERVED,
+                true,
+                7,
+                OURS,
+                NOTHING,
                 Attendance.Notes.NONE));
     assertThatIOException()
         .isThrownBy(() -> guard.awaitBackers(OURS))
