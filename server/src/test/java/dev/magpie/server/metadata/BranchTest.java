@@ -427,6 +427,27 @@ class BranchTest {
     }
   }
 
+  /** Its databases list the real x as a member, which has been given a seat since. */
+  @Test
+  void aDrillFromBeforeAHandoverDoesNotLookForTheRealHeir() throws Exception {
+    cluster.found().start("x");
+    cluster.node("x").join();
+    cluster.write("v0", 1);
+    cluster.assertNothingLost(ALL);
+    cluster.stopAll();
+    try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
+      for (String voter : ALL) {
+        Rig.copy(cluster.dataDir(voter), drill.dataDir(voter));
+      }
+      cluster.restart(ALL);
+      cluster.handOver("v0", "x");
+
+      drill.start(ALL);
+      await("v0 has decided", () -> drill.node("v0").serves() || !drill.node("v0").hasSeat());
+      assertThat(drill.node("v0").hasSeat()).isTrue();
+    }
+  }
+
   @Test
   void norDoesANodeOfADrillUseTheRealMetadata() throws Exception {
     cluster.found().handOver("v0", "x");
