@@ -10,7 +10,7 @@ It did not come up empty, and its last findings are still open. Most needed a *d
 | Attack | What came of it | Now |
 |---|---|---|
 | One flipped bit, after a voter had missed 258 elections | It served without 603 committed writes. | [Fixed](bug-hole-after-many-elections.md) |
-| A crash of all in the middle of a handover | The metadata stopped for good. | [Partly fixed](bug-handover-known-only-to-leaver.md) |
+| A crash of all in the middle of a handover | The metadata stopped for good. | [Fixed](bug-handover-known-only-to-leaver.md) |
 | A drill's disk beside a lagging voter | All 20 committed writes were lost. | [Fixed](bug-lagging-voter-passes-drill-seats.md) |
 | A drill at other addresses, after any handover | It took all seats of the running cluster. The fix fell to two variants. | [Partly fixed](bug-drill-takes-running-seats.md) |
 | A drill's disk in a cluster that had stood still | Its metadata won, and real ledgers were deleted. The fix fell to two variants. | [Partly fixed](bug-drill-beside-stopped-cluster.md) |

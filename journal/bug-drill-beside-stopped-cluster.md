@@ -1,6 +1,6 @@
 # One disk from a drill won, if the cluster had stood still meanwhile
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -19,24 +19,24 @@ A quorum plus one allows for one bad disk, so all three wait, and `magpie status
 At first, if the drill had passed a seat on, the real voters took its seats before they found that they must wait, and `give-up` would have gone on without the leaver's writes.
 Now a voter that is said to have gone back believes a handover only from a proven voter or from two tellers. No node believes one from a node that has never served, such as a real heir that has listened to the drill's disk.
 
-A drill of only two voters makes just one real voter seem to have gone back. So each voter keeps a second copy of its notes beside its data folder. If the folder is ahead of that copy, it has run on another machine,
-and beside a voter that seems to have gone back it counts as a second bad disk.
+That left a drill of only two voters, after which just one real voter seems to have gone back, and a drill that stopped before it had made its notes.
+The second attempt kept a copy of the notes beside the data folder. It failed whenever the drill ran on the real machines, and we argued that no fix was possible: the same files arise if two voters go on after `give-up`, and one of them is then restored from before it.
+That argument took this for one bad disk. But `give-up` declares the missing voter's disk lost, so until that voter has caught up, the restored one is the second.
 
-## Why no fix is possible
-
-What is left is a copy that ran with only two of its three voters, either on the real machines or on one that then takes a real machine's place. Compare a run without any copy, in which the same two voters went on after `give-up`, and then one of those machines was restored from a backup.
-The three machines have the same files in both runs. In the second, the voter that is ahead has the only copy of committed writes, and one bad disk must heal without an operator. So it leads in the first run too.
-A copy that ran for under a second has made no notes yet, and looks like a cluster that crashed in an election.
+Every voter of a copy has to start there, and gets into its first epoch only with the promises of a quorum of the others, or with an overrule in their place. It now writes that *admission* down before it takes any data of the epoch.
+If a whole quorum with data knows nothing of another voter's admission, all of them count as bad disks, so nobody is elected. Those who promised are judged by the epoch that they have accepted, and the rest by the one that they have entered.
+The copy beside the data folder is gone.
 
 ## Cost
 
-Two more small files, written once in each epoch, one of them outside the data folder. Two voters that really were restored from earlier epochs now wait for `give-up`, where they used to follow the third.
-So does one, if another's data was just moved to a machine that had run that voter before. A voter with an old disk from before a handover needs two others to tell it of that.
+One small file, written once in each epoch, and once more with a sync at each start. Two voters that really were restored from earlier epochs now wait for `give-up`, where they used to follow the third.
+So does one that is restored from before a `give-up`, if the voter that was given up has not caught up since. A voter with an old disk from before a handover needs two others to tell it of that.
 
 ## Test
 
 In `BranchTest`, `theDiskOfADrillBesideAStoppedClusterIsNotFollowed`, `norIsThatOfADrillWithTwoVotersOnOtherMachines`, `norAreItsSeatsTaken`, `andTheClusterGoesOnOnceThatDiskIsErased` and `theHeirOfSuchADrillIsNeitherBelievedNorIgnored`.
-`aVoterWhoseDiskIsFromBeforeAHandoverBelievesTwoOthers` shows that one old disk still heals. `norIsThatOfADrillWithTwoVoters` shows what is left, and is expected to fail.
+`norIsThatOfADrillWithTwoVoters` and `norIsThatOfADrillWhichRanForAMoment` fail without the admission. `aVoterWhoseDiskIsFromBeforeAHandoverBelievesTwoOthers` and
+`aVoterThatWasGivenUpHelpsToMendADiskThatIsEmptyOrFromAfterThat` show that one bad disk still heals.
 
 ## Review
 
@@ -44,3 +44,5 @@ Another engineer looked for ways in which good disks could seem to have gone bac
 That engineer added the copy beside the folder and the rule for handovers.
 
 A third engineer only read both, and found no fault. The changed setups of the existing tests remove only the new records that would keep those tests from reaching their cases, and their assertions are kept.
+
+These reviews came before the admission.

@@ -19,18 +19,19 @@ Ignoring a teller is the same as losing its message, so the argument for twins, 
 
 We also tried to let a voter ignore claims on its own seat while a third still saw it. A replaced process then stayed connected to the leader for seconds, and `TwinVoterTest` failed, so that was taken out.
 
-## Why no fix is possible
-
-A drill's voter still gets the seat of its original if that is down, or if it starts empty and keeps no company with other copies. Compare a run in which an operator moves that voter to this machine with its data, or replaces it with an empty one there.
-The real voters get the same messages in both runs, and must accept the second. The node then is a real voter with one bad disk, which is allowed, and it ignores the rest of the drill.
+A drill's voter still got the seat of its original if that was down, or if it started empty and alone. We first argued that this looks just like a voter that an operator has moved.
+It does not, since the moved voter's configuration lists the real voters, and the copy's lists only copies. A node now introduces itself to a voter that its configuration does not list, with its address and that list.
+The voter [refuses it](../docs/metadata.md#a-copy-of-the-cluster) if it knows none of those addresses. A node also uses such a voter's metadata only after an answer, or a copy without a vote would have joined the real cluster.
+And voters whose database was made at another address do not ask its members for heirs.
 
 ## Cost
 
-A voter that moves with its data waits for up to five seconds.
+A voter that moves with its data waits for up to five seconds. A node at a new address must list a voter that today's voters know or list, where its disk used to be enough.
+A node asks each voter that it does not list once before it uses it.
 
 ## Test
 
-In `BranchTest`, `aDrillAtOtherAddressesDoesNotTakeTheSeatsOfTheRunningCluster`, `norDoesOneInWhichAVoterStartsEmpty` and `aDrillTakesOnlyTheSeatOfAVoterThatIsDown`. The last also shows that no write is lost in what is left.
+In `BranchTest`, `aDrillAtOtherAddressesDoesNotTakeTheSeatsOfTheRunningCluster`, `norDoesOneInWhichAVoterStartsEmpty`, `norDoesOneTakeTheSeatOfAVoterThatIsDown`, `norDoesANodeOfADrillUseTheRealMetadata` and `aDrillFromBeforeAHandoverDoesNotLookForTheRealHeir`.
 
 ## Review
 
@@ -39,3 +40,5 @@ So if one real voter had been down for five seconds, or one voter of the drill s
 Both ways were tried again after the second fix, by its author. The real voters that ran kept their seats.
 
 Someone else only read the second fix. It ignores a teller only while the voter that would be moved still answers, and no lasting wait was found in that.
+
+These reviews came before the introductions.

@@ -1,6 +1,6 @@
 # A crash of all in the middle of a handover stopped the metadata for good
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -15,9 +15,10 @@ The voters believed nothing from a node without a vote, and used the seats in th
 When anybody tells of a handover that a voter's own database holds, that voter takes the seats from its database. The heir then hears of them from that voter.
 
 If the only other voter that had logged the handover never returned, nobody believed the leaver, even after `give-up`. So a leaver now writes down neither the new seats nor its note until its heir has served.
-After a crash it is a voter again, and stays one until a voter with a database tells it better. `give-up` then goes on from its database, the handover goes ahead, and a second `give-up` lets the heir in.
+After a crash it is a voter again, and stays one until a voter with a database tells it better. `give-up` then goes on from its database, and the handover goes ahead.
 
-One case is left. If the leaver does not crash, it has left, and an operator must [restart it](../docs/metadata.md#limits) first. Taking its seat back while it runs was not tried.
+That still needed a restart of a leaver that had not crashed, and a second `give-up` to let the heir in. Now a leaver whose heir has not served takes its seat back if it has lost the metadata, and every voter with a database that answers still counts on it.
+That is no more than a restart would do. And a voter that was overruled passes the overrule on to a holder whom the operator could not name. It does so only if no more than a bare quorum has been in touch since, for then it has every write that was committed meanwhile.
 
 ## Cost
 
@@ -25,8 +26,8 @@ A leaver writes its note a moment later, and not at all while it cannot reach it
 
 ## Test
 
-In `FormerVotersTest`, `aHandoverThatOnlyTheLeaverHasNotedIsFinishedAfterACrashOfAll` and `aHandoverOfWhichOnlyTheLeaverKnowsLeavesNoSeatEmpty`. `norDoesOneWhoseLeaverRunsOn` is expected to fail.
-`theLeaverOfSuchAHandoverCanBeGivenItsSeatBack` shows the way on if the heir's new database is lost as well.
+In `FormerVotersTest`, `aHandoverThatOnlyTheLeaverHasNotedIsFinishedAfterACrashOfAll`, `aHandoverOfWhichOnlyTheLeaverKnowsLeavesNoSeatEmpty` and `norDoesOneWhoseLeaverRunsOn`. The last two allow one `give-up`.
+`theLeaverOfSuchAHandoverCanBeGivenItsSeatBack` shows the way on if the heir's new database is lost as well, which takes a second bad disk.
 
 ## Review
 
@@ -34,3 +35,5 @@ Another engineer read the first fix, found no fault in it, and added the second.
 
 A third engineer only read the second fix, and found no way for a leaver that votes again to form a second quorum without `give-up`.
 The test that was replaced let the heir serve and then erased it, beside one lost disk and one that was put back, so it did not build the case that it named. The new one builds that case and demands the leaver's last writes, but it allows a second `give-up` where the old one allowed only one.
+
+These reviews came before the last fix, since which the test allows only one again.

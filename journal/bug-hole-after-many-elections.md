@@ -20,7 +20,7 @@ None.
 
 ## Test
 
-`HistoryTest.aHoleThatBeginsInAForgottenEpochIsStillAHole`. The rule for a forgotten write has no test.
+`HistoryTest.aHoleThatBeginsInAForgottenEpochIsStillAHole`. `DatabaseTest.aDamagedSnapshotAmongForgottenEpochsCountsAsAHole` has the rule for a forgotten write.
 
 ## Review
 

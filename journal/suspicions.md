@@ -2,8 +2,6 @@
 
 Those who tried to break [the fixes](bugs.md) noted these by reading. None was reproduced, so none has a test. Each needs to be shown and fixed, or refuted.
 
-- For its first seconds, a copy of the cluster counts a real node that was left out as up, and can name its URL to clients. A Java client keeps that URL, and the real node has the same cluster id,
-  so the client could later save the copy's events there.
 - All nodes pause for 4 s just as a window is due, run for 100 ms, and pause for 4 s more. The wait for the next tries now ends 6 s after the grace, which is within the second pause.
   So a group may seal the window as it wakes, and redate a punctual sender whose try missed those 100 ms (P36). Before [the second fix for stalls](bug-stutter-holds-window.md), it waited.
 
