@@ -1,10 +1,15 @@
 package dev.magpie.server.metadata;
 
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes files so that a failed write or a power cut leaves either the old one or the new. */
 public final class DurableFiles {
@@ -12,6 +17,8 @@ public final class DurableFiles {
   public interface Content {
     void writeTo(Path draft) throws IOException;
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(DurableFiles.class);
 
   private DurableFiles() {}
 
@@ -32,6 +39,29 @@ public final class DurableFiles {
     } finally {
       Files.deleteIfExists(draft);
     }
+  }
+
+  /**
+   * Gives no bytes if the file is missing or has a bad block. One that cannot be opened, as for
+   * lack of rights or of handles, may be sound, so that throws.
+   */
+  public static byte[] readUnlessLost(Path file) throws IOException {
+    try {
+      return Files.readAllBytes(file);
+    } catch (NoSuchFileException absent) {
+      return new byte[0];
+    } catch (IOException e) {
+      throwUnlessBadBlock(file, e);
+      return new byte[0];
+    }
+  }
+
+  /** For a failure to open and read that file. */
+  public static void throwUnlessBadBlock(Path file, IOException failure) throws IOException {
+    if (failure instanceof FileSystemException || failure instanceof ClosedChannelException) {
+      throw failure;
+    }
+    LOG.warn("Cannot read {} ({}), so it counts as damaged", file, failure.getMessage());
   }
 
   public static void sync(Path fileOrFolder) throws IOException {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.magpie.protocol.Version;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -28,12 +27,7 @@ public record Identity(String clusterId, String nodeId, int format) {
 
   /** A damaged file counts as none, or a flipped bit would lock a node out of its own cluster. */
   public static Optional<Identity> of(Path dataDir) throws IOException {
-    String line;
-    try {
-      line = new String(Files.readAllBytes(dataDir.resolve(FILE)), UTF_8);
-    } catch (NoSuchFileException absent) {
-      return Optional.empty();
-    }
+    String line = new String(DurableFiles.readUnlessLost(dataDir.resolve(FILE)), UTF_8);
     Matcher parts = LINE.matcher(line);
     if (!parts.matches() || !checksumOf(parts.group(1)).equals(parts.group(5))) {
       return Optional.empty();

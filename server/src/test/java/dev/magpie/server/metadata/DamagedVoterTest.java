@@ -127,6 +127,22 @@ class DamagedVoterTest {
     cluster.assertNothingLost(ALL);
   }
 
+  @Test
+  void smallFilesWithBadBlocksCountAsDamaged() throws Exception {
+    cluster.write("v0", 3);
+    cluster.stop("v2");
+    for (String name : List.of("identity", "voters", "voter-runs")) {
+      Path file = cluster.dataDir("v2").resolve(name);
+      Files.deleteIfExists(file);
+      // It opens, and a read at its start gives an I/O error.
+      Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+    }
+
+    cluster.start("v2");
+    cluster.node("v2").join();
+    cluster.assertNothingLost(ALL);
+  }
+
   private static void flipABit(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;

@@ -270,6 +270,9 @@ final class Database extends ZKDatabase {
           && in.readLong() == checksum.getValue()
           && in.readInt() == 1
           && in.read() == '/';
+    } catch (IOException e) {
+      DurableFiles.throwUnlessBadBlock(snapshot.toPath(), e);
+      return false;
     }
   }
 

@@ -5,7 +5,6 @@ import dev.magpie.server.metadata.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -33,12 +32,7 @@ final class ListFile {
   }
 
   static <T> List<T> read(Path file, Class<T[]> type) throws IOException {
-    byte[] bytes;
-    try {
-      bytes = Files.readAllBytes(file);
-    } catch (NoSuchFileException absent) {
-      return List.of();
-    }
+    byte[] bytes = DurableFiles.readUnlessLost(file);
     if (bytes.length <= 4) {
       return List.of();
     }

@@ -188,6 +188,18 @@ class DatabaseTest {
   }
 
   @Test
+  void anOldSnapshotThatCannotBeReadFailsNoPurge() throws IOException {
+    // A folder opens like a file, and then cannot be read.
+    Path unreadable = dir.resolve("version-2/snapshot." + Long.toHexString(zxidOf(5)));
+    Files.createDirectory(unreadable);
+    snapshot();
+
+    database.purge();
+    assertThat(failures).isEmpty();
+    assertThat(logFrom(1)).exists();
+  }
+
+  @Test
   void aLogCannotBeCutBackBehindASnapshot() throws IOException {
     snapshot();
     assertThat(database.truncateLog(zxidOf(15))).isFalse();
