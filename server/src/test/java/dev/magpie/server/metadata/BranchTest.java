@@ -126,14 +126,23 @@ class BranchTest {
   }
 
   /** This drill runs on the cluster's own machines. */
-  @Test
-  void norIsThatOfADrillWithTwoVoters() throws Throwable {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsThatOfADrillWithTwoVoters(boolean realVotersHadBegunAnElection) throws Throwable {
     giveV2TheDiskOfADrillBesideAStoppedCluster(
         () -> {
           cluster.start("v1", "v2");
           cluster.overrule("v1", "v2");
           cluster.awaitServing("v1", "v2");
+          if (realVotersHadBegunAnElection) {
+            cluster.awaitAttendance("v2", "voter", 1);
+          }
         });
+    if (realVotersHadBegunAnElection) {
+      for (String voter : List.of("v0", "v1")) {
+        Files.writeString(cluster.files(voter, "acceptedEpoch").get(0), "99");
+      }
+    }
 
     cluster.start(ALL);
     cluster.awaitWaiting("v2", "went back in time");

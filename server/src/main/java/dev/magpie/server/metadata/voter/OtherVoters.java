@@ -151,7 +151,9 @@ final class OtherVoters {
           Set<Long> unaware = new HashSet<>();
           histories.forEach(
               (seat, theirs) -> {
-                long promised = accepted.getOrDefault(seat, 0L);
+                // One that is known to have gone back may have promised that number to another.
+                long promised =
+                    behind.contains(seat) ? theirs.lastEpoch() : accepted.getOrDefault(seat, 0L);
                 if (!seat.equals(author)
                     && its.admission().isUnknownTo(seat, promised, theirs.lastEpoch())) {
                   unaware.add(seat);

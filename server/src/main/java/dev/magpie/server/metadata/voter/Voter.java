@@ -351,7 +351,8 @@ public final class Voter implements AutoCloseable {
    */
   private void passOnOverrule(GuardedPeer running) {
     Set<String> named = overruled;
-    if (named.isEmpty()) {
+    // Only one that named a voter for every seat shows that a seat has another holder now.
+    if (named.size() != place.seats()) {
       return;
     }
     long inTouch =
