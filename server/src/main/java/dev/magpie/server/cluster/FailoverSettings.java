@@ -29,6 +29,11 @@ public record FailoverSettings(long timeoutMs, Readiness readiness) {
     return 5 * timeoutMs;
   }
 
+  /** How long the first node that tries may take to open a log, before another has a try. */
+  public long openingMs() {
+    return 5 * timeoutMs;
+  }
+
   /** How long trouble is remembered. By default that spans a window, and so its busiest moment. */
   public long memoryMs() {
     return 30 * timeoutMs;

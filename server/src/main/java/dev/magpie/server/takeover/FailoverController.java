@@ -222,6 +222,10 @@ public final class FailoverController {
     standbys.forEach(
         (log, standby) -> {
           if (standby.tick() == Standby.State.CLAIMING) {
+            LogState heard = detector.stateOf(standby.owner, log, standby.epoch);
+            if (heard != null && !heard.serving()) {
+              owned.noteUnserved(log, standby.epoch);
+            }
             claim(log, Cause.FAILURE, ": " + detector.explain(standby.owner, log, standby.epoch));
           }
         });
@@ -262,6 +266,8 @@ public final class FailoverController {
     boolean urgent = leaving || placement.view().guidance().isDraining(context.self());
     placement
         .targetOf(state.log())
+        // The taker would begin the recovery again, without knowing of this try.
+        .filter(target -> urgent || state.serving())
         .filter(target -> !target.id().equals(context.self()))
         // An owner that is going away cannot wait until its target is ready.
         .flatMap(

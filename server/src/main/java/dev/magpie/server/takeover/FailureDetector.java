@@ -48,6 +48,8 @@ final class FailureDetector {
     long heardMs = loop.nowMs();
     long heardDirectlyMs = heardMs;
     long hadSessionMs = heardMs;
+    // After a crash of all nodes, an owner that has joined may still be opening its storage.
+    boolean mayBeStarting = heardMs - startedMs < settings.memoryMs();
     @Nullable Reply reply;
     final Troubles slowReplies = new Troubles();
     long slowestSinceTickMs;
@@ -83,6 +85,7 @@ final class FailureDetector {
   private final Troubles ownDelay;
   private final Troubles ownStall;
   private final Troubles commonStall;
+  private final long startedMs;
   private long tickedMs;
   private long heardAnyMs;
   private long heardMostMs;
@@ -94,7 +97,8 @@ final class FailureDetector {
     this.context = context;
     this.loop = loop;
     this.settings = settings;
-    this.tickedMs = loop.nowMs();
+    this.startedMs = loop.nowMs();
+    this.tickedMs = startedMs;
     this.ownDelay = new Troubles();
     this.ownStall = new Troubles();
     this.commonStall = new Troubles();
@@ -234,8 +238,7 @@ final class FailureDetector {
       // The voters have not heard from it either, so the fault is not ours.
       return settings.timeoutMs();
     }
-    // After a crash of all nodes, an owner that has joined may still be opening its storage.
-    long leastMs = peerOf(owner).reply == null ? settings.memoryMs() : settings.timeoutMs();
+    long leastMs = peerOf(owner).mayBeStarting ? settings.memoryMs() : settings.timeoutMs();
     return Math.max(leastMs, MARGIN * Math.max(ownDelay.worstMs, usualReplyMs(owner)));
   }
 
@@ -285,6 +288,7 @@ final class FailureDetector {
           if (sentMs >= about.heardMs) {
             about.heardMs = sentMs;
             about.reply = reply;
+            about.mayBeStarting = false;
           }
         },
         silence -> {});

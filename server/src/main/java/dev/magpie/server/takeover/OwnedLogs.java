@@ -4,6 +4,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.runtime.Loop;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,15 +22,20 @@ final class OwnedLogs {
   private static final class Owned {
     Tenure tenure;
     final Set<String> offeredTo = new HashSet<>();
-    // Of the tenures that have ended since one last served: when the first did, and why the last.
-    long firstFailureMs;
+    // Why the last tenure ended, unless one has served since.
     @Nullable String lastFailure;
+    // When this node last served the log, or got it.
+    long servedMs;
+    // Whether the log's last owner could not open it either.
+    boolean secondTry;
     // When the log was last fenced already, or its storage nodes were within reach.
     long inReachMs;
 
-    Owned(Tenure tenure) {
+    Owned(Tenure tenure, boolean secondTry) {
       this.tenure = tenure;
+      this.secondTry = secondTry;
       this.inReachMs = tenure.loop().nowMs();
+      this.servedMs = inReachMs;
     }
   }
 
@@ -39,6 +45,8 @@ final class OwnedLogs {
   private final FailoverController.Duties duties;
   private final Runnable onLoss;
   private final Map<String, Owned> logs = new TreeMap<>();
+  // For each log, the last epoch in which this node found that its owner did not serve it.
+  private final Map<String, Long> unservedEpochs = new HashMap<>();
 
   /** {@code onLoss} runs when another node has taken a log that it was not offered. */
   OwnedLogs(
@@ -68,32 +76,42 @@ final class OwnedLogs {
       owned = null;
     }
     if (owned == null && ours) {
-      logs.put(log, new Owned(duties.beginTenure(log, ownership.epoch())));
+      boolean secondTry = Objects.equals(unservedEpochs.remove(log), ownership.epoch() - 1);
+      logs.put(log, new Owned(duties.beginTenure(log, ownership.epoch()), secondTry));
     } else if (owned != null && owned.tenure.hasBeenOverFor(settings.timeoutMs() / 2)) {
       // The pause lets a writer that was fenced learn who did it, before it tries again.
       String reason = owned.tenure.endReason();
       if (!Objects.equals(reason, owned.lastFailure)) {
         LOG.warn("Stopped writing {}: {}", log, reason);
       }
-      if (owned.lastFailure == null) {
-        owned.firstFailureMs = loop.nowMs();
-      }
       owned.lastFailure = reason;
       owned.tenure = duties.beginTenure(log, ownership.epoch());
     } else if (owned != null && owned.tenure.isServing()) {
       owned.lastFailure = null;
+      owned.servedMs = loop.nowMs();
+      owned.secondTry = false;
     }
+  }
+
+  /** This node is about to claim a log from an owner that does not serve it. */
+  void noteUnserved(String log, long epoch) {
+    unservedEpochs.put(log, epoch);
   }
 
   void noteOffer(String log, String node) {
     Objects.requireNonNull(logs.get(log)).offeredTo.add(node);
   }
 
-  /** How long this node's threads, or its way to storage, have held its work up. */
+  /**
+   * How long this node's threads, or its way to storage, have held its work up. One that can open
+   * none of its own logs would do no better with another's, though after a while it may try.
+   */
   long stalledMs() {
+    long stuckMs = logs.values().stream().mapToLong(this::stuckMs).min().orElse(0);
+    long openingMs = stuckMs < settings.memoryMs() ? stuckMs - settings.openingMs() : 0;
     return logs.values().stream()
         .mapToLong(owned -> owned.tenure.loopDelayMs())
-        .reduce(context.logs().delayMs(), Math::max);
+        .reduce(Math.max(openingMs, context.logs().delayMs()), Math::max);
   }
 
   List<LogState> states() {
@@ -106,17 +124,17 @@ final class OwnedLogs {
     logs.clear();
   }
 
-  private long failingMs(Owned owned) {
-    return owned.lastFailure == null ? 0 : loop.nowMs() - owned.firstFailureMs;
+  /** A replay is not stuck for as long as its thread comes round. One that fails was in vain. */
+  private long stuckMs(Owned owned) {
+    return owned.tenure.isOpen() ? owned.tenure.uncheckedMs() : loop.nowMs() - owned.servedMs;
   }
 
   private LogState stateOf(Owned owned, long storageMs) {
     Tenure tenure = owned.tenure;
     long stalledMs = Math.max(storageMs, Math.max(tenure.loopDelayMs(), tenure.hinderedMs()));
-    // The cause is most likely the storage, which all share. But nothing else would ever find out.
-    stalledMs = Math.max(stalledMs, failingMs(owned) - settings.memoryMs());
-    // A recovery may keep its loop busy, but no single step takes that long.
-    stalledMs = Math.max(stalledMs, tenure.uncheckedMs() - settings.memoryMs());
+    // Only another node's try shows whether the cause is the storage, which all share.
+    long excusedMs = owned.secondTry ? settings.memoryMs() : settings.openingMs();
+    stalledMs = Math.max(stalledMs, stuckMs(owned) - excusedMs);
     if (tenure.isServing() || context.logs().canFence(tenure.log())) {
       owned.inReachMs = loop.nowMs();
     }

@@ -288,6 +288,11 @@ public final class Tenure {
     return serving && !hasEnded();
   }
 
+  /** Whether it has fenced the log, and so replays or serves it. */
+  boolean isOpen() {
+    return writer != null && !hasEnded();
+  }
+
   @Nullable String endReason() {
     return endReason;
   }

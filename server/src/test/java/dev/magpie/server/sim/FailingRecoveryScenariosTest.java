@@ -1,32 +1,114 @@
 package dev.magpie.server.sim;
 
+import static dev.magpie.server.sim.Scenario.assertCompleteFor;
+import static dev.magpie.server.sim.Scenario.settled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.Context;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A new owner answers heartbeats and reaches the storage nodes, and still cannot open its log. */
+/** A new owner has its session and reaches the storage nodes, and still does not serve its log. */
 @Tag("slow")
 class FailingRecoveryScenariosTest {
   private static final String GROUP = Context.groupLog(0);
+  private static final long PROMISED_MS = 11_000;
 
-  private final Simulation world = Scenario.settled(1, Plan.of(3, 1000, 8000));
+  private final int seed;
 
-  @Test
-  @ExpectedToFail(
-      value = "A new owner whose takeover keeps failing holds its log for 12 s",
-      withExceptions = AssertionError.class)
+  FailingRecoveryScenariosTest(RepetitionInfo repetition) {
+    seed = repetition.getCurrentRepetition();
+  }
+
+  @RepeatedTest(1)
   void aNewOwnerWhoseTakeoverKeepsFailingMakesNoResultPartial() {
-    Host taker = world.hosts.get((world.ownerOf(GROUP).index + 1) % 3);
+    Simulation world = settled(seed, Plan.of(3, 1000, 8000));
+    Host taker = nextTo(world, GROUP);
     taker.takeoversFail = true;
-    long epoch = world.metadata.truth().epochOf(GROUP);
-    world.calls.ask(
-        taker, core -> core.context().directory().claim(GROUP, epoch), won -> {}, refusal -> {});
+    claim(world, taker, GROUP);
 
     world.scheduler.runFor(20_000);
 
     assertThat(world.model.published()).allMatch(published -> published.result().complete());
+  }
+
+  @RepeatedTest(4)
+  void aNewOwnerWhoseTakeoverNeverEndsDelaysNoResultForLong() {
+    Simulation world = settled(seed, Plan.of(3, 1000, 8000));
+    if (seed > 2) {
+      fillProcessors(world);
+    }
+    String log = seed % 2 == 0 ? GROUP : Context.RESULTS_LOG;
+    Host taker = nextTo(world, log);
+    taker.takeoversHang = true;
+    claim(world, taker, log);
+    assertCompleteFor(world, 15_000, PROMISED_MS);
+  }
+
+  @RepeatedTest(1)
+  void aRestartedOwnerWhoseThreadsHangMakesNoResultPartial() {
+    Simulation world = settled(seed, Plan.of(3, 1000, 8000));
+    Host owner = world.ownerOf(GROUP);
+    owner.crash();
+    owner.groupsHang.lastFor(60_000);
+    world.start(owner);
+    assertCompleteFor(world, 15_000, PROMISED_MS);
+  }
+
+  /** The voters' leader owns nothing, so few nodes have ever sent it a heartbeat. */
+  @RepeatedTest(1)
+  void aNewOwnerThatItsStandbysNeverHeardGetsNoMoreThanTheTimeout() {
+    Simulation world = settled(seed, Plan.onOwnMachines(8, 1000));
+    Host taker = world.hosts.get(0);
+    world.metadata.leader = taker;
+    world.scheduler.runFor(15_000);
+    world.cutFromPeers(taker, 60_000);
+    for (int group = 0; group < 7; group++) {
+      claim(world, taker, Context.groupLog(group));
+    }
+    world.scheduler.runFor(800);
+    assertThat(world.logsServedBy(taker)).isZero();
+  }
+
+  @RepeatedTest(2)
+  void aLogThatNobodyCanOpenMovesOnceAndThenSeldom() {
+    Simulation world = settled(seed, Plan.onOwnMachines(seed == 1 ? 3 : 5, 1000));
+    world.hosts.forEach(host -> host.takeoversFail = true);
+    long epoch = world.metadata.truth().epochOf(GROUP);
+    claim(world, nextTo(world, GROUP), GROUP);
+    world.scheduler.runFor(15_000);
+    assertThat(world.metadata.truth().epochOf(GROUP)).isEqualTo(epoch + 2);
+    world.await(
+        "a third node tries", 5000, () -> world.metadata.truth().epochOf(GROUP) > epoch + 2);
+  }
+
+  @RepeatedTest(2)
+  void afterACrashOfAllStorageThatIsSlowToOpenMovesNoLog() {
+    Simulation world = settled(seed, Plan.onOwnMachines(seed == 1 ? 3 : 5, 1000));
+    long claims = world.metadata.claims();
+    for (Host host : world.hosts) {
+      host.crash();
+      host.takeoversFail = true;
+      world.start(host);
+      world.scheduler.after(9000 + 300L * host.index, () -> host.takeoversFail = false);
+    }
+    world.scheduler.runFor(15_000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  private static void fillProcessors(Simulation world) {
+    world.hosts.forEach(host -> host.busyPerLog = 0.33);
+    world.scheduler.runFor(1000);
+  }
+
+  private static Host nextTo(Simulation world, String log) {
+    return world.hosts.get((world.ownerOf(log).index + 1) % world.hosts.size());
+  }
+
+  private static void claim(Simulation world, Host taker, String log) {
+    long epoch = world.metadata.truth().epochOf(log);
+    world.calls.ask(
+        taker, core -> core.context().directory().claim(log, epoch), won -> {}, refusal -> {});
   }
 }

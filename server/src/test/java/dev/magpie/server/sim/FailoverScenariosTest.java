@@ -405,6 +405,13 @@ class FailoverScenariosTest {
     Host successor = world.hosts.get((replaced.index + 1) % 3);
     world.calls.ask(
         successor, core -> core.context().logs().takeOver(log, epoch), writer -> {}, refusal -> {});
+    // The successor answers no heartbeats here, so a standby would relieve the replaced process.
+    world.scheduler.after(
+        2000,
+        () ->
+            world.hosts.stream()
+                .filter(host -> !host.equals(replaced))
+                .forEach(host -> host.noDirectory.lastFor(3000)));
     world.scheduler.runFor(4000);
     assertThat(world.logsServedBy(replaced)).isEqualTo(served - 1);
 

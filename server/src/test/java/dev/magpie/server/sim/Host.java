@@ -35,6 +35,9 @@ final class Host {
   /** As when it can open no new connection, while its old ones still answer. */
   boolean takeoversFail;
 
+  /** The same, but without an error. */
+  boolean takeoversHang;
+
   /** Of its next life. */
   HeapShares heap = new HeapShares(2L << 30);
 

@@ -52,6 +52,9 @@ final class WatchedLogStore implements LogStore {
     if (life.host.takeoversFail) {
       return LogException.failed("no new connection");
     }
+    if (life.host.takeoversHang) {
+      return new CompletableFuture<>();
+    }
     Manifest before = checker.manifestOf(log);
     long committedBefore = checker.committedIn(log);
     if (epoch < before.epoch()) {
