@@ -1,6 +1,6 @@
 # A node that stood still again and again held a window for as long as that went on
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -25,17 +25,21 @@ the longest. A later pause renews the wait for the next tries only while there a
 That was not enough once standbys on [full processors](bug-full-processors.md) bore stalls of up to 4.4 s, since five of those last 22 s. So where no outage was longer than 5 s, the wait for the next tries
 now ends 4.5 s after the grace, or when the longest outage alone would have ended it. Only a backlog that keeps arriving, or is refused, holds the window beyond that.
 
-**Still open:** a new owner cannot tell why a window is overdue. It takes that for one long outage, and waits for up to 4.5 s more. So if the owner fails for good at the end of such stalls, or loses its logs one by one,
-a result can be later than 11 s. We saw 12.3 and 15.9 s, both on full processors. The log would have to tell the new owner that its predecessor served meanwhile, and that of an idle group does not. That was not tried.
+Both parts were estimates, and left a case: an owner that failed for good at the end of such a wait. It was borne for 4.4 s more, and its heir took the overdue window for one long outage and waited for another 4.5 s. We saw 12.3 and 15.9 s.
+
+The third part is [a deadline](../docs/failover.md#the-deadline-of-a-result) that is counted back from the promise, and holds whatever `SealPolicy` estimates. An owner cannot tell whether it alone has stalled, but its standbys can.
+So an owner that has lately stalled says in its heartbeats for how long it has held a window. A standby that has seen no trouble of its own takes the log 6.9 s after the window's end, and seals 10 s after it at the latest.
+Where a second node or the storage is in trouble too, the standby is not calm, and the window waits for its backlog as before (P36).
 
 ## Cost
 
 A backlog that takes longer than that to get through a stuttering node is redated. So is a batch whose tries all miss the moments between the stalls.
+After one node's fault, events that have not arrived 10 s after their window's end are redated. An owner that stalls can lose its logs although it would have sealed a moment later. Heartbeats have one more field.
 
 ## Test
 
 `FailoverScenariosTest.anOwnerThatStandsStillAgainAndAgainHoldsNoWindowForLong`. In `SealPolicyTest`, `longOutagesDoNotAddUp` and `laterPausesDoNotUseUpTheTimeForCatchingUpWhenNoBacklogComes`.
-In `StutterScenariosTest`, `stallsThatCostNoLogHoldNoWindowForLong`. Its `aHangAfterSuchStallsHoldsNoWindowForLong` is expected to fail.
+All of `StutterScenariosTest`, whose `aHangAfterSuchStallsHoldsNoWindowForLong` and `aLateHangHoldsNoWindowForLong` fail without the deadline. `FailoverRulesTest` takes out each of its rules.
 
 ## Review
 

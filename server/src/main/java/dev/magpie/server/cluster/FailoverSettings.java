@@ -34,6 +34,14 @@ public record FailoverSettings(long timeoutMs, Readiness readiness) {
     return 5 * timeoutMs;
   }
 
+  /**
+   * How long an owner that stalls may hold a window past its grace. By default that leaves a new
+   * owner four seconds until the result is promised.
+   */
+  public long longestHoldMs() {
+    return Math.max(6400, 16 * timeoutMs);
+  }
+
   /** How long trouble is remembered. By default that spans a window, and so its busiest moment. */
   public long memoryMs() {
     return 30 * timeoutMs;

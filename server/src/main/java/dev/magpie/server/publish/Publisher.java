@@ -124,6 +124,8 @@ public final class Publisher {
       tenure.tryDisks();
     }
     lastTickMs = loop.nowMs();
+    long unpublished = context.firstWindow() + tenure.nextIndex();
+    tenure.setDueIn(layout.endOf(unpublished) + context.graceMs() - context.timeMs());
     expiry.tick();
     advance();
   }

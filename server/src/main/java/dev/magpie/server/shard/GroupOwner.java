@@ -60,6 +60,12 @@ final class GroupOwner {
 
   private static final long TURN_STEP_MS = 10;
 
+  /** While one node is at fault, a result is promised this long after the grace: 11 s in all. */
+  private static final long PROMISED_MS = 10_500;
+
+  /** What a seal needs to become durable, and to be folded and published. */
+  private static final long PUBLISHING_MS = 1000;
+
   /** Enough for a poll of the voters to begin and end, even if one of them is silent. */
   private static final long AWAIT_TIME_MS = 1000;
 
@@ -316,6 +322,8 @@ final class GroupOwner {
     private long behindSinceMs = Long.MAX_VALUE;
     // Whether a sender without watermarks was live at the last look.
     private boolean unmarked;
+    // Whether the log came here in time for its next result to be as early as promised.
+    private final boolean cameInTime;
     private long trimmedAtMs;
     private CompletableFuture<Void> trim = CompletableFuture.completedFuture(null);
 
@@ -326,6 +334,7 @@ final class GroupOwner {
       this.policy =
           new SealPolicy(
               context.settingsInForce(), state.oldestOpen(), state.lastEntryMs(), context.timeMs());
+      this.cameInTime = context.timeMs() < dueMs(state.oldestOpen()) + PROMISED_MS;
       this.served = new ServedTime(loop, context.clock(), state.stamp());
       this.trimmedAtMs = state.checkpointServedMs();
     }
@@ -349,6 +358,7 @@ final class GroupOwner {
       policy.setWaits(context.graceMs(), context.maxWaitMs());
       parts.dropThrough(published.getAsLong());
       admission.settle();
+      tenure.setDueIn(dueMs(parts.sealedBelow()) - context.timeMs());
       tenure.afterAppends(() -> progressMs = loop.nowMs());
       noteAnyBackpressure();
       noteAnyFailover();
@@ -390,8 +400,20 @@ final class GroupOwner {
       if (awaited.heldUp()) {
         policy.noteHeldUp(window, nowMs);
       }
-      return policy.sealAtMs(
-          window, awaited, !awaited.established() && marksAreUsed.getAsBoolean());
+      long sealAtMs =
+          policy.sealAtMs(window, awaited, !awaited.established() && marksAreUsed.getAsBoolean());
+      return followsLoneFault()
+          ? Math.min(sealAtMs, dueMs(window) + PROMISED_MS - PUBLISHING_MS)
+          : sealAtMs;
+    }
+
+    /** Then the promised time of a result comes before the wait for a backlog. */
+    private boolean followsLoneFault() {
+      return cameInTime && tenure.isCalm() && loop.nowMs() - beganMs < context.maxWaitMs();
+    }
+
+    private long dueMs(long window) {
+      return layout.endOf(window) + context.graceMs();
     }
 
     /**

@@ -193,7 +193,19 @@ public final class FailoverController {
       placement = new Placement(view, logs);
     }
     view.owners().forEach(owned::follow);
-    states = owned.states();
+    noteCalm();
+    states = owned.states(detector.hasStalledLately());
+  }
+
+  private void noteCalm() {
+    if (owned.waitsForStorage()) {
+      detector.noteTrouble();
+    }
+    long overdueMs = duties.resultOverdueMs();
+    if (overdueMs < 0) {
+      detector.noteSettled(overdueMs + context.graceMs() + context.layout().windowMs());
+    }
+    owned.noteCalm(detector.isCalm());
   }
 
   private boolean isReady() {
@@ -266,8 +278,6 @@ public final class FailoverController {
     boolean urgent = leaving || placement.view().guidance().isDraining(context.self());
     placement
         .targetOf(state.log())
-        // The taker would begin the recovery again, without knowing of this try.
-        .filter(target -> urgent || state.serving())
         .filter(target -> !target.id().equals(context.self()))
         // An owner that is going away cannot wait until its target is ready.
         .flatMap(

@@ -90,6 +90,11 @@ final class FailureDetector {
   private long heardAnyMs;
   private long heardMostMs;
   private long unsteadyMs = Long.MIN_VALUE / 2;
+  // When this node last stalled, and when it last saw any trouble that one owner does not explain.
+  private long stalledAtMs = Long.MIN_VALUE / 2;
+  private long troubledMs;
+  // Results have caught up with any trouble before this.
+  private long settledMs = Long.MIN_VALUE / 2;
   // When most owners had last been free of stalls for as long as those are remembered.
   private long calmMs;
 
@@ -99,6 +104,7 @@ final class FailureDetector {
     this.settings = settings;
     this.startedMs = loop.nowMs();
     this.tickedMs = startedMs;
+    this.troubledMs = startedMs;
     this.ownDelay = new Troubles();
     this.ownStall = new Troubles();
     this.commonStall = new Troubles();
@@ -131,6 +137,10 @@ final class FailureDetector {
     // After a pause, this node's other threads may have caught up before it looked at them.
     long lateMs = loop.nowMs() - tickedMs - settings.heartbeatMs();
     tickedMs = loop.nowMs();
+    if (Math.max(stalledMs, lateMs) > settings.longestStepMs()) {
+      stalledAtMs = tickedMs;
+      noteTrouble();
+    }
     noteStalls(stalledMs, idle, Math.max(lateMs, crowded ? settings.longestStepMs() : 0));
     for (Member node : watched) {
       Peer peer = peerOf(node);
@@ -178,9 +188,12 @@ final class FailureDetector {
     // One owner alone is no measure for itself.
     long ownMs = Math.max(stalledMs, idle && others.length > 1 ? others[0] : 0);
     ownStall.add(Math.max(leastMs, ownMs));
-    commonStall.add(
-        reachedByMost(
-            LongStream.concat(LongStream.of(stalledMs), LongStream.of(others)).toArray()));
+    long commonMs =
+        reachedByMost(LongStream.concat(LongStream.of(stalledMs), LongStream.of(others)).toArray());
+    commonStall.add(commonMs);
+    if (Math.max(ownMs, commonMs) > settings.longestStepMs()) {
+      noteTrouble();
+    }
     if (MARGIN * commonStall.worstMs <= settings.longestStepMs()) {
       calmMs = loop.nowMs();
     }
@@ -209,6 +222,39 @@ final class FailureDetector {
   /** Whether this node has been in touch with the cluster throughout that time. */
   boolean isSteadyFor(long ms) {
     return loop.nowMs() - unsteadyMs >= ms;
+  }
+
+  /** This node has met something that the fault of one other node does not explain. */
+  void noteTrouble() {
+    troubledMs = loop.nowMs();
+  }
+
+  /** No result is overdue, and the window of the last one ended this long ago. */
+  void noteSettled(long agoMs) {
+    settledMs = loop.nowMs() - agoMs;
+  }
+
+  boolean hasStalledLately() {
+    return loop.nowMs() - stalledAtMs < settings.memoryMs();
+  }
+
+  /**
+   * Whether it has seen nothing but the fault of one other node that could still delay a result. It
+   * looks back further than {@link #hasStalledLately}, since nodes do not wake from a common pause
+   * together.
+   */
+  boolean isCalm() {
+    long forgottenMs = loop.nowMs() - settings.memoryMs() - settings.replyTimeoutMs();
+    return loop.nowMs() - tickedMs <= settings.longestStepMs()
+        && Math.max(troubledMs, unsteadyMs) < Math.max(settledMs, forgottenMs);
+  }
+
+  /** See {@link LogState#overdueMs}. The owner must be watched. */
+  long overdueMs(Member owner, String log, long epoch) {
+    LogState state = stateOf(owner, log, epoch);
+    return state == null || state.overdueMs() == 0
+        ? 0
+        : state.overdueMs() + loop.nowMs() - peerOf(owner).heardMs;
   }
 
   /** How long ago the owner was last known to get on with the log. It must be watched. */
@@ -260,7 +306,10 @@ final class FailureDetector {
         .formatted(
             owner.id(),
             loop.nowMs() - peerOf(owner).heardMs,
-            state == null ? "did not run it" : "had stalled for " + state.stalledMs() + " ms");
+            state == null
+                ? "did not run it"
+                : "had stalled for %d ms and held a window for %d ms"
+                    .formatted(state.stalledMs(), state.overdueMs()));
   }
 
   boolean hasSession(Member node) {

@@ -28,6 +28,8 @@ final class OwnedLogs {
     long servedMs;
     // Whether the log's last owner could not open it either.
     boolean secondTry;
+    // Whether this node has been calm ever since it got the log.
+    boolean calm = true;
     // When the log was last fenced already, or its storage nodes were within reach.
     long inReachMs;
 
@@ -114,9 +116,23 @@ final class OwnedLogs {
         .reduce(Math.max(openingMs, context.logs().delayMs()), Math::max);
   }
 
-  List<LogState> states() {
+  /** Whether storage has kept it waiting for long, be it for an entry or to open a log. */
+  boolean waitsForStorage() {
+    return logs.values().stream()
+        .anyMatch(owned -> isSlowToAppend(owned.tenure) || stuckMs(owned) > settings.openingMs());
+  }
+
+  /** See {@link Tenure#isCalm}. To be called at each heartbeat. */
+  void noteCalm(boolean calm) {
+    for (Owned owned : logs.values()) {
+      owned.calm &= calm;
+      owned.tenure.setCalmFor(owned.calm ? settings.longestStepMs() : -1);
+    }
+  }
+
+  List<LogState> states(boolean stalledLately) {
     long storageMs = logs.isEmpty() ? 0 : context.logs().delayMs();
-    return logs.values().stream().map(owned -> stateOf(owned, storageMs)).toList();
+    return logs.values().stream().map(owned -> stateOf(owned, storageMs, stalledLately)).toList();
   }
 
   void endAll() {
@@ -129,7 +145,11 @@ final class OwnedLogs {
     return owned.tenure.isOpen() ? owned.tenure.uncheckedMs() : loop.nowMs() - owned.servedMs;
   }
 
-  private LogState stateOf(Owned owned, long storageMs) {
+  private boolean isSlowToAppend(Tenure tenure) {
+    return tenure.appendDelayMs() > 2 * settings.longestStepMs();
+  }
+
+  private LogState stateOf(Owned owned, long storageMs, boolean stalledLately) {
     Tenure tenure = owned.tenure;
     long stalledMs = Math.max(storageMs, Math.max(tenure.loopDelayMs(), tenure.hinderedMs()));
     // Only another node's try shows whether the cause is the storage, which all share.
@@ -151,7 +171,7 @@ final class OwnedLogs {
     }
     if (trouble == null && !tenure.isServing()) {
       trouble = Objects.requireNonNullElse(owned.lastFailure, "recovering");
-    } else if (trouble == null && tenure.appendDelayMs() > 2 * settings.longestStepMs()) {
+    } else if (trouble == null && isSlowToAppend(tenure)) {
       trouble = "its entries are slow to become durable";
     }
     return new LogState(
@@ -159,6 +179,7 @@ final class OwnedLogs {
         tenure.epoch(),
         tenure.isServing(),
         stalledMs,
+        stalledLately ? tenure.overdueMs() : 0,
         tenure.copies(),
         tenure.isServing() && !tenure.hasRoom(),
         trouble,

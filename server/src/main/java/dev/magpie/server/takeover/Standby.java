@@ -44,6 +44,8 @@ final class Standby {
   private boolean lacksMemory;
   // When this node was last found unable to take the log over.
   private long unableMs = Long.MIN_VALUE / 2;
+  // When the owner was last within its deadline.
+  private long borneMs;
 
   Standby(
       Context context,
@@ -64,6 +66,7 @@ final class Standby {
     this.epoch = epoch;
     this.owner = owner;
     this.sinceMs = loop.nowMs();
+    this.borneMs = sinceMs;
     this.rank = rank;
   }
 
@@ -99,7 +102,17 @@ final class Standby {
 
   /** The claim that began the epoch was itself a sign of life. */
   private long lagMs() {
-    return Math.min(detector.lagMs(owner, log, epoch), loop.nowMs() - sinceMs);
+    long lagMs = Math.max(detector.lagMs(owner, log, epoch), holdLagMs());
+    return Math.min(lagMs, loop.nowMs() - sinceMs);
+  }
+
+  /**
+   * Stalls that are each borne may together make a result late. So this reaches the patience,
+   * however great that is, when the owner has held a window for as long as it may.
+   */
+  private long holdLagMs() {
+    long overdueMs = detector.isCalm() ? detector.overdueMs(owner, log, epoch) : 0;
+    return overdueMs == 0 ? 0 : overdueMs - settings.longestHoldMs() + detector.patienceMs(owner);
   }
 
   private State state() {
@@ -108,6 +121,12 @@ final class Standby {
     long lagMs = lagMs();
     if (lagMs >= settings.timeoutMs() / 2 && !isAble()) {
       unableMs = loop.nowMs();
+    }
+    if (lagMs < deadlineMs) {
+      borneMs = loop.nowMs();
+    } else if (loop.nowMs() - borneMs > settings.replyTimeoutMs()) {
+      // With only the owner at fault, the log would have moved by now.
+      detector.noteTrouble();
     }
     // It goes last, but does go: no other standby may be able either. What has just ceased to
     // hinder it may have hindered the owner too.

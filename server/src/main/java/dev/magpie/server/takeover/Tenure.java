@@ -44,6 +44,8 @@ public final class Tenure {
   private volatile long checkedMs;
   private volatile long appendDelayMs;
   private volatile long hinderedSinceMs;
+  private volatile long dueMs = Long.MAX_VALUE;
+  private volatile long calmUntilMs = Long.MIN_VALUE;
   private volatile long endedMs;
   private volatile int copies;
   private volatile @Nullable String hindrance;
@@ -149,6 +151,19 @@ public final class Tenure {
       hinderedSinceMs = loop.nowMs();
     }
     hindrance = what;
+  }
+
+  /** Says when the grace ends of the oldest window that the log has yet to deliver. */
+  public void setDueIn(long ms) {
+    dueMs = Math.max(beganMs, loop.nowMs() + ms);
+  }
+
+  /**
+   * Whether this node has seen no trouble since well before the tenure, apart from that of the last
+   * owner.
+   */
+  public boolean isCalm() {
+    return loop.nowMs() <= calmUntilMs;
   }
 
   public long nextIndex() {
@@ -309,6 +324,16 @@ public final class Tenure {
   /** For how long the loop has not come round to this tenure, be it serving or not. */
   long uncheckedMs() {
     return loop.nowMs() - checkedMs;
+  }
+
+  /** Counts from the tenure's start at the earliest. */
+  long overdueMs() {
+    return isServing() ? loop.nowMs() - Math.min(loop.nowMs(), dueMs) : 0;
+  }
+
+  /** It runs out by itself, since a pause of the process may be over before anyone has noted it. */
+  void setCalmFor(long ms) {
+    calmUntilMs = loop.nowMs() + ms;
   }
 
   long appendDelayMs() {

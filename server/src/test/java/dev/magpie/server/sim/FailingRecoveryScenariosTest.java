@@ -59,16 +59,19 @@ class FailingRecoveryScenariosTest {
   /** The voters' leader owns nothing, so few nodes have ever sent it a heartbeat. */
   @RepeatedTest(1)
   void aNewOwnerThatItsStandbysNeverHeardGetsNoMoreThanTheTimeout() {
-    Simulation world = settled(seed, Plan.onOwnMachines(8, 1000));
+    Simulation world = settled(seed, Plan.onOwnMachines(9, 1000));
     Host taker = world.hosts.get(0);
     world.metadata.leader = taker;
     world.scheduler.runFor(15_000);
+    assertThat(world.logsServedBy(taker)).isZero();
     world.cutFromPeers(taker, 60_000);
-    for (int group = 0; group < 7; group++) {
+    for (int group = 0; group < 16; group++) {
       claim(world, taker, Context.groupLog(group));
     }
     world.scheduler.runFor(800);
-    assertThat(world.logsServedBy(taker)).isZero();
+    for (int group = 0; group < 16; group++) {
+      assertThat(world.ownerOf(Context.groupLog(group))).isNotEqualTo(taker);
+    }
   }
 
   @RepeatedTest(2)

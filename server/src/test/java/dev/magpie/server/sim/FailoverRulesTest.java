@@ -141,12 +141,6 @@ class FailoverRulesTest {
             "owned.secondTry ?",
             "false ?"),
         new Rule(
-            "a log that is not served is not moved for balance",
-            "FailingRecovery.aLogThatNobodyCanOpen",
-            CONTROLLER,
-            "urgent || state.serving()",
-            "true"),
-        new Rule(
             "a standby that can open none of its own logs is stalled itself",
             "FailingRecovery.afterACrashOfAll",
             OWNED,
@@ -158,6 +152,36 @@ class FailoverRulesTest {
             DETECTOR,
             "heardMs - startedMs < settings.memoryMs()",
             "true"),
+        new Rule(
+            "an owner that stalls may hold a window only for so long",
+            "Stutter.aLateHang",
+            STANDBY,
+            ", holdLagMs())",
+            ", 0)"),
+        new Rule(
+            "only a calm standby holds that against it",
+            "Stutter.aWindowThatAllHold",
+            STANDBY,
+            "detector.isCalm() ?",
+            "true ?"),
+        new Rule(
+            "after the fault of one node, its heir seals in time",
+            "Stutter.aLateHang",
+            "shard/GroupOwner",
+            "cameInTime && tenure",
+            "false && tenure"),
+        new Rule(
+            "a takeover that is held up shows a second fault",
+            "Stutter.afterTwoFaults",
+            STANDBY,
+            "detector.noteTrouble();",
+            ""),
+        new Rule(
+            "trouble is over once results have caught up",
+            "Stutter.troubleThatResults",
+            CONTROLLER,
+            "overdueMs < 0",
+            "false"),
         new Rule(
             "a late loop is a stall",
             "Failover.anOwnerWhoseGroupsHang",
