@@ -1,6 +1,6 @@
-# A second hang of the compute threads is found late
+# A second hang of the compute threads was found late
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -17,16 +17,20 @@ A slow task raises the limit only as far as the compute threads really worked me
 
 A fixed limit would send a log round for ever if its lawful work takes longer. One that doubles with each slow task would find the third hang as late as this one.
 
-**Still open:** a thread that spins, or one that hangs while others work hard, looks like slow work once it ends. The processor time of each task by itself would tell the second case apart. That was not tried.
+That left a thread that spins, or hangs while others work hard, and a hang after work that really was slow. No node can tell those from slow work by itself, but another node can try the same work.
+So a task that is over four seconds old, whatever the limit, now puts its node under [the deadline of a result](../docs/failover.md#the-deadline-of-a-result): 6.9 s after a window's end, a standby takes the logs.
+A standby whose own compute threads have been as slow in the last two minutes does not, so lawful work does not go round.
 
 ## Cost
 
 Each task reads the processor time of the compute threads twice. Slow work that gets less than a sixteenth of a processor is taken for a hang each time.
+Where a lawful fold takes over 6.4 s, each standby tries it once in two minutes, which makes that result later still.
 
 ## Test
 
 `WatchedExecutorTest.aSecondHangOfTheComputeThreadsIsFoundAsSoonAsTheFirst`, and beside it `slowWorkIsNotTakenForAHangTwiceEvenOnCrowdedProcessors`.
-`soIsOneAfterAHangOfOneThreadBesideOthersThatWorked` is expected to fail.
+`SlowComputeScenariosTest.aSecondHangAfterOneThatKeptAProcessorBusyDelaysNoResultForLong` fails without the deadline, and `workThatIsSlowOnEveryNodeDoesNotGoRound` without its exception.
+The unit test of a hang beside working threads used to ask for the limit itself after 11 s, and now asks that the task count as slow after 4 s.
 
 ## Review
 

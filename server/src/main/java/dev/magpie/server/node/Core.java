@@ -206,6 +206,16 @@ public final class Core {
     }
 
     @Override
+    public boolean isComputeSlow() {
+      return compute.isSlow();
+    }
+
+    @Override
+    public boolean hasComputeBeenSlow() {
+      return compute.hasBeenSlow();
+    }
+
+    @Override
     public long resultOverdueMs() {
       long endMs = context.layout().endOf(feed.latest() + 1);
       return context.timeMs() - endMs - context.graceMs();

@@ -56,11 +56,23 @@ public final class WatchedExecutor implements Executor {
 
   /** For how long the oldest task has been beyond the limit, or 0. */
   public synchronized long overdueMs() {
-    if (unfinished.isEmpty()) {
-      return 0;
-    }
-    long ageMs = nowMs.getAsLong() - unfinished.values().iterator().next().atMs();
-    return Math.max(0, ageMs - Math.max(LEAST_LIMIT_MS, 2 * slowestMs));
+    return Math.max(0, oldestAgeMs() - Math.max(LEAST_LIMIT_MS, 2 * slowestMs));
+  }
+
+  /** Whether a task is beyond the least limit, however slow earlier ones were. */
+  public synchronized boolean isSlow() {
+    return oldestAgeMs() > LEAST_LIMIT_MS;
+  }
+
+  /** Whether one is, or lately was. */
+  public synchronized boolean hasBeenSlow() {
+    return isSlow() || slowestMs > LEAST_LIMIT_MS;
+  }
+
+  private long oldestAgeMs() {
+    return unfinished.isEmpty()
+        ? 0
+        : nowMs.getAsLong() - unfinished.values().iterator().next().atMs();
   }
 
   private synchronized Object begin() {

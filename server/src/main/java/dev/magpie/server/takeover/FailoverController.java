@@ -75,6 +75,14 @@ public final class FailoverController {
     /** For how long a task of the threads that replay and fold has been overdue, or 0. */
     long computeOverdueMs();
 
+    /**
+     * Whether one of their tasks takes seconds, even if earlier ones have led them to expect it.
+     */
+    boolean isComputeSlow();
+
+    /** Whether that is so, or was within the last minutes. */
+    boolean hasComputeBeenSlow();
+
     /** How long ago the grace of the next window without a result ended. Negative if it has not. */
     long resultOverdueMs();
 

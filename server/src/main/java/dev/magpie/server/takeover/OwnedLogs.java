@@ -149,6 +149,14 @@ final class OwnedLogs {
     return tenure.appendDelayMs() > 2 * settings.longestStepMs();
   }
 
+  /** A hang of the compute threads can pass for slow work, but not with another node to compare. */
+  private long overdueMs(Tenure tenure, boolean stalledLately) {
+    if (duties.isComputeSlow()) {
+      return Math.max(0, Math.min(duties.resultOverdueMs(), tenure.ageMs()));
+    }
+    return stalledLately ? tenure.overdueMs() : 0;
+  }
+
   private LogState stateOf(Owned owned, long storageMs, boolean stalledLately) {
     Tenure tenure = owned.tenure;
     long stalledMs = Math.max(storageMs, Math.max(tenure.loopDelayMs(), tenure.hinderedMs()));
@@ -179,7 +187,7 @@ final class OwnedLogs {
         tenure.epoch(),
         tenure.isServing(),
         stalledMs,
-        stalledLately ? tenure.overdueMs() : 0,
+        overdueMs(tenure, stalledLately),
         tenure.copies(),
         tenure.isServing() && !tenure.hasRoom(),
         trouble,

@@ -112,7 +112,10 @@ final class Standby {
    */
   private long holdLagMs() {
     long overdueMs = detector.isCalm() ? detector.overdueMs(owner, log, epoch) : 0;
-    return overdueMs == 0 ? 0 : overdueMs - settings.longestHoldMs() + detector.patienceMs(owner);
+    // Work that is slow on every node would otherwise go round for ever.
+    return overdueMs == 0 || duties.hasComputeBeenSlow()
+        ? 0
+        : overdueMs - settings.longestHoldMs() + detector.patienceMs(owner);
   }
 
   private State state() {

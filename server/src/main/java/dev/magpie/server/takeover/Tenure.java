@@ -326,6 +326,10 @@ public final class Tenure {
     return loop.nowMs() - checkedMs;
   }
 
+  long ageMs() {
+    return loop.nowMs() - beganMs;
+  }
+
   /** Counts from the tenure's start at the earliest. */
   long overdueMs() {
     return isServing() ? loop.nowMs() - Math.min(loop.nowMs(), dueMs) : 0;

@@ -183,6 +183,18 @@ class FailoverRulesTest {
             "overdueMs < 0",
             "false"),
         new Rule(
+            "slow compute threads may hold a window only for so long",
+            "SlowCompute.aSecondHang",
+            OWNED,
+            "duties.isComputeSlow()",
+            "false"),
+        new Rule(
+            "a standby whose own have been slow does not hold that against an owner",
+            "SlowCompute.workThatIsSlow",
+            STANDBY,
+            "duties.hasComputeBeenSlow()",
+            "false"),
+        new Rule(
             "a late loop is a stall",
             "Failover.anOwnerWhoseGroupsHang",
             OWNED,

@@ -70,6 +70,7 @@ final class Host {
   private long msPerFold;
   private long busyUntilMs;
   private long workMs;
+  private long spinsUntilMs;
   private final Scheduler scheduler;
   private final long skewMs;
 
@@ -135,7 +136,12 @@ final class Host {
   }
 
   long fold() {
-    return work(msPerFold);
+    return Math.max(work(msPerFold), spinsUntilMs - scheduler.nowMs());
+  }
+
+  /** Its compute threads use a processor for this long, and end no task meanwhile. */
+  void spin(long ms) {
+    spinsUntilMs = scheduler.nowMs() + work(ms);
   }
 
   private long work(long ms) {
