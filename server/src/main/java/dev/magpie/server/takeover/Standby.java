@@ -113,9 +113,14 @@ final class Standby {
   private long holdLagMs() {
     long overdueMs = detector.isCalm() ? detector.overdueMs(owner, log, epoch) : 0;
     // Work that is slow on every node would otherwise go round for ever.
-    return overdueMs == 0 || duties.hasComputeBeenSlow()
+    return overdueMs == 0 || duties.hasComputeBeenSlow() || isLateAnyway()
         ? 0
         : overdueMs - settings.longestHoldMs() + detector.patienceMs(owner);
+  }
+
+  /** A move would then save no promise, and would throw away the work on a long backlog. */
+  private boolean isLateAnyway() {
+    return duties.resultOverdueMs() > 2 * settings.longestHoldMs();
   }
 
   private State state() {

@@ -195,6 +195,12 @@ class FailoverRulesTest {
             "duties.hasComputeBeenSlow()",
             "false"),
         new Rule(
+            "the deadline moves no log once results are far beyond it",
+            "Stutter.aPublisherThatStalls",
+            STANDBY,
+            "|| isLateAnyway()",
+            ""),
+        new Rule(
             "a late loop is a stall",
             "Failover.anOwnerWhoseGroupsHang",
             OWNED,

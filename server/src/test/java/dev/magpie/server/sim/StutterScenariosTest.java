@@ -82,6 +82,21 @@ class StutterScenariosTest {
     assertCompleteFor(world, 5000, 13_000);
   }
 
+  @RepeatedTest(1)
+  void aPublisherThatStallsInALongBacklogKeepsItsLog() {
+    world.ownerOf(Context.RESULTS_LOG).workTakes(0, 20);
+    long claims = world.metadata.claims();
+    world.hosts.forEach(Host::crash);
+    world.scheduler.leap(3_000_000);
+    world.hosts.forEach(world::start);
+    world.scheduler.runFor(16_000);
+    world.ownerOf(Context.RESULTS_LOG).groupsHang.lastFor(1100);
+    world.scheduler.runFor(3000);
+    long minuteAgo = world.plan.layout().windowOf(world.scheduler.timeOfDayMs() - 60_000);
+    assertThat(world.model.latest()).as("the backlog lasts").isLessThan(minuteAgo);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
   private void addSenderThatIsNeverDone() {
     world.addSource(200, 0);
     world.sources.get(world.sources.size() - 1).sendWatermarks(20_000);
