@@ -19,12 +19,15 @@ Beyond two seconds that is a stall. A node that took the log from an owner that 
 
 A standby that can open none of its own logs counts as stalled itself, so slow storage after a crash of all nodes moves nothing. And only a standby that has just started waits for an owner that it has never heard.
 
+The drill `certificates` with seed 5204 now keeps every promise, in one run. Whether a handover meets the certificate's end in it is a matter of timing.
+
 ## Cost
 
 If shared storage keeps a log from being opened for over about 3 s, or 6.5 s on full processors, the log can move once more than before, and its owner goes on probation.
 
 ## Test
 
-`FailingRecoveryScenariosTest`. Its four scenarios with one faulty node fail without the fix, and the other two show that no fight follows. `FailoverRulesTest` takes out each of the new rules.
+`FailingRecoveryScenariosTest`. Its four scenarios with one faulty node fail without the fix, and the others show that no fight follows. `FailoverRulesTest` takes out each of the new rules.
 
 `FailoverScenariosTest.aReplacedProcessDoesNotTakeItsLogBackFromItsSuccessor` relied on the bug: it demanded that an owner keep a log which it could not open for 4 s. It now keeps the standbys from claiming meanwhile, and asserts the same.
+`aNewOwnerThatCannotFenceSoonLosesItsLog` now allows 2.8 s instead of 4, since the new rule alone would meet the old limit.

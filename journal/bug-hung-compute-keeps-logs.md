@@ -31,6 +31,6 @@ In `FailoverScenariosTest`: `aPublisherWhoseComputeThreadsHangLosesItsLog`, `aNo
 
 ## Review
 
-A second reader found that [a hang which has ended hides the next one](bug-second-hang-found-late.md) for a while. That is open.
+A second reader found that [a hang which has ended hides the next one](bug-second-hang-found-late.md) for a while. That has been fixed since.
 `aNodeWhoseComputeThreadsHangTakesNoLog` also passed only narrowly, and failed once its story changed: the hung node's groups moved 3.2 s after a
 result was due, since two seconds of allowance came on top of the detector's own. The allowance is now 800 ms, so they move after two seconds.

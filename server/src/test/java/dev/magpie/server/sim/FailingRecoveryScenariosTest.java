@@ -86,6 +86,19 @@ class FailingRecoveryScenariosTest {
         "a third node tries", 5000, () -> world.metadata.truth().epochOf(GROUP) > epoch + 2);
   }
 
+  @RepeatedTest(1)
+  void aSecondTryWithoutASessionIsGivenUpWhenThatExpires() {
+    Simulation world = settled(seed, Plan.onOwnMachines(5, 1000));
+    world.hosts.forEach(host -> host.takeoversFail = true);
+    long epoch = world.metadata.truth().epochOf(GROUP);
+    claim(world, nextTo(world, GROUP), GROUP);
+    world.scheduler.runFor(4000);
+    assertThat(world.metadata.truth().epochOf(GROUP)).isEqualTo(epoch + 2);
+    Host second = world.ownerOf(GROUP);
+    second.noDirectory.lastFor(60_000);
+    world.await("it is relieved", 7000, () -> !world.ownerOf(GROUP).equals(second));
+  }
+
   @RepeatedTest(2)
   void afterACrashOfAllStorageThatIsSlowToOpenMovesNoLog() {
     Simulation world = settled(seed, Plan.onOwnMachines(seed == 1 ? 3 : 5, 1000));

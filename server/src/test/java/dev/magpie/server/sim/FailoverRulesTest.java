@@ -118,7 +118,7 @@ class FailoverRulesTest {
             ""),
         new Rule(
             "a recovery without a session is given up",
-            "Failover.anOwnerThatCannotRecover",
+            "FailingRecovery.aSecondTryWithoutASession",
             DETECTOR,
             "!canRecover(owner)",
             "false"),
@@ -282,8 +282,8 @@ class FailoverRulesTest {
             "while results come, an owner that serves can do without those threads",
             "Failure.standbysMakeTheParts",
             OWNED,
-            "duties.resultOverdueMs()",
-            "Integer.MAX_VALUE"),
+            "duties.resultOverdueMs() -",
+            "Integer.MAX_VALUE -"),
         new Rule(
             "a log that cannot be fenced from here is a stall",
             "Failover.aNewOwnerThatCannotFence",

@@ -542,7 +542,7 @@ class FailoverScenariosTest {
         taker, core -> core.context().directory().claim(GROUP, epoch), won -> {}, refusal -> {});
     world.scheduler.runFor(200);
     assertThat(world.ownerOf(GROUP)).isEqualTo(taker);
-    world.await("it is relieved", 4000, () -> !world.ownerOf(GROUP).equals(taker));
+    world.await("it is relieved", 2800, () -> !world.ownerOf(GROUP).equals(taker));
     assertCompleteFor(world, 10_000, 8000);
   }
 
