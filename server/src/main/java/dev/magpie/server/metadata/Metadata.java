@@ -41,6 +41,9 @@ public final class Metadata implements AutoCloseable {
   // The view tells when this node's entry is gone. Reading the entry only finds a twin.
   private static final int QUIET_ROUNDS = 4;
 
+  private static final String WENT_BACK =
+      "the metadata has gone back in time while this node ran; start it again, and erase nothing";
+
   private final NodeConfig config;
   private final Store store;
   private final Charter charter;
@@ -64,6 +67,7 @@ public final class Metadata implements AutoCloseable {
     this.charter = charter;
     presence = new Presence(store, peers, config.self());
     directory = new StoredDirectory(store, config.id(), presence);
+    directory.wentBack().thenRun(() -> evicted.complete(new JoinRefused(WENT_BACK)));
     regions =
         new StoredRegions(store, this::regionLimit, this::windowLifeMs, charter.regionHashKey());
     documents = new StoredDocuments(store);
@@ -143,7 +147,7 @@ public final class Metadata implements AutoCloseable {
 
   /**
    * Completes if this node was replaced or removed while it was paused or cut off, or if the store
-   * no longer holds its cluster. It must then stop.
+   * no longer holds its cluster or the epochs that it has seen. It must then stop.
    */
   public CompletableFuture<JoinRefused> evicted() {
     return evicted;

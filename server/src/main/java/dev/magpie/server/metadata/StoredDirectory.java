@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** A log's epoch is its entry's version plus one, so a claim is a single compare-and-set. */
@@ -34,6 +35,7 @@ final class StoredDirectory implements Directory {
   private final SortedMap<String, Member> members = new TreeMap<>();
   private final Set<String> present = new HashSet<>();
   private final SortedMap<String, Ownership> owners = new TreeMap<>();
+  private final CompletableFuture<Void> wentBack = new CompletableFuture<>();
   private Guidance guidance = Guidance.NONE;
   private int guidanceVersion = Documents.ABSENT;
   private volatile ClusterView view = new ClusterView(members, present, owners, guidance);
@@ -60,8 +62,35 @@ final class StoredDirectory implements Directory {
             won -> {
               if (won) {
                 noteOwner(log, new Ownership(id, epoch + 1));
+              } else {
+                checkEpochOf(log);
               }
               return won;
+            });
+  }
+
+  /** Completes if the store has lost an epoch that this process has seen, and cannot unlearn. */
+  CompletableFuture<Void> wentBack() {
+    return wentBack;
+  }
+
+  /** Call it once the store has disagreed with an epoch. It is nearly always ahead then. */
+  private void checkEpochOf(String log) {
+    Ownership known = view.owners().get(log);
+    if (known == null) {
+      return;
+    }
+    String path = OWNERS + "/" + log;
+    Predicate<Document> isBehind = entry -> entry.version() + 1L < known.epoch();
+    store
+        .read(path)
+        .thenCompose(
+            entry -> isBehind.test(entry) ? store.readLatest(path) : completedFuture(entry))
+        .thenAccept(
+            latest -> {
+              if (isBehind.test(latest)) {
+                wentBack.complete(null);
+              }
             });
   }
 
@@ -85,7 +114,13 @@ final class StoredDirectory implements Directory {
             replaced ->
                 store
                     .read(OWNERS + "/" + log)
-                    .thenApply(entry -> !replaced && entry.version() + 1L == epoch));
+                    .thenApply(
+                        entry -> {
+                          if (entry.version() + 1L < epoch) {
+                            checkEpochOf(log);
+                          }
+                          return !replaced && entry.version() + 1L == epoch;
+                        }));
   }
 
   @Override

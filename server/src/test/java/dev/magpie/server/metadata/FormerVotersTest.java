@@ -267,7 +267,7 @@ class FormerVotersTest {
       cluster.start("n");
       cluster.node("n").join();
       cluster.stop("n");
-      cluster.forgetRegistration("v0", "n");
+      cluster.forget("v0", Metadata.MEMBERS_PATH + "/n");
       cluster.start("n");
       assertThatCode(cluster.node("n")::join).doesNotThrowAnyException();
 
@@ -275,6 +275,21 @@ class FormerVotersTest {
       cluster.node("v0").join().directory().expel("n").get();
       cluster.start("n");
       assertThatCode(cluster.node("n")::join).hasMessageContaining("was removed");
+    }
+  }
+
+  /** It would claim the log under an epoch that the metadata may never reach. */
+  @Test
+  void aNodeThatRemembersWhatTheMetadataHasLostStops() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
+      Metadata member = cluster.node("v0").join();
+      assertThat(member.directory().claim("log", 0).get()).isTrue();
+      assertThat(member.directory().claim("log", 0).get()).isFalse();
+      cluster.forget("v0", "/magpie/view/owners/log");
+
+      assertThat(member.directory().claim("log", 1).get()).isFalse();
+      await("it is told to stop", member.evicted()::isDone);
+      assertThat(member.evicted().get()).hasMessageContaining("erase nothing");
     }
   }
 

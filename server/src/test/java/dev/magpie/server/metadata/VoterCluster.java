@@ -357,9 +357,9 @@ final class VoterCluster implements AutoCloseable {
     rig.close();
   }
 
-  /** Leaves the metadata as if this node's last start had ended just before it registered. */
-  void forgetRegistration(String voter, String id) throws Exception {
-    visit(voter, client -> client.delete(Metadata.MEMBERS_PATH + "/" + id, -1));
+  /** Leaves the metadata as if this entry had not been made yet. */
+  void forget(String voter, String path) throws Exception {
+    visit(voter, client -> client.delete(path, -1));
   }
 
   /** A new session is a write, so the visitor sees all that was committed before. */

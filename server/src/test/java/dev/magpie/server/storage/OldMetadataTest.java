@@ -208,6 +208,32 @@ class OldMetadataTest extends OldMetadataFixture {
   }
 
   @Test
+  void aNodeThatHadSeenTheLostSegmentListsItAgainToo() throws Exception {
+    cluster.start(ALL);
+    write(1);
+    Document before = metadata.read("logs/" + LOG).join();
+    Client client = cluster.client();
+    written.append(writeToThree(client, 2), 10);
+    putManifestBack(before);
+
+    assertThat(client.takeOver(LOG, 3).start()).isEqualTo(written.end());
+  }
+
+  /** Another manifest has come to have the version that it remembers. */
+  @Test
+  void aNodeThatRanThroughARestoreWritesNoOldManifestBack() throws Exception {
+    cluster.start(ALL);
+    write(1);
+    Client forgotten = cluster.client();
+    int remembered = forgotten.store.manifests().readLatest(LOG).join().version();
+    write(2);
+    putManifestBack(new Document(metadata.read("logs/" + LOG).join().bytes(), remembered));
+
+    forgotten.store.release("d", 1, List.of()).join();
+    written.check(cluster.client().store, 0);
+  }
+
+  @Test
   void aSegmentOfWhichNoStorageNodeHasHeardIsRestoredToo() throws Exception {
     cluster.start(ALL);
     write(1);

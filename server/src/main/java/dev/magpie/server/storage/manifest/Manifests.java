@@ -10,6 +10,7 @@ import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.storage.manifest.Pages.Page;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,11 +27,18 @@ public final class Manifests {
     private final Manifest manifest;
     private final int version;
     private final List<Page> pages;
+    // Of its document. Metadata that has gone back in time may use the version again.
+    private final int checksum;
 
-    private Versioned(Manifest manifest, int version, List<Page> pages) {
+    private Versioned(Manifest manifest, Document document, List<Page> pages) {
       this.manifest = manifest;
-      this.version = version;
+      this.version = document.version();
       this.pages = pages;
+      this.checksum = Arrays.hashCode(document.bytes());
+    }
+
+    private boolean isStoredAs(Document document) {
+      return document.version() == version && Arrays.hashCode(document.bytes()) == checksum;
     }
 
     public Manifest manifest() {
@@ -49,8 +57,7 @@ public final class Manifests {
    */
   record Paging(@Nullable List<String> pages) {}
 
-  private static final Versioned ABSENT =
-      new Versioned(Manifest.EMPTY, Documents.ABSENT, List.of());
+  private static final Versioned ABSENT = new Versioned(Manifest.EMPTY, Document.NONE, List.of());
 
   private final Documents documents;
   private final Pages pages;
@@ -71,11 +78,29 @@ public final class Manifests {
 
   /** May be stale. */
   public CompletableFuture<Versioned> read(String log) {
-    return documents.read(nameOf(log)).thenCompose(document -> learn(log, document));
+    Versioned before = newest.getOrDefault(log, ABSENT);
+    return documents
+        .read(nameOf(log))
+        .thenCompose(
+            document -> mayFollow(document, before) ? learn(log, document) : readLatest(log));
   }
 
+  /** If the metadata has gone back in time, it forgets what it had seen of the log. */
   public CompletableFuture<Versioned> readLatest(String log) {
-    return documents.readLatest(nameOf(log)).thenCompose(document -> learn(log, document));
+    Versioned before = newest.getOrDefault(log, ABSENT);
+    return documents
+        .readLatest(nameOf(log))
+        .thenCompose(
+            document -> {
+              if (!mayFollow(document, before) && newest.remove(log, before)) {
+                settledBelow.remove(log);
+              }
+              return learn(log, document);
+            });
+  }
+
+  private static boolean mayFollow(Document document, Versioned earlier) {
+    return document.version() > earlier.version || earlier.isStoredAs(document);
   }
 
   /**
@@ -126,12 +151,17 @@ public final class Manifests {
     int version = old.version + 1;
     return pages
         .write(log, version, next.segments(), old.pages)
-        .thenCompose(paged -> replace(log, old, new Versioned(next, version, paged)));
+        .thenCompose(
+            paged -> {
+              Document document = new Document(documentOf(next, paged), version);
+              return replace(log, old, new Versioned(next, document, paged), document.bytes());
+            });
   }
 
-  private CompletableFuture<Boolean> replace(String log, Versioned old, Versioned next) {
+  private CompletableFuture<Boolean> replace(
+      String log, Versioned old, Versioned next, byte[] bytes) {
     return documents
-        .write(nameOf(log), documentOf(next), old.version)
+        .write(nameOf(log), bytes, old.version)
         .thenApply(
             written -> {
               if (written) {
@@ -145,12 +175,12 @@ public final class Manifests {
             });
   }
 
-  private static byte[] documentOf(Versioned stored) {
-    List<Segment> all = stored.manifest.segments();
-    int paged = stored.pages.stream().mapToInt(page -> page.segments().size()).sum();
+  private static byte[] documentOf(Manifest manifest, List<Page> itsPages) {
+    List<Segment> all = manifest.segments();
+    int paged = itsPages.stream().mapToInt(page -> page.segments().size()).sum();
     ObjectNode fields =
-        Json.MAPPER.valueToTree(stored.manifest.withSegments(all.subList(paged, all.size())));
-    return Packed.toBytes(fields.putPOJO("pages", stored.pages.stream().map(Page::name).toList()));
+        Json.MAPPER.valueToTree(manifest.withSegments(all.subList(paged, all.size())));
+    return Packed.toBytes(fields.putPOJO("pages", itsPages.stream().map(Page::name).toList()));
   }
 
   /** Applies the change until it wins or changes nothing, and gives the manifest as it then was. */
@@ -199,7 +229,7 @@ public final class Manifests {
     List<Segment> all = new ArrayList<>();
     itsPages.forEach(page -> all.addAll(page.segments()));
     all.addAll(rest.segments());
-    return new Versioned(rest.withSegments(all), document.version(), itsPages);
+    return new Versioned(rest.withSegments(all), document, itsPages);
   }
 
   private Versioned remember(String log, Versioned seen) {

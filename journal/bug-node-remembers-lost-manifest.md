@@ -1,0 +1,26 @@
+# A running node held on to manifests that the metadata had lost
+
+Status: fixed.
+
+## How it showed
+
+The metadata went back while a node ran on. If that node had seen a lost segment, its takeover of the log never ended, although a fresh node listed the segment again at once.
+If it ran through a restore, it said that every copy of the newer entries was lost. Once the stored manifest had reached the version that it remembered, its next change wrote the old manifest back, and dropped acknowledged segments.
+
+## Cause
+
+A node keeps the newest manifest that it has seen, and ignored any with the same or a lower version. It keeps the logs' epochs in the same way.
+
+## Fix
+
+A manifest with a lower version, or with other bytes under the same one, is read again after a vote. If that confirms it, the node forgets its own. So a change is always made to the manifest that is stored.
+
+Too much in a node rests on epochs that only rise. So a node that finds a log's stored epoch below one that it has seen stops, and says that it should be started again and that nothing should be erased.
+
+## Cost
+
+One more read after a claim that is lost, and one more vote after a read of a manifest that was stale. A node that stops needs its supervisor to start it again, as the supplied unit does.
+
+## Test
+
+In `OldMetadataTest`, `aNodeThatHadSeenTheLostSegmentListsItAgainToo` and `aNodeThatRanThroughARestoreWritesNoOldManifestBack`. Also `FormerVotersTest.aNodeThatRemembersWhatTheMetadataHasLostStops`.
