@@ -24,14 +24,23 @@ At first that was all, and a step back that undid no mark still lost a segment o
 [the manifest's tail](../docs/storage.md#segments-that-the-metadata-has-lost) before an entry counts in a new segment, and a takeover asks for those tails and lists the lost segments again.
 The members could have waited for a mark instead, but appends would then wait for the voters, and a member that is cut off from them could take nothing.
 
+That still lost a segment if its members were down when the log was next taken over, as when some nodes start late after a crash of all. We had argued that to wait for them would stop the cluster at each single failure.
+That was wrong, because a tail is on two machines, so one machine may stay silent. Now a takeover waits for all other machines but one, unless two members have run ever since the open segment began. It does so above 32 nodes too.
+
 ## Why no fix is possible
 
-Two cases remain, in which the nodes that answer hold no evidence:
+In each case that is left, nodes d and e hold a segment that the metadata has lost, and are down. Nodes a, b and c are up, and hold no trace of it.
 
-- If a node has not run since its disk was copied, the copy's later state is exactly what its own disk would hold had the metadata gone back. No rule can tell them apart, so logs wait for it as for a node that is down.
-- While all nodes that know more are down, the others are just as they would be had nothing more happened. To wait for every absent node would stop the cluster at each single failure.
-  Above 32 nodes a takeover asks only the last listed members for tails, since it may not connect to every node.
-  If the log goes on meanwhile and the step back undid no mark, the nodes that return [keep the lost segment and report it](bug-lost-segment-deleted-silently.md).
+- **The metadata has also forgotten that d and e joined.** Compare a run in which they never joined. The metadata and all nodes that run are the same in both, and in the second nothing is wrong, so the log must go on (P59). There is nobody to wait for.
+- **The former members ran on, but neither the tail nor the step back reached them.** The writer could not reach them, and they left no mark in the time that was undone. Compare a run in which the writer crashed before it rolled over,
+  and d and e are gone for good. They hold nothing of this log then, and a, b and c are the same in both runs. One of two things must give. Either a writer waits until two former members have synced the tail.
+  Then two slow or failing disks stop a log that has healthy machines to move to (P61, P64). Or a takeover waits whenever two machines are silent. Then the loss of any two machines, or of one zone, stops every later takeover until an operator acts (P59).
+  Further witnesses for each segment would only move the number: the machines that let a writer go on must overlap those that let a takeover go on, and P64 allows any number of failing disks.
+- **It was the log's first segment.** Compare a run in which d and e were lost before the log was first needed. Some logs begin only with the first large result, which would then wait for an operator (P59).
+
+The second and third choices are between promises. Only the first case leaves no choice at all. In each of them, d and e [keep the segment and report it](bug-lost-segment-deleted-silently.md) when they return, or object to the metadata.
+
+One more pair of runs cannot be told apart, but loses nothing. If a node has not run since its disk was copied, the copy's later state is exactly what its own disk would hold had the metadata gone back. So logs wait for it as for a node that is down.
 
 ## Cost
 
@@ -41,12 +50,15 @@ for each member beside its fences. None of this was measured. The metadata, the 
 Each new segment costs its members one more small entry and two short-lived files, and its first receipts may wait for that sync. A takeover sends one small read to each storage node,
 and waits up to a second if two machines have just fallen silent. That was not measured either.
 
+After two members of an open segment have restarted, its log waits while two other storage machines are away, until one returns or is given up. Above 32 nodes, such a takeover connects to every storage node for five seconds.
+
 ## Test
 
 `OldMetadataTest` puts the metadata back directly, with the nodes stopped and with them running. `aStepBackThatIsShorterThanTheLastMarkIsNoticedToo` and `ManifestTailTest` put it back by less than a mark.
-`ManifestTailTest.aSegmentIsKeptThoughAllThatKnowOfItAreDown` shows what remains, and is expected to fail.
+In `ManifestTailTest`, `aSegmentIsKeptThoughAllThatKnowOfItAreDown` and `soIsItInACrowd` show the wait.
+`soIsOneOnNodesThatTheMetadataHasForgottenToo`, `soIsOneThatBeganWhileTheFormerMembersRanButWereCutOff` and `soIsTheFirstSegmentOfALog` show what remains, and are expected to fail.
 
 ## Review
 
-Someone else read the tails, the survey and the marks for false alarms and hangs with one bad disk, and found none that ordinary faults cause. The simulation does not run this code. The argument holds for going on without the segment, but not for deleting it silently.
+Someone else read the tails, the survey and the marks for false alarms and hangs with one bad disk, and found none that ordinary faults cause. The simulation does not run this code.
 The reading also found [a drill that is many runs ahead](bug-drill-ahead-by-many-runs.md) and [tails with long ids](bug-tail-with-long-id.md).

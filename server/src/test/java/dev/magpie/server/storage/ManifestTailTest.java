@@ -4,7 +4,11 @@ import static dev.magpie.server.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.server.cluster.Availability;
+import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Role;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.ThreadLoop;
@@ -17,6 +21,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,12 +38,76 @@ class ManifestTailTest extends OldMetadataFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no node that runs has heard of the segment",
-      withExceptions = AssertionError.class)
   void aSegmentIsKeptThoughAllThatKnowOfItAreDown() throws Exception {
     loseASegmentThatOnlyDAndEKnow();
     cluster.start(ALL);
+    assertThatThrownBy(cluster.client().store.takeOver(LOG, 2)::join)
+        .hasMessageContaining("waiting for storage node d or e");
+
+    cluster.start("d", "e");
+    assertNothingIsLost();
+  }
+
+  @Test
+  void soIsItInACrowd() throws Exception {
+    loseASegmentThatOnlyDAndEKnow();
+    cluster.bystanders = Crowd.SMALL;
+    cluster.start("a", "b", "c", "d", "e");
+    assertNothingIsLost();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a, b and c are as they would be had d and e never joined",
+      withExceptions = AssertionError.class)
+  void soIsOneOnNodesThatTheMetadataHasForgottenToo() throws Exception {
+    loseASegmentThatOnlyDAndEKnow();
+    for (String node : List.of("d", "e")) {
+      cluster.changes.put(
+          node,
+          m -> new Member(node, node, null, Set.of(Role.API), "", "", "", Availability.READY));
+    }
+    cluster.start(ALL);
+    assertNothingIsLost();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a, b and c are as they would be had d and e crashed before the log began",
+      withExceptions = AssertionError.class)
+  void soIsTheFirstSegmentOfALog() throws Exception {
+    cluster.add(ALL);
+    cluster.start("d", "e");
+    try (Client client = cluster.client()) {
+      written.append(client.takeOver(LOG, 1), 10);
+    }
+    cluster.stop("d", "e");
+    putManifestBack(Document.NONE);
+    cluster.start(ALL);
+    assertNothingIsLost();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a, b and c are as they would be had the writer crashed together with d and e",
+      withExceptions = AssertionError.class)
+  void soIsOneThatBeganWhileTheFormerMembersRanButWereCutOff() throws Exception {
+    cluster.add("a", "b", "c", "d", "e");
+    cluster.start(ALL);
+    Document before;
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      written.append(writer, 10);
+      client.documents.out = true;
+      before = metadata.read("logs/" + LOG).join();
+      List.of(ALL).forEach(node -> client.to(node).reset(1));
+      cluster.start("d", "e");
+      client.documents.out = false;
+      written.append(writer, 10);
+    }
+    cluster.stop("d", "e");
+    putManifestBack(before);
+
     assertNothingIsLost();
   }
 
@@ -46,6 +115,7 @@ class ManifestTailTest extends OldMetadataFixture {
   void thoseThatKnowOfItReportItsLossWhenTheyReturn() throws Exception {
     loseASegmentThatOnlyDAndEKnow();
     cluster.start(ALL);
+    cluster.client().store.declareLost("e").join();
     cluster.client().takeOver(LOG, 2);
 
     cluster.start("d", "e");

@@ -12,6 +12,7 @@ import dev.magpie.server.storage.manifest.Histories;
 import dev.magpie.server.storage.manifest.History;
 import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Segment;
+import dev.magpie.server.storage.manifest.WriteOffs;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,9 @@ class RestoreTest extends OldMetadataFixture {
     cluster.start("d", "e");
     cluster.stop("d", "e");
     cluster.start(ALL);
+    // After their members have restarted, logs go on without one absent machine only.
+    WriteOffs writeOffs = new WriteOffs(metadata);
+    writeOffs.set("e", Long.MAX_VALUE).join();
     write(1);
     cluster.stop(ALL);
     metadata.putBack(runBeside(List.of(five), List.of(five)));
@@ -42,7 +46,9 @@ class RestoreTest extends OldMetadataFixture {
     cluster.stop(ALL);
     signalRestore(ALL);
     cluster.start(ALL);
+    writeOffs.set("e", Long.MAX_VALUE).join();
     write(3);
+    writeOffs.set("e", 0).join();
 
     launch("d", "e");
     awaitObjection("When the metadata does not fit a disk", "d", "e");

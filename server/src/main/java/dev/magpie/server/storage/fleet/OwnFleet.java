@@ -216,7 +216,10 @@ public final class OwnFleet implements Fleet {
     Segment open = manifest.open();
     TailSurvey tails = new TailSurvey(this, manifests, health, loop, log, manifest);
     CompletableFuture<End> end =
-        open == null ? completedFuture(End.at(0)) : recover(open, tails::weigh);
+        open == null
+            ? completedFuture(End.at(0))
+            : recover(open, tails::weigh)
+                .thenCompose(found -> tails.awaitOtherMachines().thenApply(heard -> found));
     // Also after a failure: the ledger of a segment that stayed empty may be deleted by now.
     return end.handle((found, failure) -> tails.checkManifest())
         .thenCompose(checked -> checked.thenCompose(current -> end));

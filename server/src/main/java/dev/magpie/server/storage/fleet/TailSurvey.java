@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,14 +38,17 @@ final class TailSurvey {
 
   private final OwnFleet fleet;
   private final Manifests manifests;
+  private final Health health;
   private final Loop loop;
   private final String log;
   private final Manifest manifest;
   private final Map<String, CompletableFuture<Boolean>> answered = new ConcurrentHashMap<>();
   private final Map<String, ManifestTail> ahead = new ConcurrentHashMap<>();
+  // The members that have run ever since the open segment began.
+  private final Set<String> unbroken = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> heardEnough;
 
-  /** Begins at once. In a crowd it asks only the open segment's members. */
+  /** Begins at once. In a crowd it asks only the open segment's members at first. */
   TailSurvey(
       OwnFleet fleet,
       Manifests manifests,
@@ -54,6 +58,7 @@ final class TailSurvey {
       Manifest manifest) {
     this.fleet = fleet;
     this.manifests = manifests;
+    this.health = health;
     this.loop = loop;
     this.log = log;
     this.manifest = manifest;
@@ -64,11 +69,14 @@ final class TailSurvey {
     heardEnough =
         fleet.presentInCrowd().isPresent()
             ? completedFuture(null)
-            : Futures.doneOrAfter(askAllButOneMachine(health), loop, PATIENCE_MS);
+            : Futures.doneOrAfter(askAllButOneMachine(), loop, PATIENCE_MS);
   }
 
   /** A member's word that it lacks an entry counts only if it has shown its tail. */
   CompletableFuture<Knows> weigh(String node, Knows claim) {
+    if (claim == Knows.NEVER_HAD_IT) {
+      unbroken.add(node);
+    }
     return ask(node).thenApply(shown -> shown ? claim : Knows.NO_ANSWER);
   }
 
@@ -88,6 +96,50 @@ final class TailSurvey {
                       }
                       return entry != null;
                     }));
+  }
+
+  /**
+   * Call it after the recovery. While the members were down, the log may have moved to other
+   * machines, in metadata that is gone now. Two of those would know, so only one may be silent.
+   */
+  CompletableFuture<Void> awaitOtherMachines() {
+    Segment open = manifest.open();
+    if (open == null || unbroken.size() >= Segment.quorumOf(open.members().size())) {
+      return completedFuture(null);
+    }
+    if (fleet.presentInCrowd().isPresent()) {
+      // So that the connections are closed again once they are idle.
+      fleet.sites().forEach(site -> health.use(site.node()));
+    }
+    return heardEnough
+        .thenCompose(heard -> fleet.writeOffs().read())
+        .thenCompose(
+            given ->
+                silentBeyondOneMachine(given).isEmpty()
+                    ? completedFuture(null)
+                    : Futures.doneOrAfter(
+                            Futures.all(List.copyOf(answered.values())), loop, PATIENCE_MS)
+                        .thenCompose(due -> refuseToGoOnWithout(silentBeyondOneMachine(given))));
+  }
+
+  /** The nodes that have not shown their tails, unless they are all on one machine. */
+  private List<String> silentBeyondOneMachine(WriteOffs.Listing given) {
+    List<Site> silent =
+        fleet.sites().stream()
+            .filter(site -> !site.draining() && !given.isGone(site.node()))
+            .filter(site -> !ask(site.node()).getNow(false))
+            .toList();
+    return silent.stream().map(Site::machine).distinct().count() > 1
+        ? silent.stream().map(Site::node).toList()
+        : List.of();
+  }
+
+  private static CompletableFuture<Void> refuseToGoOnWithout(List<String> nodes) {
+    return nodes.isEmpty()
+        ? completedFuture(null)
+        : LogException.failed(
+            "waiting for storage node %s, which may know of later segments"
+                .formatted(String.join(" or ", nodes)));
   }
 
   /** Fails if the manifest is behind, so that the takeover begins again with a later one. */
@@ -112,7 +164,7 @@ final class TailSurvey {
   }
 
   /** A tail that matters is on two machines. */
-  private CompletableFuture<Void> askAllButOneMachine(Health health) {
+  private CompletableFuture<Void> askAllButOneMachine() {
     Map<String, CompletableFuture<?>> byMachine = new HashMap<>();
     for (Site site : fleet.sites()) {
       CompletableFuture<Boolean> answer = ask(site.node());
