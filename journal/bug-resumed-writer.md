@@ -19,19 +19,33 @@ When the metadata returned, it closed its segment where it believed the log to e
 - The bookie on the writer's own machine went back too, and would take the new bytes. So it is sent an entry only once a member on another machine has synced it.
   At first it took them, and dropped them when it found that it had been put back. That left wrong bytes if it was restarted first, and [could drop a last copy](bug-resumed-bookie-drops-last-copy.md).
 - A takeover believes no bookie that is behind its marks, and a bookie that finds itself behind them stops its node's writers.
+- A second member that has missed everything since the snapshot cannot tell the new entries from the old. So a bookie that has neither taken an append nor reached the metadata for 30 s takes no more appends to the ledgers from before.
+  The writer must then roll over, which needs the metadata, and is checked as above. The bookie still vouches for what it never had, so takeovers wait no more than before.
 
-What remains needs a second member that has missed everything since the snapshot. It takes the new entries, and they are acknowledged in the places of older ones. In the same way an old writer can
-get entries acknowledged in a ledger whose fence the resumed bookie has forgotten. This lasts until the resumed node reaches the metadata. An external BookKeeper makes none of these checks.
+What remains is a second member that has missed everything since the snapshot and does not know it: it was away for under 30 s, its clock stood still, or only the writer's entries did not reach it. It takes the new entries in the places of older ones,
+and they can be acknowledged. In the same way an old writer can get entries acknowledged in a ledger whose fence the resumed bookie has forgotten. This lasts until the resumed node reaches the metadata. An external BookKeeper makes none of these checks.
+
+## Why no fix is possible
+
+Take machines a, b and c, with the writer on a. In the first run, b crashes at some moment t. That is one fault, so a and c must go on giving receipts and complete results (P60).
+
+In the second run, a's snapshot is taken at t, and c is paused together with its clocks. That too is one fault, so a and b must go on, and give a receipt for an event e (P60). Then b crashes, a is resumed from the snapshot, and c wakes.
+Now a and c have the same memory, disks and clocks as in the first run, and get the same messages. That includes their voters. So they go on as they must there, and publish e's window as complete without e, which breaks P2.
+
+The argument assumes nothing of the protocol. To wait for b in both runs breaks P60 in the first, and to withhold e's receipt breaks it in the second. If c's clock runs, c can tell that it was away, and a limit on that time catches the longer absences.
+A limit cannot catch them all, unless every receipt that lacks one member waits for as long. A limit for each pair of nodes would also catch a single link that is cut. It was not built, since it needs each append to prove its age.
 
 ## Cost
 
 If the writer's machine is a member, which is the rule, a receipt now waits for the slower of the two other members, or for two syncs in a row if that is sooner. It used to wait for the second fastest of three syncs.
 With one member down, a receipt therefore takes twice as long. An entry that is sent a second time is read from the store. A roll-over reads its members' histories. A takeover waits for a member's mark before it uses that member's entries. None of this was measured.
 
+A bookie that was paused or cut off for 30 s seems down until it has reached the voters, and its logs then roll over. So if no log is written for 30 s while the voters have no quorum, receipts wait for the voters. A bookie that gets no appends reads the metadata once more in five seconds.
+
 ## Test
 
 In `ResumedWriterTest`: `itWritesOverNoEntry`, `itDoesNotCloseItsSegmentBelowWhatAMemberHasRecorded` and `itsOwnBookieIsLeftWithNoWrongBytes`.
-They build the state by hand. `itAcknowledgesNothingBesideAMemberThatMissedAllSinceTheSnapshot` shows what remains, and is expected to fail.
+`aMemberThatWasAwayForLongTakesNoMoreOfItsLedger` and `suchAMemberStillVouchesAndTakesNewLedgers` cover the second member. They build the state by hand. `itAcknowledgesNothingBesideAMemberThatMissedAllSinceTheSnapshot` shows what remains, and is expected to fail.
 
 With real nodes and CRIU, three runs of three then kept every receipt. In two of them the resumed node still owned its group, and its writer was fenced at once.
 

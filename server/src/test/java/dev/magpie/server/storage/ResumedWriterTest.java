@@ -12,6 +12,7 @@ import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.History;
 import dev.magpie.server.storage.manifest.Progress;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -121,6 +122,32 @@ class ResumedWriterTest extends OldMetadataFixture {
     Client next = cluster.client();
     assertThat(next.takeOver(LOG, 2).start()).isEqualTo(15);
     assertThat(next.store.read(LOG, 10, 11).join()).containsExactly(FORGOTTEN);
+  }
+
+  /** The writer's next entry is sent by hand, since a writer waits ten seconds to give up. */
+  @Test
+  void aMemberThatWasAwayForLongTakesNoMoreOfItsLedger() throws Exception {
+    Client client = cluster.client();
+    long ledger = writeTen(client).mark().segment();
+    send(client, FORGOTTEN, 5, "b");
+    cluster.node("c").skipped = Duration.ofMinutes(1);
+
+    LedgerEntry next = LedgerEntry.of(ledger, 11, 10, 0, AFTER_THE_RESUME);
+    assertThat(client.store.fleet().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
+    await(() -> client.store.health().of("c").refuses(ledger));
+    assertThat(client.store.fleet().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
+  }
+
+  /** It still knows what it never had, so one other member is enough for a takeover. */
+  @Test
+  void suchAMemberStillVouchesAndTakesNewLedgers() throws Exception {
+    cluster.stop("b");
+    Client client = cluster.client();
+    written.append(client.takeOver(LOG, 1), 10);
+    client.documents.out = true;
+    cluster.node("c").skipped = Duration.ofMinutes(1);
+
+    assertNothingIsLost();
   }
 
   @Test

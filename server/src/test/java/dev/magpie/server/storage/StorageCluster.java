@@ -148,6 +148,8 @@ public final class StorageCluster implements AutoCloseable {
     final String machine;
     Path disk;
     long maxStoredBytes = Long.MAX_VALUE;
+    // The time that has passed while it stood still.
+    volatile Duration skipped = Duration.ZERO;
     private @Nullable Client client;
     private @Nullable StorageNode storage;
 
@@ -162,7 +164,13 @@ public final class StorageCluster implements AutoCloseable {
       storage =
           StorageNode.start(
               client.store,
-              new StorageSettings(disk, "127.0.0.1", port, maxStoredBytes, replaceAfter));
+              new StorageSettings(
+                  disk,
+                  "127.0.0.1",
+                  port,
+                  maxStoredBytes,
+                  replaceAfter,
+                  () -> System.nanoTime() + skipped.toNanos()));
     }
 
     void stop() throws IOException {

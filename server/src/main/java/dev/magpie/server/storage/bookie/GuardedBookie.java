@@ -50,12 +50,14 @@ final class GuardedBookie implements Bookie, LocalStore {
   private final LedgerStore store;
   private final Disk disk;
   private final Addressee self;
+  private final Contact contact;
   private final TailStore tails;
   private final SyncedAppends synced = new SyncedAppends();
   private final BookieGuard guard = new BookieGuard();
   private volatile @Nullable MetadataGuard metadata;
 
-  GuardedBookie(LedgerStore store, Disk disk, Addressee self) {
+  GuardedBookie(LedgerStore store, Disk disk, Addressee self, Contact contact) {
+    this.contact = contact;
     this.store = store;
     this.disk = disk;
     this.self = self;
@@ -69,6 +71,10 @@ final class GuardedBookie implements Bookie, LocalStore {
 
   TailStore tails() {
     return tails;
+  }
+
+  Contact contact() {
+    return contact;
   }
 
   SyncedAppends synced() {
@@ -106,6 +112,8 @@ final class GuardedBookie implements Bookie, LocalStore {
       long id = LedgerEntry.idOf(entry);
       if (contradictsAnEarlierAppend(entry)) {
         guard.fence(ledger);
+      } else if (ledger < contact.appendsFrom()) {
+        throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
       }
       Consumer<Boolean> answer = answerTo(entry, callback, context);
       Consumer<Boolean> noteAndAnswer =
@@ -123,6 +131,7 @@ final class GuardedBookie implements Bookie, LocalStore {
                 ? BookieException.Code.LedgerFencedException
                 : BookieException.Code.UnauthorizedAccessException);
       }
+      contact.note();
     } finally {
       entry.release();
     }
@@ -160,6 +169,11 @@ final class GuardedBookie implements Bookie, LocalStore {
     long ledger = self.ledgerOf(idOrAlias);
     store.checkRunning();
     if (ledger == OwnFleet.REPORT_LEDGER) {
+      long appendsFrom = Math.max(guard.trustedFrom(), contact.appendsFrom());
+      if (appendsFrom == Long.MAX_VALUE) {
+        // Writers would otherwise choose it for one new ledger after another.
+        throw new IOException("it takes no appends until it has reached the metadata store");
+      }
       MetadataGuard heeded = metadata;
       Mark mark = heeded == null ? null : heeded.mark();
       byte[] report =
@@ -167,11 +181,7 @@ final class GuardedBookie implements Bookie, LocalStore {
               ? tails.bytesOf(entryId)
               : Json.toBytes(
                   new Report(
-                      guard.trustedFrom(),
-                      disk.hasRoom(),
-                      disk.isSpent(),
-                      disk.fittingBytes(),
-                      mark));
+                      appendsFrom, disk.hasRoom(), disk.isSpent(), disk.fittingBytes(), mark));
       return LedgerEntry.of(ledger, entryId, -1, 0, report).writeTo(Unpooled.buffer());
     }
     if (guard.neverHad(ledger, entryId)) {

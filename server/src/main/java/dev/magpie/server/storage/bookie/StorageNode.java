@@ -207,6 +207,8 @@ public final class StorageNode implements AutoCloseable {
       repair =
           new Repair(store, fleet, bookie.guard(), bookie, settings.replaceAfter(), loop, workers);
       marker.scheduleWithFixedDelay(() -> mark(bookie), MARK_MS, MARK_MS, MILLISECONDS);
+      marker.scheduleWithFixedDelay(
+          () -> keepContact(bookie.contact()), WATCH_MS, WATCH_MS, MILLISECONDS);
       watch(run);
     } finally {
       repair = null;
@@ -226,6 +228,22 @@ public final class StorageNode implements AutoCloseable {
   private void mark(GuardedBookie bookie) {
     if (++marksDue % (1 + fleet.sites().size() / Crowd.SMALL) == 0) {
       metadata.advance(bookie.synced());
+    }
+  }
+
+  private void keepContact(Contact contact) {
+    try {
+      if (contact.isLost()) {
+        contact.regain(fleet.ids().boundary().get());
+        LOG.info("Storage was out of touch, so it takes appends only for new segments");
+      } else if (contact.isFading()) {
+        fleet.ids().read(false).get();
+        contact.note();
+      }
+    } catch (ExecutionException e) {
+      LOG.debug("Could not reach the metadata store", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 

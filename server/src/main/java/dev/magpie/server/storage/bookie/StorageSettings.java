@@ -2,6 +2,7 @@ package dev.magpie.server.storage.bookie;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * How a node holds its copies of logs.
@@ -10,6 +11,17 @@ import java.time.Duration;
  * @param maxStoredBytes above this it reports that it has no room; {@code Long.MAX_VALUE} for no
  *     cap
  * @param replaceAfter how long another node must be away before this one takes on its copies
+ * @param nanoTime the clock by which it notices that it was paused or cut off
  */
 public record StorageSettings(
-    Path directory, String host, int port, long maxStoredBytes, Duration replaceAfter) {}
+    Path directory,
+    String host,
+    int port,
+    long maxStoredBytes,
+    Duration replaceAfter,
+    LongSupplier nanoTime) {
+  public StorageSettings(
+      Path directory, String host, int port, long maxStoredBytes, Duration replaceAfter) {
+    this(directory, host, port, maxStoredBytes, replaceAfter, System::nanoTime);
+  }
+}
