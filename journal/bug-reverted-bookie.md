@@ -23,9 +23,19 @@ Until it next tries to leave a mark, it may also [take appends](bug-resumed-writ
 
 ## Why no fix is possible
 
-Take two runs in which the writer has died and member b is silent. In the first, a and b have acknowledged an entry that c never got, and a is put back with its memory to just before it, with no mark in between. In the second,
-only b got the entry, and it was never acknowledged. The members a and c, the metadata and the node that takes over are in the same state in both runs. To go on loses the entry in the first run. To wait for b stops the log in the
-second, in which only b's machine has failed, with the writer on it, and receipts must go on. Only an outside record of every acknowledgement could tell them apart, and with one of three machines down nothing is left to hold it.
+Take machines a, b and c, with the writer on b. In the first run, b crashes at some moment t. That is one fault, so a and c must take the log over, and publish complete results within 11 s (P60).
+
+In the second run, a's snapshot is taken at t, and c is paused together with its clocks. That too is one fault, so a and b must give a receipt for an event e (P60). Then b crashes, a is resumed from the snapshot, and c wakes.
+Now a and c, with their voters, have the same memory, disks and clocks as in the first run, and get the same messages. So they do the same, and e is lost (P2). This holds for any protocol.
+
+| Another choice | What it breaks |
+|---|---|
+| A takeover waits for all members, or for b whenever it may have more | P60 in the first run, where b may always have more. Every crash of an owner would stop its logs until it returns. |
+| A receipt waits for all three members | P60 in the second run, and P12 for a slow member. |
+| A receipt that lacks c waits until the metadata has recorded that | Nothing, but it does not help. With c away, that record is on a and b alone, and goes back with a. |
+| A member distrusts itself when a clock has jumped | Nothing, but it does not help either, since no clock jumps in the second run. |
+
+Only a record on a third running machine could tell the runs apart, and with one of three away there is none.
 
 ## Cost
 
@@ -39,4 +49,4 @@ after a shorter step back. `BadDiskTest.aMachineThatIsPutBackBetweenTwoMarksLose
 ## Review
 
 With real nodes and CRIU, the resumed bookie noticed its forgotten marks as soon as the voters were back, and takeovers waited for the good copy. The events that those runs lost were lost by [the writer](bug-resumed-writer.md), which this fix had overlooked.
-The argument above holds for a denied entry. It does not cover the forgotten fence, for which a fix is left to try.
+The forgotten fence is treated with [the writer](bug-resumed-writer.md#why-no-fix-is-possible).

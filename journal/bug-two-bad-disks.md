@@ -22,9 +22,18 @@ There is still no sign if both disks lose only what came after their last marks,
 
 ## Why no fix is possible
 
-Take two runs in which member c is down. In the first, a and b acknowledge an entry, all nodes lose power before the next mark, and both disks are put back to just before that entry. In the second, the power fails
-just before the entry is sent. Afterwards every disk holds the same bytes in both runs. To go on loses the entry without a sign in the first run. To report a loss or to wait does so in the second too, which is a plain
-power cut, after which Magpie must resume by itself with complete results. Only a third machine that syncs something before each receipt could tell the runs apart, and with one of three machines down there is none.
+Take two runs in which machine c is down. That is one fault, so a and b must give receipts (P60). In the first run they give one for an event e, all power fails, and both disks are put back to a moment t just before e came.
+In the second, the power fails at t. Then all three start. Every disk, the voters' included, holds the same bytes in both runs, so any protocol does the same in both.
+
+| The choice | What it breaks |
+|---|---|
+| Go on, and publish the window as complete | P2 and P15 in the first run. This is what Magpie does. |
+| Wait, for more members or for an operator | P59 in the second run, a plain power cut. All three members have answered, so there is nobody left to wait for. |
+| Report a possible loss, or list the shards as missing | P53 and P59 in the second run, after every power cut. A report that is always given would also say nothing. |
+| Give no receipt until a third machine has synced something | P60 in both runs, while c is down. |
+
+Marks that come more often would not help with three machines, since the voters that record them are on the same two disks. They help when the disks of storage alone go back, and would shorten that second at the price of a vote for each receipt.
+Receipts would then stop whenever the voters elect a leader, and the runs above would remain.
 
 ## Cost
 
