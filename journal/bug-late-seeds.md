@@ -36,4 +36,5 @@ A session that begins during an outage counts as punctual up to two windows late
 
 The judge first allowed five seconds after the takeover of any log, whether or not a group had anyone to wait for. A second reader found
 that laxer than the documents, and narrowed it as described above. On `d1b29dd` with the fix of punctuality, five of the six seeds pass the narrower judge.
-Seed 59094576 does not, and has not been traced. The judge counts from the fence and the group from the end of its replay, which may be the reason.
+Seed 59094576 does not, and was traced later. A new owner waited for its 4.5 s after an outage of 20 s, as it may, for a sender that had skipped some numbers. That commit's groups forgave such a gap at a seal that was on time,
+but the judge did so at any seal, and so saw nobody to wait for. Neither forgives it since [the fix for missing batches](bug-missing-batch-counts-as-done.md), and with that the seed passes on that commit too.

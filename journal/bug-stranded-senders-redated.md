@@ -1,38 +1,44 @@
 # Senders that were slow to leave an isolated node missed their window
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
 On real nodes, one of three was cut off from the others while clients still reached it. Its logs moved within a second, yet 30% of the next
 window was redated: most of the events of nine of the 24 Java clients. A few seconds earlier, disks had hung.
 
+It showed again after a first fix, in seed 6302 of [the fourth check](../audit/checks/2027-01-05-fourth.md). One of four nodes heard no other for 16 s. Its logs were served elsewhere after 2.5 s at most,
+but six of 24 Java clients got nothing saved for over 6 s, and 1,558 of their events were redated (P36).
+
 ## Cause
 
-After a takeover, a window waited for senders in proportion to the outage, which here meant no longer than the grace. But a client's patience
-with its node grows with the delays that it has lately seen, up to 10 s. The run has no record of the clients' timeouts, so we infer that
-they had grown. Simulated senders that stay away for 2.5 to 4 s are redated in the same way.
+A group measured only the outages that it had suffered itself. For a sender that waits at a node which is cut off, the outage goes on after the takeover, and if that node owned no log there is no takeover at all.
+
+A client's patience with its node also grew with the delays that it had lately seen, up to 10 s. The runs have no record of the clients' timeouts, so we infer that they had grown.
 
 ## Fix
 
-For 4.5 s after any takeover, a group waits for senders that had been punctual and whose watermarks have not reached the window's end, and
-for 500 ms more, since their batches may overtake each other. As before, a short outage holds a window for at most 3 s beyond its grace. A sender that is always late, or only
-has a gap in its numbers, gets no such wait.
+The first fix waited 4.5 s after any takeover, and at most 3 s beyond the grace. That was one more guess at how long senders stay away.
+
+Now a group asks before it gives up on a punctual sender whose watermark is behind. `RollCall` asks every node whether it holds batches that it cannot get saved, and whether one of its logs stands still.
+A node that does not answer counts as a fault too. One rule then covers every fault, wherever it was: it holds the window for that sender until 4.5 s after its end.
+Only the limit depends on [the kind of fault](../docs/architecture.md#when-a-window-closes). That also closes the cases of a bad link, and of a node without logs.
+
+The Java client now leaves a silent node after 4 s at most. After a move it sends all its old batches before any new one, whose watermark would otherwise tell the window to stop waiting.
+
+We also tried to await every punctual sender that has a gap in its numbers. In the simulation that delayed results by up to 8 s after each crash, so such a sender still gets only 500 ms beyond the other waits.
 
 ## Cost
 
-If punctual senders die at about the time of a takeover, for example with the machine of the node, up to two results are up to 3 s later. A
-client that stays away for longer than the wait is still redated, which its receipts and the result say.
+Nobody can tell senders that died with a machine from those that wait at one which is cut off. So if punctual senders die at about the time that a node fails, results come up to 8 s after their windows, for about ten seconds. It was 3.5 s.
+A window whose punctual sender misses the grace is sealed one round trip between the nodes later, and each node that has such a group asks all others a few times.
+
+Nodes have one more request. Where each receipt takes over 4 s, a client now keeps changing nodes.
 
 ## Test
 
-`WatermarkScenariosTest.aWindowWaitsForPunctualSendersThatAreSlowToLeaveAnIsolatedNode`. The cost is bounded by
-`sendersThatDiedWithANodeHoldAWindowForThreeSecondsAtMost`.
-`HeldUpSendersScenariosTest.aWindowWaitsForSendersThatTakeSixSecondsToLeaveAnIsolatedNode` shows what is left, and is expected to fail.
+In `HeldUpSendersScenariosTest`, `aWindowWaitsForSendersThatTakeSixSecondsToLeaveAnIsolatedNode` and `aWindowWaitsForSendersWhoseNodeHasABadLink`.
+In `SenderTest`, `aClientThatSlowReceiptsMadePatientLeavesASilentNodeWhileItsWindowWaits` and `noNewWatermarkOvertakesTheBatchesThatAreSentAgain`.
 
-## Review
-
-A second engineer found that each further takeover renews this wait in a group whose new owner found a window overdue. That is part of [what is left of the stutter](bug-stutter-holds-window.md).
-
-In seed 6302 of [the fourth check](../audit/checks/2027-01-05-fourth.md), one of four nodes heard no other for 16 s while clients still reached it. Its logs were served elsewhere after 2.5 s at most.
-Six of 24 Java clients got nothing saved for over 6 s, probably because they stayed with that node, and 1,558 of their events were redated. No fix for that has been tried. The node could send its clients away sooner.
+The cost is bounded by the three tests of `WatermarkScenariosTest` whose names begin with `sendersThatDiedWith`, `sendersThatDiedAs` and `sendersThatDieIn`. The first used to demand 3.5 s after a crash,
+which contradicts the wait for senders that are back after 6 s. That bound is now demanded after a clean stop.

@@ -46,4 +46,4 @@ All of `StutterScenariosTest`, whose `aHangAfterSuchStallsHoldsNoWindowForLong` 
 A second engineer simulated 200 stuttering owners, most with patient standbys and half with a crash near the end of the wait. In 25 a result took over 11 s, and the worst 23 s. With the second part of the fix, which that engineer wrote,
 21 of those 25 keep the promise. Three others, in which a second node stalled too, took up to 11.3 s, and the last took 15.9 s.
 
-A third engineer only read the second part. It cannot lose or double an event, but it also ends the wait where all nodes pause twice in a row, which is among [the suspicions](suspicions.md).
+A third engineer only read the second part. It cannot lose or double an event, but it also ends the wait where all nodes pause twice in a row, which [was a bug](bug-second-pause-ends-wait.md). So that part has been taken out.

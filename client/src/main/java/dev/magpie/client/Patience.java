@@ -4,7 +4,9 @@ import java.util.random.RandomGenerator;
 
 /** Decides how long to wait for a node, and how long between tries. */
 final class Patience {
-  private static final long MAX_TIMEOUT_MS = 10_000;
+  /** Above the 3 s for which a node holds a batch, and below the 4.5 s that a window waits. */
+  private static final long MAX_TIMEOUT_MS = 4_000;
+
   private static final int MAX_DOUBLINGS = 3;
   private static final long MIN_PAUSE_MS = 40;
   private static final long MAX_PAUSE_MS = 2_000;

@@ -349,7 +349,7 @@ final class Sender implements Host.Guest, EventLoop.Client {
 
   private void sendNew(long nowMs) {
     Link link = route.current();
-    while (link != null && !overloaded && nextSequence - settledBelow() < MAX_UNSETTLED) {
+    while (link != null && !overloaded && !isResending() && nextSequence - settledBelow() < MAX_UNSETTLED) {
       if (cutDue) {
         cutDue = false;
         cut(nowMs);
@@ -374,6 +374,14 @@ final class Sender implements Host.Guest, EventLoop.Client {
       tell(batch, null);
       send(link, batch, nowMs);
     }
+  }
+
+  /**
+   * Whether some batch has yet to be tried on the current link. A new one must not overtake it,
+   * since a window soon stops waiting once a sender's watermark has reached its end.
+   */
+  private boolean isResending() {
+    return !waiting.isEmpty() && waiting.getFirst().lastSentMs < linkedAtMs;
   }
 
   private void cut(long nowMs) {

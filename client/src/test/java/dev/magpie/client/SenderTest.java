@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -297,6 +298,34 @@ class SenderTest {
     world.load(20_000);
     assertThat(world.sender.stats().moves()).isEqualTo(2);
     world.assertAllSavedOnce();
+  }
+
+  @Test
+  void aClientThatSlowReceiptsMadePatientLeavesASilentNodeWhileItsWindowWaits() {
+    World world = new World();
+    world.a.saveMs = 3_500;
+    world.b.state = State.DEAD;
+    world.c.state = State.DEAD;
+    world.load(18_000);
+    world.heal();
+    world.a.state = State.PAUSED;
+    world.load(4_200);
+    assertThat(world.sender.node()).isNotEqualTo(Optional.of("a"));
+  }
+
+  @Test
+  void noNewWatermarkOvertakesTheBatchesThatAreSentAgain() {
+    for (long pausedMs = 4_000; pausedMs < 7_000; pausedMs += 200) {
+      World world = new World();
+      world.host.nodes.values().forEach(node -> node.saveMs = 300);
+      world.load(pausedMs);
+      world.host.nodes.values().forEach(node -> node.state = State.PAUSED);
+      world.load(3_500);
+      world.b.state = State.UP;
+      world.c.state = State.UP;
+      world.load(10_000);
+      assertThat(world.host.stored.values()).extracting(SimulatedHost.Stored::atMs).isSorted();
+    }
   }
 
   @Test

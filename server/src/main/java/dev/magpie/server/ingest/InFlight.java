@@ -38,12 +38,16 @@ final class InFlight {
   private final Backlog stalled = new Backlog();
   // By a source's first group, which stands for all of them, since a batch needs them all.
   private final AtomicLongArray owedSinceMs;
+  private final AtomicLongArray owedBatches;
+  // When a batch last left that had waited for a stalled group.
+  private volatile long heldMs = Long.MIN_VALUE / 4;
 
   InFlight(Layout layout, Loop loop, int threads, long maxBytes) {
     this.layout = layout;
     this.loop = loop;
     this.maxBytes = maxBytes;
     this.maxActiveBytes = ACTIVE_BYTES_PER_THREAD * threads;
+    this.owedBatches = new AtomicLongArray(layout.groups());
     this.owedSinceMs =
         new AtomicLongArray(
             IntStream.range(0, layout.groups()).mapToLong(group -> NOTHING_OWED).toArray());
@@ -67,6 +71,7 @@ final class InFlight {
       return null;
     }
     owedSinceMs.compareAndSet(group, NOTHING_OWED, nowMs);
+    owedBatches.incrementAndGet(group);
     return new Ticket(group, batch.size(), backlog, place);
   }
 
@@ -93,6 +98,10 @@ final class InFlight {
    * refused here, before its next batches cost anything.
    */
   void remove(Ticket ticket, @Nullable Refusal refusal) {
+    if (hasStalled(ticket.group, loop.nowMs())) {
+      heldMs = loop.nowMs();
+    }
+    owedBatches.decrementAndGet(ticket.group);
     boolean answered = refusal == null || refusal.status() != Refusal.UNAVAILABLE;
     if (answered) {
       owedSinceMs.set(ticket.group, NOTHING_OWED);
@@ -103,6 +112,15 @@ final class InFlight {
     } else {
       ticket.backlog.remove(ticket.place);
     }
+  }
+
+  /** How long ago some batch was last waiting here for a group that had stalled. */
+  long heldAgoMs() {
+    long nowMs = loop.nowMs();
+    boolean holds =
+        IntStream.range(0, layout.groups())
+            .anyMatch(group -> owedBatches.get(group) > 0 && hasStalled(group, nowMs));
+    return holds ? 0 : nowMs - heldMs;
   }
 
   private int groupOf(String source) {

@@ -65,6 +65,7 @@ public final class Ingest {
             .mapToObj(group -> new Courier(context, loops.get(group % loops.size()), group))
             .toList();
     context.peers().serve(Forward.class, forward -> forward.saveIn(groups));
+    groups.rollCall().serve(inFlight::heldAgoMs);
   }
 
   /** Throws the {@link Refusal} that such a batch would get, before it costs anything to parse. */

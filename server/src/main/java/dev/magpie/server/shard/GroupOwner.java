@@ -40,6 +40,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,15 @@ final class GroupOwner {
 
   /** What a seal needs to become durable, and to be folded and published. */
   private static final long PUBLISHING_MS = 1000;
+
+  /** A log has stalled once none of its appends has become durable for this long. */
+  private static final long STALL_MS = 400;
+
+  /** A longer stall is an outage even if no sender is seen to wait. Slow disks stay below it. */
+  private static final long HANG_MS = 4000;
+
+  /** So long before a window is due, its group begins to ask why senders are missing. */
+  private static final long ROLL_CALL_LEAD_MS = 200;
 
   /** Enough for a poll of the voters to begin and end, even if one of them is silent. */
   private static final long AWAIT_TIME_MS = 1000;
@@ -95,6 +105,7 @@ final class GroupOwner {
   private final LongSupplier published;
   private final BooleanSupplier marksAreUsed;
   private final Follower follower;
+  private final RollCall rollCall;
   private final Inbox inbox;
   private final SharedQuestion<Boolean> isCurrent;
   private final GroupMemory memory;
@@ -117,11 +128,13 @@ final class GroupOwner {
       Tenure tenure,
       Follower follower,
       GroupMemory memory,
+      RollCall rollCall,
       LongSupplier published,
       BooleanSupplier marksAreUsed) {
     this.marksAreUsed = marksAreUsed;
     this.follower = follower;
     this.memory = memory;
+    this.rollCall = rollCall;
     this.lease = follower.lease();
     this.context = context;
     this.layout = context.layout();
@@ -315,6 +328,9 @@ final class GroupOwner {
     private final Map<String, Long> refusedAtMs = new HashMap<>();
     private long epochs = sumOfEpochs();
     private long lookedMs = loop.nowMs();
+    // When the thread last came round after a pause.
+    private long wokeMs = loop.nowMs();
+    private RollCall.@Nullable Stall lastStall;
     private long lookedWorkedMs = loop.workedMs();
     private long lookedPausedMs = context.clock().pausedMs();
     private long lookedTimeMs = context.timeMs();
@@ -379,6 +395,7 @@ final class GroupOwner {
       }
       long nowMs = context.timeMs();
       noteAnyPause();
+      noteAnyStall();
       long window = Math.max(state.oldestOpen(), oldestAllowed());
       long sealAtMs = sealAtMs(window, nowMs);
       while (sealAtMs <= nowMs) {
@@ -397,8 +414,8 @@ final class GroupOwner {
       }
       Awaited awaited = state.sessions().awaited(window);
       unmarked = awaited.unmarked();
-      if (awaited.heldUp()) {
-        policy.noteHeldUp(window, nowMs);
+      if (awaited.heldUp() || awaited.quiet()) {
+        lookForFaults(window, awaited, nowMs);
       }
       long sealAtMs =
           policy.sealAtMs(window, awaited, !awaited.established() && marksAreUsed.getAsBoolean());
@@ -414,6 +431,19 @@ final class GroupOwner {
 
     private long dueMs(long window) {
       return layout.endOf(window) + context.graceMs();
+    }
+
+    private void lookForFaults(long window, Awaited awaited, long nowMs) {
+      long untilDueMs = layout.endOf(window) + context.graceMs() - nowMs;
+      if (untilDueMs > ROLL_CALL_LEAD_MS) {
+        return;
+      }
+      RollCall.Findings findings = rollCall.call();
+      Stream.concat(Stream.ofNullable(lastStall), findings.stalls().stream())
+          .forEach(stall -> policy.noteStall(stall.beganMs(), Math.min(stall.endedMs(), nowMs)));
+      if (awaited.heldUp() && untilDueMs <= 0) {
+        policy.noteHeldUp(window, findings, nowMs);
+      }
     }
 
     /**
@@ -447,10 +477,24 @@ final class GroupOwner {
         }
         policy.notePause(nowMs - sinceMs, nowMs, workedMs - lookedWorkedMs);
       }
+      wokeMs = loop.nowMs() - lookedMs > 2 * TICK_MS ? loop.nowMs() : wokeMs;
       lookedWorkedMs = workedMs;
       lookedPausedMs = mayBeBehind ? lookedPausedMs : pausedMs;
       lookedMs = mayBeBehind ? lookedMs : loop.nowMs();
       lookedTimeMs = nowMs;
+    }
+
+    /** Time in which the thread was away does not count, since a sender can keep it busy. */
+    private void noteAnyStall() {
+      long stalledMs = loop.nowMs() - Math.max(progressMs, wokeMs);
+      if (stalledMs > STALL_MS) {
+        long nowMs = context.timeMs();
+        lastStall = new RollCall.Stall(tenure.log(), tenure.epoch(), nowMs - stalledMs, nowMs);
+        rollCall.noteOwn(lastStall);
+        if (stalledMs > HANG_MS) {
+          policy.noteStall(nowMs - stalledMs, nowMs);
+        }
+      }
     }
 
     /** Senders that are new or always late do not count, since a flood is made of those. */

@@ -86,6 +86,7 @@ public final class Groups {
   private final AtomicLongArray events;
   private final AtomicLongArray toldOfBackpressureMs;
   private final GroupMemory memory;
+  private final RollCall rollCall;
   // What the batches take that wait for an answer: by group, and of all together.
   private final AtomicLongArray unansweredBytes;
   private final AtomicLong allUnansweredBytes = new AtomicLong();
@@ -105,6 +106,7 @@ public final class Groups {
     this.unansweredBytes = new AtomicLongArray(context.layout().groups());
     long openMs = 3 * context.layout().windowMs() + context.graceMs();
     this.memory = new GroupMemory(context.heap().groups(), loop::nowMs, openMs + FOLLOWER_IDLE_MS);
+    this.rollCall = new RollCall(context, loop);
     Peers peers = context.peers();
     peers.serve(SealedQuery.class, query -> ask(query.group(), GroupOwner::sealed));
     peers.serve(
@@ -142,6 +144,10 @@ public final class Groups {
         view.members().values().stream()
             .filter(node -> node.has(Role.SHARD) && !view.guidance().isDraining(node.id()))
             .count();
+  }
+
+  public RollCall rollCall() {
+    return rollCall;
   }
 
   /** What is reserved for all groups that this node runs or replays. */
@@ -198,7 +204,7 @@ public final class Groups {
   public void start(int group, Tenure tenure) {
     GroupOwner owner =
         new GroupOwner(
-            context, group, tenure, takeFollower(group), memory, published, marksAreUsed);
+            context, group, tenure, takeFollower(group), memory, rollCall, published, marksAreUsed);
     owners.set(group, owner);
     tenure.loop().execute(() -> tenure.atEnd(() -> owners.compareAndSet(group, owner, null)));
   }

@@ -21,6 +21,9 @@ import java.util.TreeMap;
  *       that only to a multiple of the outage. It can cause backpressure and short pauses itself,
  *       so however many of those there are, a window waits only for the clients' next tries. Nor do
  *       long outages add up: a window waits as long as the worst of them accounts for by itself.
+ *   <li><b>Once a punctual sender is done,</b> if its watermark shows that it is behind and the
+ *       cluster has had a fault, wherever that was. Each fault holds the window for such a sender
+ *       until the clients' next tries after its end, and no longer than its kind allows.
  * </ul>
  */
 final class SealPolicy {
@@ -39,8 +42,23 @@ final class SealPolicy {
   /** Above a client's longest pause between two tries. */
   private static final long MAX_RETRY_MS = 3000;
 
-  /** Above two such pauses, since a try may go to a node that is still down. */
-  private static final long MAX_RETRIES_MS = 4500;
+  /**
+   * Above two such pauses, since a try may go to a node that is still down, and above a client's
+   * longest wait for a node.
+   */
+  static final long MAX_RETRIES_MS = 4500;
+
+  /** From a window's end. One silent node must leave time to show the result within 11 s. */
+  private static final long SILENT_NODE_LIMIT_MS = 8000;
+
+  /** How soon a group looks again for the outcome of a roll call. */
+  private static final long LOOK_AGAIN_MS = 10;
+
+  /** A flood may keep disks busy for so long, so a shorter stall counts as backpressure does. */
+  private static final long BUSY_DISK_MS = 2000;
+
+  /** Two reports of the same stall may differ by this much. */
+  private static final long STALL_SLACK_MS = 100;
 
   /** How long a client waits for a silent node. Its next try may go to the failed one again. */
   private static final long REROUTE_MS = 400;
@@ -50,9 +68,6 @@ final class SealPolicy {
 
   /** For so long after a failover, a node may be busy with replays and the senders' backlogs. */
   private static final long RECOVERY_MS = 10_000;
-
-  /** Above the longest stall that standbys bear with the default timeout. */
-  private static final long BORNE_STALL_MS = 5000;
 
   /** A backlog has ended when none of it has come for this long. */
   private static final long BACKLOG_GAP_MS = 500;
@@ -67,13 +82,8 @@ final class SealPolicy {
       return Math.min(beganMs, dueMs) + lengthMs + CATCH_UP_PER_OUTAGE * lengthMs;
     }
 
-    /** A stall that costs the owner no log may come again and again, and results must go on. */
-    long lastTryMs(long dueMs, long graceMs) {
-      if (lengthMs > BORNE_STALL_MS) {
-        return caughtUpMs(dueMs);
-      }
-      long ownMs = Math.min(beganMs, dueMs) + lengthMs + Math.max(graceMs, lengthMs / 2);
-      return Math.min(caughtUpMs(dueMs), Math.max(dueMs + MAX_RETRIES_MS, ownMs));
+    boolean liesWithin(Outage other) {
+      return beganMs >= other.beganMs - STALL_SLACK_MS && endMs() <= other.endMs() + STALL_SLACK_MS;
     }
   }
 
@@ -95,8 +105,11 @@ final class SealPolicy {
   private long wokeMs;
   private long refusedMs = Long.MIN_VALUE;
   private long failoverMs = Long.MIN_VALUE;
+  private RollCall.Findings roll = RollCall.Findings.NONE;
   // When a punctual sender was last seen to be behind although the grace had ended.
-  private long strandedSeenMs = Long.MIN_VALUE;
+  private long behindMs;
+  // Until then the outcome of a roll call is awaited.
+  private long rollAwaitedMs;
   // For each open window, when events last came that the outage had held up.
   private final NavigableMap<Long, Long> lastArrivalMs = new TreeMap<>();
 
@@ -135,9 +148,27 @@ final class SealPolicy {
   /** The group has stood still since then. */
   void noteOutage(long beganMs, long nowMs) {
     long lengthMs = addPause(beganMs, nowMs);
-    if (CATCH_UP_PER_OUTAGE * lengthMs > MAX_RETRY_MS) {
-      longOutages.removeIf(outage -> outage.caughtUpMs(nowMs) < nowMs);
-      longOutages.add(new Outage(nowMs - lengthMs, lengthMs));
+    keepIfLong(new Outage(nowMs - lengthMs, lengthMs));
+  }
+
+  /**
+   * No append of some group became durable in this time. Senders wait for their receipts, so that
+   * is an outage, although the group takes batches. It may be told again, with a later end.
+   */
+  void noteStall(long beganMs, long endedMs) {
+    if (endedMs > wokeMs) {
+      addPause(beganMs, endedMs);
+    }
+    if (endedMs - beganMs > BUSY_DISK_MS) {
+      keepIfLong(new Outage(beganMs, endedMs - beganMs));
+    }
+  }
+
+  private void keepIfLong(Outage outage) {
+    long endMs = outage.endMs();
+    if (CATCH_UP_PER_OUTAGE * outage.lengthMs() > MAX_RETRY_MS) {
+      longOutages.removeIf(known -> known.caughtUpMs(endMs) < endMs || known.liesWithin(outage));
+      longOutages.add(outage);
     }
   }
 
@@ -170,7 +201,7 @@ final class SealPolicy {
     long lengthMs = Math.max(0, nowMs - beganMs);
     outageMs += lengthMs;
     certainOutageMs += lengthMs;
-    resumedMs = nowMs;
+    resumedMs = Math.max(resumedMs, nowMs);
     // An overload that goes on for longer is a lack of capacity, and no wait will mend that.
     catchUpEndMs =
         Math.min(
@@ -207,10 +238,12 @@ final class SealPolicy {
     lastArrivalMs.put(Math.max(oldestOpen, window), nowMs);
   }
 
-  /** A sender that had been punctual has yet to reach the end of this window. */
-  void noteHeldUp(long window, long nowMs) {
-    if (nowMs >= layout.endOf(window) + graceMs) {
-      strandedSeenMs = nowMs;
+  /** A punctual sender has missed this window's grace, and the nodes have said this much so far. */
+  void noteHeldUp(long window, RollCall.Findings findings, long nowMs) {
+    roll = findings;
+    behindMs = nowMs;
+    if (findings.calledMs() < layout.endOf(window) + graceMs) {
+      rollAwaitedMs = nowMs + LOOK_AGAIN_MS;
     }
   }
 
@@ -261,14 +294,31 @@ final class SealPolicy {
     for (Outage outage : longOutages) {
       latestMs = Math.max(latestMs, outage.caughtUpMs(dueMs));
       long triedMs = Math.max(outage.endMs(), arrivalMs) + retryMs;
-      awaitedMs = Math.max(awaitedMs, Math.min(triedMs, outage.lastTryMs(dueMs, graceMs)));
+      awaitedMs = Math.max(awaitedMs, Math.min(triedMs, outage.caughtUpMs(dueMs)));
     }
     long heldMs = Math.max(Math.min(resumedMs + retryMs, awaitedMs), arrivalMs + BACKLOG_GAP_MS);
     heldMs = Math.min(heldMs, Math.min(catchUpEndMs, latestMs));
-    long movedMs = Math.max(failoverMs, takenOverMs);
-    // A client's patience with its node grows with past delays, and not with this outage.
-    long strandedMs = Math.min(strandedSeenMs + BACKLOG_GAP_MS, movedMs + MAX_RETRIES_MS);
-    long reroutedMs = Math.max(movedMs + REROUTE_MS + graceMs, strandedMs);
-    return awaited.late() ? Math.max(heldMs, Math.min(reroutedMs, latestMs)) : heldMs;
+    long reroutedMs = Math.max(failoverMs, takenOverMs) + REROUTE_MS + graceMs;
+    long punctualMs = Math.min(behindMs + BACKLOG_GAP_MS, punctualAwaitedMs(window));
+    return awaited.late()
+        ? Math.max(Math.max(heldMs, punctualMs), Math.min(reroutedMs, latestMs))
+        : heldMs;
+  }
+
+  /** Until when the faults so far hold a window for a punctual sender that is behind. */
+  private long punctualAwaitedMs(long window) {
+    long endMs = layout.endOf(window);
+    long dueMs = endMs + graceMs;
+    // A sender may have caused these, or the cluster may be well and only have moved a log.
+    long troubleMs = Math.max(Math.max(resumedMs, failoverMs), roll.heldMs());
+    long untilMs =
+        Math.min(Math.max(troubleMs + MAX_RETRIES_MS, rollAwaitedMs), dueMs + MAX_RETRY_MS);
+    untilMs =
+        Math.max(untilMs, Math.min(roll.silentMs() + MAX_RETRIES_MS, endMs + SILENT_NODE_LIMIT_MS));
+    for (Outage outage : longOutages) {
+      untilMs =
+          Math.max(untilMs, Math.min(outage.endMs() + MAX_RETRIES_MS, outage.caughtUpMs(dueMs)));
+    }
+    return untilMs;
   }
 }

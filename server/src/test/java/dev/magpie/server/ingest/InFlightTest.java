@@ -47,6 +47,18 @@ class InFlightTest {
     assertThat(fill(0)).isBetween(7L * MB, 9L * MB);
   }
 
+  @Test
+  void itTellsHowLongAgoABatchWaitedForAGroupThatHadStalled() {
+    InFlight.Ticket ticket = requireNonNull(inFlight.tryAdd(batchFor(0), BATCH_BYTES));
+    nowMs += 100;
+    assertThat(inFlight.heldAgoMs()).isGreaterThan(60_000);
+    nowMs += 900;
+    assertThat(inFlight.heldAgoMs()).isZero();
+    inFlight.remove(ticket, Refusal.unavailable("the owner does not answer"));
+    nowMs += 2000;
+    assertThat(inFlight.heldAgoMs()).isEqualTo(2000);
+  }
+
   private long fill(int group) {
     long bytes = 0;
     while (inFlight.tryAdd(batchFor(group), BATCH_BYTES) != null) {

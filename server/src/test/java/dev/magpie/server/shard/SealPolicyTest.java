@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.shard.session.Awaited;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,7 +14,7 @@ class SealPolicyTest {
   private static final long WINDOW = 100;
   private static final Layout LAYOUT = new Layout(10_000, 4, 4, 4);
   private static final long END_MS = LAYOUT.endOf(WINDOW);
-  private static final Awaited LATE = new Awaited(true, false, true, false, 1);
+  private static final Awaited LATE = new Awaited(true, false, true, false, false, 1);
 
   private final SealPolicy policy =
       new SealPolicy(
@@ -109,6 +110,43 @@ class SealPolicyTest {
     assertThat(takenOver.sealAtMs(WINDOW, LATE, true))
         .isEqualTo(policy.sealAtMs(WINDOW, LATE, true))
         .isEqualTo(END_MS + 100 + 400 + 500);
+  }
+
+  @Test
+  void aPunctualSenderIsGivenUpAtTheGraceIfAllNodesAreWell() {
+    assertThat(waitForAPunctualSender(false, false)).isEqualTo(500);
+  }
+
+  @Test
+  void batchesThatNodesKeepHoldingEarnAPunctualSenderThreeSecondsAtMost() {
+    assertThat(waitForAPunctualSender(true, false)).isEqualTo(500 + 3000);
+  }
+
+  @Test
+  void aNodeThatStaysSilentLeavesTimeForTheResult() {
+    assertThat(waitForAPunctualSender(true, true)).isEqualTo(8000);
+  }
+
+  @Test
+  void aStallThatIsToldAgainAndAgainCountsOnce() {
+    for (long ms = 500; ms <= 5000; ms += 100) {
+      policy.noteStall(END_MS, END_MS + ms);
+      policy.noteStall(END_MS, END_MS + ms);
+    }
+    assertThat(waitWithOutagesOf(100, END_MS + 5100)).isEqualTo(5 * 5000);
+  }
+
+  /** From the window's end to its seal, if the sender never comes. */
+  private long waitForAPunctualSender(boolean batchesAreHeld, boolean aNodeIsSilent) {
+    for (long nowMs = END_MS + 500; ; nowMs += 100) {
+      RollCall.Findings findings =
+          new RollCall.Findings(
+              nowMs, batchesAreHeld ? nowMs : 0, aNodeIsSilent ? nowMs : 0, List.of());
+      policy.noteHeldUp(WINDOW, findings, nowMs);
+      if (policy.sealAtMs(WINDOW, new Awaited(true, false, true, true, false, 1), true) <= nowMs) {
+        return nowMs - END_MS;
+      }
+    }
   }
 
   /** From the window's end to its seal, while a backlog keeps arriving. */

@@ -322,6 +322,8 @@ class FailoverScenariosTest {
   @RepeatedTest(SEEDS)
   void aColdNodeGetsNoLogByBalancingFailureOrARestartOfAnother() {
     Simulation world = cluster(5, 1000);
+    // As clients do, they leave a dead node at once. Otherwise windows would have to wait for them.
+    world.sources.forEach(source -> source.retryWithin(100));
     Host cold = world.hosts.get(seed % 5);
     cold.crash();
     world.scheduler.runFor(2000);

@@ -7,9 +7,8 @@ import dev.magpie.server.Context;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A fault of the cluster holds up punctual senders, and their windows do not wait long enough. */
+/** A fault of the cluster holds up punctual senders, and their windows wait for them. */
 @Tag("slow")
 class HeldUpSendersScenariosTest {
   private final Simulation world =
@@ -28,9 +27,6 @@ class HeldUpSendersScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A window waits only 4.5 s for senders that stay with a node that is cut off",
-      withExceptions = AssertionError.class)
   void aWindowWaitsForSendersThatTakeSixSecondsToLeaveAnIsolatedNode() {
     Host isolated = world.ownerOf(Context.RESULTS_LOG);
     Scenario.crashPauseOrCutOff(world, isolated, 2);
@@ -40,9 +36,6 @@ class HeldUpSendersScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A group does not take hung disks for an outage",
-      withExceptions = AssertionError.class)
   void aWindowWaitsForSendersThatWaitedForReceiptsWhileAllDisksHung() {
     for (StorageMachine machine : world.logs.machines) {
       machine.disk.syncMs = 3000;
@@ -53,6 +46,53 @@ class HeldUpSendersScenariosTest {
     fleet.senders.forEach(sender -> sender.source.strandAt(world.hosts.get(0), 2800));
 
     assertNothingIsRedated();
+  }
+
+  @Test
+  void aWindowWaitsForASenderWithoutWatermarksThatWaitedForAReceiptWhileAllDisksHung() {
+    Source source = fleet.add(10, false).source;
+    world.scheduler.runFor(10_000);
+    runUntilWindowEnd(-900);
+    for (StorageMachine machine : world.logs.machines) {
+      machine.disk.syncMs = 6000;
+      machine.disk.slow.lastFor(500);
+    }
+    world.scheduler.runFor(500);
+    source.strandAt(world.hosts.get(0), 5000);
+
+    assertNothingIsRedated();
+  }
+
+  /** No log changes hands, and no group stands still. */
+  @Test
+  void aWindowWaitsForSendersWhoseNodeHasABadLink() {
+    long claims = world.metadata.claims();
+    runUntilWindowEnd(-900);
+    world.network.link(world.hosts.get(0), world.hosts.get(1)).cut.lastFor(3000);
+    // They all send through the first node, wait there, and then move to the second.
+    fleet.senders.forEach(sender -> sender.source.retryWithin(3000));
+    fleet.senders.forEach(sender -> sender.source.strandAt(world.hosts.get(2), 0));
+    world.scheduler.runFor(600);
+    fleet.senders.forEach(sender -> sender.source.strandAt(world.hosts.get(0), 2500));
+
+    assertNothingIsRedated();
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @Test
+  void aWindowWaitsForSendersThatMissedTheMomentBetweenTwoPausesOfAllNodes() {
+    runUntilWindowEnd(-400);
+    fleet.senders.forEach(sender -> sender.source.strandAt(world.hosts.get(0), 10_000));
+    world.scheduler.runFor(800);
+    world.hosts.forEach(host -> host.paused.lastFor(4000));
+    world.scheduler.after(4100, () -> world.hosts.forEach(host -> host.paused.lastFor(4000)));
+
+    assertNothingIsRedated();
+  }
+
+  private void runUntilWindowEnd(long offsetMs) {
+    long windowMs = world.plan.layout().windowMs();
+    world.scheduler.runFor(Math.floorMod(offsetMs - world.scheduler.timeOfDayMs(), windowMs));
   }
 
   private void assertNothingIsRedated() {

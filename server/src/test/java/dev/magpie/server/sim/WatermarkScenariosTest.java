@@ -166,13 +166,31 @@ class WatermarkScenariosTest {
     assertWhole(resultsWithin(world, 8000), 0, GRACE_MS + 3000);
   }
 
+  /** Nobody can tell them from senders that wait at a node which is only cut off. */
   @RepeatedTest(2)
-  void sendersThatDiedWithANodeHoldAWindowForThreeSecondsAtMost() {
+  void sendersThatDiedWithANodeHoldAWindowForEightSecondsAtMost() {
     addSenders(12);
     Scenario.crashPauseOrCutOff(world, world.ownerOf(Context.RESULTS_LOG), 0);
     fleet.senders.subList(0, 4).forEach(sender -> sender.dead = true);
+    assertWhole(resultsWithin(world, 13_000), 0, 8000 + EARLY_MS);
+    assertWhole(resultsWithin(world, 4000), 0, GRACE_MS + EARLY_MS);
+  }
+
+  @RepeatedTest(2)
+  void sendersThatDiedAsANodeWasStoppedHoldAWindowForThreeSecondsAtMost() {
+    addSenders(12);
+    world.stop(world.ownerOf(Context.RESULTS_LOG), () -> {});
+    fleet.senders.subList(0, 4).forEach(sender -> sender.dead = true);
     assertWhole(resultsWithin(world, 8000), 0, GRACE_MS + 3000 + EARLY_MS);
     assertWhole(resultsWithin(world, 4000), 0, GRACE_MS + EARLY_MS);
+  }
+
+  @RepeatedTest(2)
+  void sendersThatDieInAHealthyClusterHoldAWindowOnlyForTheGrace() {
+    addSenders(12);
+    world.scheduler.runFor(6000);
+    fleet.senders.subList(0, 4).forEach(sender -> sender.dead = true);
+    assertWhole(resultsWithin(world, 8000), 0, GRACE_MS + EARLY_MS);
   }
 
   @RepeatedTest(SEEDS)

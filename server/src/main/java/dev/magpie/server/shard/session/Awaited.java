@@ -7,8 +7,10 @@ package dev.magpie.server.shard.session;
  * @param unmarked whether some send no watermarks, and so can never be done
  * @param late whether some send watermarks, and are not done
  * @param heldUp whether the watermark of one that had been punctual has yet to reach the end
+ * @param quiet whether one that had been punctual sends no watermarks, and has sent nothing since
+ *     the end. It may be waiting for a receipt, or have nothing to send
  * @param owedShare an estimate of what the late ones still owe, as a share of the group's usual
  *     events
  */
 public record Awaited(
-    boolean established, boolean unmarked, boolean late, boolean heldUp, double owedShare) {}
+    boolean established, boolean unmarked, boolean late, boolean heldUp, boolean quiet, double owedShare) {}

@@ -578,6 +578,7 @@ public final class Sessions {
     boolean unmarked = untrackedWindow != NOT_LIVE;
     boolean late = false;
     boolean heldUp = false;
+    boolean quiet = false;
     double usual = 0;
     double owed = 0;
     for (Session session : sessions.values()) {
@@ -585,6 +586,7 @@ public final class Sessions {
       if (progress != null) {
         established |= progress.isEstablished();
         unmarked |= !progress.sendsWatermarks();
+        quiet |= !progress.sendsWatermarks() && progress.wasPunctual() && progress.heardWindow() <= window;
         usual += progress.usualEvents();
         if (progress.sendsWatermarks() && !progress.isDoneWith(window)) {
           late = true;
@@ -593,7 +595,7 @@ public final class Sessions {
         }
       }
     }
-    return new Awaited(established, unmarked, late, heldUp, usual == 0 ? 1 : owed / usual);
+    return new Awaited(established, unmarked, late, heldUp, quiet, usual == 0 ? 1 : owed / usual);
   }
 
   /** Whether the batch's session was on time until the last seal that was. */
