@@ -349,7 +349,10 @@ final class Sender implements Host.Guest, EventLoop.Client {
 
   private void sendNew(long nowMs) {
     Link link = route.current();
-    while (link != null && !overloaded && !isResending() && nextSequence - settledBelow() < MAX_UNSETTLED) {
+    while (link != null
+        && !overloaded
+        && !isResending()
+        && nextSequence - settledBelow() < MAX_UNSETTLED) {
       if (cutDue) {
         cutDue = false;
         cut(nowMs);

@@ -203,6 +203,9 @@ public final class Node implements AutoCloseable {
               })
           .join();
     }
+    if (parts != null) {
+      parts.core().groups().stopSealing();
+    }
     api.close();
     if (failover != null) {
       failover.stop();

@@ -115,6 +115,7 @@ final class GroupOwner {
   // Some of the batches that backpressure has turned away since the last tick.
   private final Queue<BatchId> refusedSample = new ArrayBlockingQueue<>(16 * REFUSED_SOURCES);
   private final AtomicBoolean saveScheduled = new AtomicBoolean();
+  private volatile boolean sealing = true;
   private volatile long lastAppendMs;
   // When all that it had appended was last durable, and what is then known to be sealed.
   private volatile long progressMs = Long.MIN_VALUE;
@@ -161,6 +162,11 @@ final class GroupOwner {
       noteBackpressure(batch.id());
     }
     return saved;
+  }
+
+  /** See {@link Groups#stopSealing}. */
+  void stopSealing() {
+    sealing = false;
   }
 
   void noteBackpressure(BatchId refused) {
@@ -390,7 +396,7 @@ final class GroupOwner {
 
     /** Returns when to look again. */
     private long sealWhatIsDue() {
-      if (awaitsTheTime()) {
+      if (!sealing || awaitsTheTime()) {
         return context.timeMs() + TURN_STEP_MS;
       }
       long nowMs = context.timeMs();
@@ -434,7 +440,7 @@ final class GroupOwner {
     }
 
     private void lookForFaults(long window, Awaited awaited, long nowMs) {
-      long untilDueMs = layout.endOf(window) + context.graceMs() - nowMs;
+      long untilDueMs = dueMs(window) - nowMs;
       if (untilDueMs > ROLL_CALL_LEAD_MS) {
         return;
       }

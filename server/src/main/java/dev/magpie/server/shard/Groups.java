@@ -209,6 +209,19 @@ public final class Groups {
     tenure.loop().execute(() -> tenure.atEnd(() -> owners.compareAndSet(group, owner, null)));
   }
 
+  /**
+   * For a node that is about to close its port. Its groups still save what is under way, but
+   * senders may no longer reach them, so their windows are left to the next owners.
+   */
+  public void stopSealing() {
+    for (int group = 0; group < owners.length(); group++) {
+      GroupOwner owner = owners.get(group);
+      if (owner != null) {
+        owner.stopSealing();
+      }
+    }
+  }
+
   public boolean runs(int group) {
     return owners.get(group) != null;
   }

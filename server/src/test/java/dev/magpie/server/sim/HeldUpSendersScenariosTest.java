@@ -1,6 +1,7 @@
 package dev.magpie.server.sim;
 
 import static dev.magpie.server.sim.Scenario.resultsWithin;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.Context;
@@ -86,6 +87,18 @@ class HeldUpSendersScenariosTest {
     world.scheduler.runFor(800);
     world.hosts.forEach(host -> host.paused.lastFor(4000));
     world.scheduler.after(4100, () -> world.hosts.forEach(host -> host.paused.lastFor(4000)));
+
+    assertNothingIsRedated();
+  }
+
+  /** Each has closed its port, and lingers for the requests that are under way. */
+  @Test
+  void nodesThatAllStopAtOnceLeaveTheirWindowsOpen() {
+    runUntilWindowEnd(-900);
+    world.hosts.forEach(host -> requireNonNull(host.core()).groups().stopSealing());
+    fleet.senders.forEach(sender -> sender.source.strandAt(world.hosts.get(0), 4000));
+    world.scheduler.after(2000, () -> world.hosts.forEach(Host::crash));
+    world.scheduler.after(4000, () -> world.hosts.forEach(world::start));
 
     assertNothingIsRedated();
   }

@@ -13,4 +13,9 @@ package dev.magpie.server.shard.session;
  *     events
  */
 public record Awaited(
-    boolean established, boolean unmarked, boolean late, boolean heldUp, boolean quiet, double owedShare) {}
+    boolean established,
+    boolean unmarked,
+    boolean late,
+    boolean heldUp,
+    boolean quiet,
+    double owedShare) {}

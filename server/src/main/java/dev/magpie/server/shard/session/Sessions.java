@@ -586,7 +586,10 @@ public final class Sessions {
       if (progress != null) {
         established |= progress.isEstablished();
         unmarked |= !progress.sendsWatermarks();
-        quiet |= !progress.sendsWatermarks() && progress.wasPunctual() && progress.heardWindow() <= window;
+        quiet |=
+            !progress.sendsWatermarks()
+                && progress.wasPunctual()
+                && progress.heardWindow() <= window;
         usual += progress.usualEvents();
         if (progress.sendsWatermarks() && !progress.isDoneWith(window)) {
           late = true;

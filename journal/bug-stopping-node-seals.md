@@ -1,0 +1,23 @@
+# A node that was stopping sealed windows that its senders could no longer reach
+
+Status: fixed.
+
+## How it showed
+
+All four real nodes were told to stop at once. After the restart, 47% of one window had been redated (P36), all of it in the groups of the two processes that were the last to exit.
+
+## Cause
+
+We infer this from the owners and the times. A node closes its port first, and then waits for up to two seconds for the requests that are under way. With nobody to take its logs, it still ran its groups meanwhile, and they sealed at the grace.
+
+## Fix
+
+A node stops sealing before it closes its port. The next owners seal those windows, after their wait for the senders.
+
+## Cost
+
+Where a hand-over has failed, a window that ends in those two seconds waits for the next owner.
+
+## Test
+
+`HeldUpSendersScenariosTest.nodesThatAllStopAtOnceLeaveTheirWindowsOpen`. It tells the groups itself, since the simulation does not run `Node`.
