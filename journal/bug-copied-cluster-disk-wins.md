@@ -17,11 +17,11 @@ The lone voter keeps its files and says why it waits, and its node does not open
 
 ## Cost
 
-That node needs an operator, and if all crash before one comes, the others wait too. A branch goes unnoticed if the copy has held more than 255 elections since it parted and the real cluster has not.
+That node needs an operator, and if all crash before one comes, the others wait too. A chain forgets all but 255 epochs, so voters also wait if a whole quorum is further behind than that. One voter that was away for so long, beside one that is restored from as far back, thus needs `give-up`.
 
 ## Test
 
-`BranchTest.theDiskOfARestoreDrillIsKeptOut`, and `HistoryTest`.
+`BranchTest.theDiskOfARestoreDrillIsKeptOut`, `HistoryTest`, and `GuardTest.aChainThatHasForgottenAWholeQuorumsEpochsIsNotFollowed`.
 
 ## Review
 

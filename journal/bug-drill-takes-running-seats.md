@@ -24,14 +24,17 @@ It does not, since the moved voter's configuration lists the real voters, and th
 The voter [refuses it](../docs/metadata.md#a-copy-of-the-cluster) if it knows none of those addresses. A node also uses such a voter's metadata only after an answer, or a copy without a vote would have joined the real cluster.
 And voters whose database was made at another address do not ask its members for heirs.
 
+At first, a voter also knew the addresses in its own configuration. Another engineer broke that with a drill on the machine of a retired founder, which the real configurations still listed.
+Now only today's voters count, and a node that looks for the voters ignores one that has another id than the configuration gives for its address.
+
 ## Cost
 
-A voter that moves with its data waits for up to five seconds. A node at a new address must list a voter that today's voters know or list, where its disk used to be enough.
+A voter that moves with its data waits for up to five seconds. A node at a new address must list one of today's voters, where its disk used to be enough.
 A node asks each voter that it does not list once before it uses it.
 
 ## Test
 
-In `BranchTest`, `aDrillAtOtherAddressesDoesNotTakeTheSeatsOfTheRunningCluster`, `norDoesOneInWhichAVoterStartsEmpty`, `norDoesOneTakeTheSeatOfAVoterThatIsDown`, `norDoesANodeOfADrillUseTheRealMetadata` and `aDrillFromBeforeAHandoverDoesNotLookForTheRealHeir`.
+In `BranchTest`, `aDrillAtOtherAddressesDoesNotTakeTheSeatsOfTheRunningCluster`, `norDoesOneInWhichAVoterStartsEmpty`, `norDoesOneTakeTheSeatOfAVoterThatIsDown`, `norDoesOneThatUsesTheMachineOfARetiredFounder`, `norDoesANodeOfADrillUseTheRealMetadata` and `aDrillFromBeforeAHandoverDoesNotLookForTheRealHeir`.
 
 ## Review
 

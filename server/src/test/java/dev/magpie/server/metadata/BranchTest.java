@@ -436,6 +436,29 @@ class BranchTest {
     }
   }
 
+  /** The real configurations still list that machine, and x is the only real voter that is up. */
+  @Test
+  void norDoesOneThatUsesTheMachineOfARetiredFounder() throws Exception {
+    String[] seated = {"v1", "v2", "x"};
+    cluster.found().handOver("v0", "x");
+    for (String voter : seated) {
+      cluster.awaitNoted(voter, "x");
+    }
+    cluster.stopAll();
+    try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
+      drill.moveTo("v2", cluster.endpoint("v0"));
+      cluster.start("x");
+      for (String voter : List.of("v1", "v2")) {
+        Rig.copy(cluster.dataDir(voter), drill.dataDir(voter));
+        drill.startListing(voter, seated);
+      }
+
+      Thread.sleep(2 * SEARCH_MS);
+      assertThat(cluster.node("x").seatKeeper.seating().holders())
+          .allMatch(holder -> holder.equals(cluster.endpoint(holder.id())));
+    }
+  }
+
   /** Its databases list the real x as a member, which has been given a seat since. */
   @Test
   void aDrillFromBeforeAHandoverDoesNotLookForTheRealHeir() throws Exception {

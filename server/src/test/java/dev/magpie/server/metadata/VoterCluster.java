@@ -187,6 +187,11 @@ final class VoterCluster implements AutoCloseable {
     endpoints.put(id, new Endpoint(id, "localhost", endpoint(id).ports()));
   }
 
+  /** Configurations made from now on have that node at the other's address. */
+  void moveTo(String id, Endpoint other) {
+    endpoints.put(id, new Endpoint(id, other.host(), other.ports()));
+  }
+
   /** Starts a node whose configuration lists these voters. */
   Node startListing(String id, String... voters) throws IOException {
     List<Endpoint> listed = Stream.of(voters).map(this::endpoint).toList();

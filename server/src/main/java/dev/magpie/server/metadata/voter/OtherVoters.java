@@ -129,7 +129,8 @@ final class OtherVoters {
   /**
    * Those of these and us that have data, but lack an epoch in which another has seen them. If a
    * whole quorum knows nothing of another's admission, all of it counts, also those that were given
-   * up. Either that took two bad disks, or the admission was in a copy of the cluster.
+   * up. Either that took two bad disks, or the admission was in a copy of the cluster. So it does
+   * if its epochs are too old to compare with the other's chain.
    */
   List<String> goneBack(Map<String, Standing> heard) {
     Map<Long, History> histories = historiesBySeat(heard);
@@ -149,13 +150,15 @@ final class OtherVoters {
             }
           }
           Set<Long> unaware = new HashSet<>();
+          History chain = histories.getOrDefault(author, History.EMPTY);
           histories.forEach(
               (seat, theirs) -> {
                 // One that is known to have gone back may have promised that number to another.
                 long promised =
                     behind.contains(seat) ? theirs.lastEpoch() : accepted.getOrDefault(seat, 0L);
                 if (!seat.equals(author)
-                    && its.admission().isUnknownTo(seat, promised, theirs.lastEpoch())) {
+                    && (its.admission().isUnknownTo(seat, promised, theirs.lastEpoch())
+                        || chain.hasForgotten(theirs.lastEpoch()))) {
                   unaware.add(seat);
                 }
               });

@@ -371,8 +371,24 @@ public final class SeatKeeper implements AutoCloseable {
                 answer.filter(
                     its ->
                         !OtherVoters.isStranger(clusterId, its.clusterId())
+                            && !isSquatter(address, its)
                             && (now == null || !now.disowns(address, its))
                             && (!its.proven() || seating.learnFrom(its))));
+  }
+
+  /** The configuration may list a retired founder, on whose machine a drill's voter now runs. */
+  private boolean isSquatter(String address, Standing its) {
+    return seating.holders().stream().noneMatch(known -> known.peerAddress().equals(address))
+        && config.voters().stream()
+            .filter(listed -> listed.peerAddress().equals(address))
+            .anyMatch(
+                listed ->
+                    its.seats().stream()
+                        .map(Endpoint::of)
+                        .anyMatch(
+                            told ->
+                                told.peerAddress().equals(address)
+                                    && !told.id().equals(listed.id())));
   }
 
   private void noteReception(String address, @Nullable Standing its, @Nullable Throwable failure) {

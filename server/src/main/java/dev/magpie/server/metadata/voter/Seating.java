@@ -104,9 +104,10 @@ public final class Seating {
         : new Standing.Introduction(self.id(), self.peerAddress(), listed);
   }
 
-  /** Whether that node, or a voter in its configuration, is where we know or list a voter. */
+  /** Whether that node, or a voter in its configuration, is where we know one of today's voters. */
   boolean sharesAVoterWith(Standing.Introduction other) {
-    return Stream.concat(listed.stream(), holders().stream().map(Endpoint::peerAddress))
+    return holders().stream()
+        .map(Endpoint::peerAddress)
         .anyMatch(known -> known.equals(other.address()) || other.listed().contains(known));
   }
 

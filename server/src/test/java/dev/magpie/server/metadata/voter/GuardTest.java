@@ -13,6 +13,7 @@ import dev.magpie.server.metadata.voter.Witness.Testimony;
 import dev.magpie.server.runtime.Peers;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -282,6 +283,34 @@ class GuardTest {
     answers.put(3, () -> in(run(2), OURS, false));
 
     assertThatIOException().isThrownBy(() -> guard(3).awaitBackers(OURS));
+  }
+
+  /** A copy went on from epoch 1 for 300 elections. We and voter 2 are in the real epoch 6. */
+  @Test
+  void aChainThatHasForgottenAWholeQuorumsEpochsIsNotFollowed() throws Exception {
+    List<History.Epoch> chain = new ArrayList<>(List.of(new History.Epoch(1, 0, 0)));
+    for (long epoch = 46; epoch <= 300; epoch++) {
+      chain.add(new History.Epoch(epoch, 1, ((epoch - 1) << 32) + 1));
+    }
+    Standing copy =
+        new Standing(
+            3,
+            List.of(),
+            0,
+            null,
+            null,
+            List.of(),
+            true,
+            new History(3, chain, 300L << 32),
+            false,
+            300,
+            null,
+            NOTHING,
+            new Attendance.Notes(
+                List.of(new Attendance.Entry(2, 300)), new Attendance.Admission(2, List.of(2L))));
+
+    assertThat(otherVoters(3).goneBack(Map.of("v2", in(run(2), OURS, false), "v3", copy)))
+        .containsExactly("v1", "v2");
   }
 
   private static VoterRun run(long voter) {
