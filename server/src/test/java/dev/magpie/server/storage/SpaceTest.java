@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.storage.StorageCluster.Client;
@@ -239,6 +240,24 @@ class SpaceTest extends StorageFixture {
       for (Node node : nodes) {
         run("umount", "--lazy", node.disk.toString());
       }
+    }
+  }
+
+  /** Storage leaves them four megabytes, and writes its marks to the metadata all the while. */
+  @Test
+  void aVoterGoesOnWritingInTheLastRoomOfItsDisk() throws Exception {
+    Path small = Files.createDirectories(folder.resolve("small"));
+    assumeTrue(
+        run("mount", "-t", "tmpfs", "-o", "size=4m", "small", small.toString()),
+        "needs the right to mount a small file system");
+    try (MetadataServer voter = new MetadataServer(small.resolve("data"))) {
+      for (int version = Documents.ABSENT; version < 600; version++) {
+        assertThat(voter.documents().write("marks", new byte[10_000], version).join()).isTrue();
+        // In place of the time between two marks.
+        await(() -> small.toFile().getUsableSpace() > MB);
+      }
+    } finally {
+      run("umount", "--lazy", small.toString());
     }
   }
 

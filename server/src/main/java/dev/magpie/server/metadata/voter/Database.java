@@ -21,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -51,6 +52,9 @@ final class Database extends ZKDatabase {
   private static final int SEAL_BYTES = Long.BYTES + Integer.BYTES + 1;
   private static final int KEPT_SNAPSHOTS = 3;
   private static final int LEAST_ROOM_BYTES = 256 * 1024;
+  // On a disk with less room, the log is kept short. At its usual length it swings by up to 24 MB.
+  private static final long AMPLE_ROOM_BYTES = 128 << 20;
+  private static final long SHORT_LOG_BYTES = 256 * 1024;
   private static final long NOT_READ = -1;
   // The heap holds each of these writes up to three times.
   private static final long MAX_RECENT_BYTES = Runtime.getRuntime().maxMemory() / 200;
@@ -64,6 +68,8 @@ final class Database extends ZKDatabase {
   // The files must reach this far whenever they are read again.
   private volatile long syncedZxid = NOT_READ;
   private volatile boolean serving;
+  private volatile boolean shortOfRoom;
+  private final AtomicLong loggedSinceSnapshot = new AtomicLong();
   private volatile long lastApplied;
   private final Path historyFile;
   // Its chain is always on disk. What it knows to be committed gets there a little later.
@@ -83,6 +89,7 @@ final class Database extends ZKDatabase {
     this.historyFile = historyFile;
     savedHistory = History.read(historyFile);
     history = new AtomicReference<>(savedHistory);
+    shortOfRoom = isShortOfRoom(files);
   }
 
   static Path historyFileIn(Path dir) {
@@ -218,6 +225,34 @@ final class Database extends ZKDatabase {
     for (String up : List.of(".", "..", "../..")) {
       files.write(() -> DurableFiles.sync(files.folder().resolve(up)));
     }
+  }
+
+  /**
+   * To be called often. Storage leaves the metadata only a few megabytes of a full disk, and can
+   * free nothing without it. So there, snapshots come soon, and each makes an older one go at once.
+   */
+  void saveRoom() throws IOException {
+    shortOfRoom = isShortOfRoom(files);
+    if (shortOfRoom && snapshots().size() > KEPT_SNAPSHOTS) {
+      purge();
+    }
+  }
+
+  private static boolean isShortOfRoom(FailStopFiles files) {
+    return files.getSnapDir().getUsableSpace() < AMPLE_ROOM_BYTES;
+  }
+
+  /** The server takes a snapshot and begins a new log when this is large. */
+  @Override
+  public long getTxnSize() {
+    long limit = Math.max(SHORT_LOG_BYTES, getDataTree().cachedApproximateDataSize());
+    return shortOfRoom && loggedSinceSnapshot.get() > limit ? Long.MAX_VALUE : super.getTxnSize();
+  }
+
+  @Override
+  public void rollLog() throws IOException {
+    loggedSinceSnapshot.set(0);
+    super.rollLog();
   }
 
   /** ZooKeeper's own purge trusts snapshots that it has not read, and prints to standard output. */
@@ -449,6 +484,7 @@ final class Database extends ZKDatabase {
     // Reads pass through here too, and have no header.
     if (request.getHdr() != null) {
       lastLogged = request.getHdr().getZxid();
+      loggedSinceSnapshot.addAndGet(request.getSerializeData().length);
       if (ZxidUtils.getEpochFromZxid(lastLogged) > history().lastEpoch()) {
         saveGoal();
       }

@@ -513,6 +513,8 @@ public final class Voter implements AutoCloseable {
       // The first time is early, or a voter that never runs for a minute would never purge.
       if (round % PURGE_ROUNDS == 4 && running.serving()) {
         database.purge();
+      } else if (running.serving()) {
+        database.saveRoom();
       }
     }
   }
