@@ -20,7 +20,7 @@ A writer learns that this member has gone only when the connection closes. That 
 
 ## Test
 
-`LogsIT.aStartARollingRestartAndAStopLogNoError`. It shows the bug only if an append falls into that moment, as it did in the one run before the fix.
+`CleanStopTest` sends an append in just that moment. `LogsIT.aStartARollingRestartAndAStopLogNoError` shows the bug only if an append falls into that moment, as it did in the one run before the fix.
 
 ## Review
 

@@ -2,6 +2,7 @@ package dev.magpie.cli.e2e;
 
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,12 +11,17 @@ import dev.magpie.client.http.ResultFeed;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.server.storage.bookie.Disk;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -101,6 +107,28 @@ class DamagedJournalIT {
             .as("the stream's first result after the loss")
             .hasValueSatisfying(window -> assertThat(window).isGreaterThan(last));
       }
+      eventually(() -> checkThatTheStreamNamesEachLostWindow(rig.node(2), last));
+    }
+  }
+
+  /** As a reader sees it that has no client of ours. */
+  private static void checkThatTheStreamNamesEachLostWindow(LocalNode node, long from)
+      throws IOException {
+    URLConnection stream =
+        URI.create(node.url() + "/v1/stream?from=" + from).toURL().openConnection();
+    stream.setReadTimeout((int) Eventually.LIMIT_MS);
+    try (BufferedReader body =
+        new BufferedReader(new InputStreamReader(stream.getInputStream(), UTF_8))) {
+      Iterator<String> fields =
+          body.lines().filter(line -> line.matches("(event|id|data):.*")).iterator();
+      long window = from;
+      String field = fields.next();
+      for (; field.equals("event: lost"); field = fields.next(), window++) {
+        assertThat(fields.next()).isEqualTo("id: " + window);
+        assertThat(fields.next()).isEqualTo("data: {\"lost_window\":" + window + "}");
+      }
+      assertThat(window).isGreaterThan(from);
+      assertThat(field).as("the first result after the loss").isEqualTo("id: " + window);
     }
   }
 
