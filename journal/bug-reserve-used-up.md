@@ -22,19 +22,33 @@ Only closed segments can be trimmed, so each writer rolls over once when its dis
 
 Other designs were dropped. Room that is kept for takeovers would be used up too, since a writer that gets no room is replaced every ten seconds. A trim without a writer frees nothing in a log that is all one segment.
 
+Four ways were left in which results could still stop for good:
+
+- **Takeovers.** Each new owner began with short pauses, so thirty restarts used up the last room in the simulation. Now each entry records for how long its log has been rationed, and a new owner first waits out the pause that had begun.
+  A segment that stays empty is deleted after the next takeover, so takeovers take no room at all. A shorter retention begins the pauses anew, so that an operator's remedy works at once.
+- **A segment that was never closed.** One that was begun on spent disks stayed open, even after a spell of room had filled it with results. Now it rolls over when the disks are spent again.
+- **A new owner's backlog** came in one burst, and took the last room before the disks could say so. On disks below their reserve, any backlog is now paced.
+- **New events took the room that a backlog needed.** They expire only after their results, so they piled up until no result fitted. After a spell of rationing, events are now refused while results are over two retentions behind.
+
+[The voters' own log](bug-voter-log-takes-last-room.md) was a fifth.
+
 ## Cost
 
 Results become late a little sooner than they used to stop: with 8 MB left of a reserve of 64 MB, and 16 MB of one of 2 GB. Room that an expiry frees comes back late by up to a quarter of the time that the disks were spent, and by over half for results, which take two entries to expire. A bookie's report has a new field.
 
-Each takeover still costs two new files and starts the pauses anew. So very many of them on spent disks can use up the last room, as another program can.
+A takeover loses the time served since the last entry, which on spent disks can be a whole pause, so data then expires later. On full disks, a backlog is worked off at ten results a second. Each entry of a group's log and of the results log is a byte longer, and about 15 while it is rationed.
 
-## Why no fix is possible
+## What remains
 
-No fix can keep results on time on disks that cannot hold a retention's worth of them, since every window has a result and none may expire early. They then come as fast as old ones expire, until an operator shortens the retention or adds room.
+P64 says that results go on while a disk is full, and they now do, for as long as it stays so. But they are late, and on disks that cannot hold a retention's worth of them they fall ever further behind, until an operator shortens the retention or adds room.
+The promises of punctuality, P59 and P60, are for faults that have stopped or that touch one node, so they do not cover this. It is still less than a reader would take "go on" to mean.
+
+While each result is an entry, nothing better can be done. Every window has a result (P8), which is stored before it is shown (P7) and kept for its retention (P56). So a disk that holds N results gives at most N in each retention.
+The results of such a time are all empty, and one entry could stand for a run of them. But it would have to be written before those windows have ended, and be revocable for the case that room returns, by both the groups and the publisher. That changes how every reader finds a window, and was not attempted.
 
 ## Test
 
-`SmallDiskScenariosTest` fills simulated disks, and waits for results with new events, once without any help and once after a shorter retention. `SpentReserveTest` shows that a real store still has room when it calls itself spent.
+`SmallDiskScenariosTest` fills simulated disks, and waits for results with new events, once without any help and once after a shorter retention. Its `takeoversDoNotUseUpTheLastRoom` covers the four later fixes. `SpentReserveTest` shows that a real store still has room when it calls itself spent.
 `SmallDiskScenariosTest.resultsStayOnTimeOnDisksThatCannotHoldTheirRetention` shows what remains, and is expected to fail.
 
 ## Review

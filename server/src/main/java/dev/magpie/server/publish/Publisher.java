@@ -79,7 +79,14 @@ public final class Publisher {
     this.summaries = new SummaryWriter(context, tenure);
     this.overflow = new Overflow(context, tenure);
     this.expiry = new ResultExpiry(tenure, context.clock(), feed, last);
-    this.ration = new Ration(loop, layout.windowMs(), tenure::isSpent);
+    this.ration =
+        new Ration(
+            loop,
+            context::timeMs,
+            layout.windowMs(),
+            tenure::isSpent,
+            feed::retentionMs,
+            last.stamp().rationed());
     this.awaitedSinceMs = new long[layout.groups()];
     this.progressMs = new long[layout.groups()];
   }
@@ -169,11 +176,12 @@ public final class Publisher {
   /**
    * The disks' reserve is meant for one result a window. A long backlog, as after a leap of the
    * clock, would use it up and stop the cluster, so while the disks are full it keeps to that pace.
+   * A short one must still leave the disks time to say that they are spent.
    */
   private boolean hasRoomFor(long backlog) {
-    return backlog <= LONG_BACKLOG
-        || tenure.hasRoom()
-        || loop.nowMs() - gatheredMs >= layout.windowMs();
+    long windowMs = layout.windowMs();
+    long pauseMs = backlog <= LONG_BACKLOG ? Ration.catchUpPauseMs(windowMs) : windowMs;
+    return tenure.hasRoom() || loop.nowMs() - gatheredMs >= pauseMs;
   }
 
   /** A group that has delivered all that was asked of it has kept nobody waiting. */
@@ -238,7 +246,7 @@ public final class Publisher {
       throw new IllegalStateException("window " + window + " is out of order");
     }
     explainIfLate(gathering);
-    ResultEntry.Head head = expiry.head();
+    ResultEntry.Head head = expiry.head(ration.spell());
     tenure.append(
         ResultEntry.of(window, head, json, prepared.summary(), chunks),
         () -> feed.learnFromLog(window, json, head.expired()));

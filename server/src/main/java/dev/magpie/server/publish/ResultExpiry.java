@@ -1,5 +1,6 @@
 package dev.magpie.server.publish;
 
+import dev.magpie.server.retention.Ration;
 import dev.magpie.server.retention.ServedTime;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.TimeOfDay;
@@ -35,8 +36,8 @@ final class ResultExpiry {
   }
 
   /** For the next entry. */
-  ResultEntry.Head head() {
-    return new ResultEntry.Head(new Stamp(served.ms(), feed.latest() + 1), expired);
+  ResultEntry.Head head(Ration.Spell rationed) {
+    return new ResultEntry.Head(new Stamp(served.ms(), feed.latest() + 1, rationed), expired);
   }
 
   /** Notes that the entry of this window is durable. */

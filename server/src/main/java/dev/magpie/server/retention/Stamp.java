@@ -13,24 +13,29 @@ import java.util.function.LongFunction;
  * plays no part. So a leap of the clock, an outage and a late result all leave a reader the whole
  * retention, and since the stamps are in the log, a takeover neither restarts nor shortens it.
  *
- * <p>Invariant: neither field falls along a log.
+ * <p>Invariant: neither number falls along a log.
  *
  * @param servedMs the {@link ServedTime} of the log when the entry was made
  * @param settledBelow the windows below this one were settled by then
  */
-public record Stamp(long servedMs, long settledBelow) {
+public record Stamp(long servedMs, long settledBelow, Ration.Spell rationed) {
   /** Of a log that has not been written. */
   public static final Stamp NONE = new Stamp(0, 0);
 
   private static final long MIN_CHECK_PAUSE_MS = 1000;
   private static final long MAX_CHECK_PAUSE_MS = 30_000;
 
+  /** On disks that are not spent. */
+  public Stamp(long servedMs, long settledBelow) {
+    this(servedMs, settledBelow, Ration.Spell.NONE);
+  }
+
   public ByteSink writeTo(ByteSink out) {
-    return out.unsigned(servedMs).signed(settledBelow);
+    return rationed.writeTo(out.unsigned(servedMs).signed(settledBelow));
   }
 
   public static Stamp readFrom(ByteSource in) {
-    return new Stamp(in.unsigned(), in.signed());
+    return new Stamp(in.unsigned(), in.signed(), Ration.Spell.readFrom(in));
   }
 
   /** How much served time should pass between two searches for what has expired. */

@@ -12,6 +12,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.Beat;
 import dev.magpie.server.cluster.Ownership;
+import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.retention.Ration;
 import dev.magpie.server.retention.ServedTime;
 import dev.magpie.server.retention.Stamp;
@@ -330,7 +331,7 @@ final class GroupOwner {
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
     private final long beganMs = loop.nowMs();
     private final ServedTime served;
-    private final Ration ration = new Ration(loop, layout.windowMs(), tenure::isSpent);
+    private final Ration ration;
     private final Map<String, Long> refusedAtMs = new HashMap<>();
     private long epochs = sumOfEpochs();
     private long lookedMs = loop.nowMs();
@@ -358,13 +359,23 @@ final class GroupOwner {
               context.settingsInForce(), state.oldestOpen(), state.lastEntryMs(), context.timeMs());
       this.cameInTime = context.timeMs() < dueMs(state.oldestOpen()) + PROMISED_MS;
       this.served = new ServedTime(loop, context.clock(), state.stamp());
+      this.ration =
+          new Ration(
+              loop,
+              context::timeMs,
+              layout.windowMs(),
+              tenure::isSpent,
+              context::retentionMs,
+              state.stamp().rationed());
       this.trimmedAtMs = state.checkpointServedMs();
     }
 
     void begin() {
       tenure.atEnd(() -> unanswered.forEach(GroupOwner.this::refuse));
       // Every log begins with a checkpoint, and a new one may spare the next owner this replay.
-      sealBelow(oldestAllowed());
+      if (ration.take() || state.lostBelow() > state.oldestOpen()) {
+        sealBelow(oldestAllowed());
+      }
       // Apart, so that the entry after a loss does not reach the first window that is whole again.
       if (state.lostBelow() > state.oldestOpen()) {
         sealBelow(state.lostBelow());
@@ -549,6 +560,24 @@ final class GroupOwner {
       }
     }
 
+    /**
+     * Events expire only after their results. If they took the room that an expiry has freed for
+     * results that are far overdue, neither would ever go. One spell can leave them nearly two
+     * retentions behind.
+     */
+    private boolean backlogNeedsTheRoom() {
+      if (!ration.isCatchingUp()) {
+        return false;
+      }
+      long keptMs =
+          SharedSettings.longest(
+              context.directory().view(),
+              SharedSettings::resultsRetentionMs,
+              context.retentionMs());
+      long expiring = layout.windowOf(context.timeMs() - 2 * keptMs);
+      return published.getAsLong() + 1 < Math.min(oldestAllowed(), expiring);
+    }
+
     void saveWaiting() {
       if (awaitsTheTime()) {
         // As after an append, so that the next try comes on the next beat.
@@ -556,7 +585,7 @@ final class GroupOwner {
         scheduleSave();
         return;
       }
-      boolean hasRoom = tenure.hasRoom();
+      boolean hasRoom = tenure.hasRoom() && !backlogNeedsTheRoom();
       // Without room, no event can come into the windows that are left open.
       if (oldestAllowed() > state.oldestOpen() && (hasRoom || ration.take())) {
         sealBelow(oldestAllowed());
@@ -708,6 +737,7 @@ final class GroupOwner {
     /** Brings the stamp for the next entries up to date. */
     private void stamp() {
       state.advanceStamp(served.ms(), Math.min(published.getAsLong() + 1, parts.sealedBelow()));
+      state.noteRationed(ration.spell());
     }
 
     /** The pace is kept in served time, so a group is trimmed however often its owner changes. */

@@ -7,6 +7,7 @@ import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.AttributeSchedule;
+import dev.magpie.server.retention.Ration;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
@@ -213,7 +214,11 @@ final class GroupState {
 
   /** A new owner may know of fewer published windows than the last one did. */
   void advanceStamp(long servedMs, long settledBelow) {
-    stamp = new Stamp(servedMs, Math.max(stamp.settledBelow(), settledBelow));
+    stamp = new Stamp(servedMs, Math.max(stamp.settledBelow(), settledBelow), stamp.rationed());
+  }
+
+  void noteRationed(Ration.Spell spell) {
+    stamp = new Stamp(stamp.servedMs(), stamp.settledBelow(), spell);
   }
 
   /** An event may be dated up to one window ahead. */

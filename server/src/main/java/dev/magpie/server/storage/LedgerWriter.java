@@ -88,7 +88,6 @@ final class LedgerWriter {
   private final List<Copy> copies;
   private final int quorum;
   private final long createdMs;
-  private final boolean begunSpent;
   private final TreeMap<Long, LedgerEntry> kept = new TreeMap<>();
   // When each entry was added that no member has answered for yet.
   private final TreeMap<Long, Long> unansweredSinceMs = new TreeMap<>();
@@ -103,6 +102,7 @@ final class LedgerWriter {
   private long bytes;
   private long durable;
   private boolean fenced;
+  private boolean alwaysSpent;
 
   /** Begins with the marker. */
   LedgerWriter(
@@ -119,7 +119,7 @@ final class LedgerWriter {
             .map(node -> new Copy(node, health.of(node), spread && here.contains(node)))
             .toList();
     this.quorum = Segment.quorumOf(members.size());
-    this.begunSpent = isSpent();
+    this.alwaysSpent = isSpent();
     add(log.getBytes(UTF_8));
     this.marker = requireNonNull(kept.get(0L));
   }
@@ -153,10 +153,10 @@ final class LedgerWriter {
 
   /**
    * Only a closed segment can be trimmed, but each new one takes room. So on disks that are spent,
-   * a ledger is closed at once, and its successor is not.
+   * a ledger is closed at once, and its successor only if it has had a spell of room.
    */
   boolean isDue(long maxBytes, Duration maxAge) {
-    boolean isOld = isSpent() ? !begunSpent : loop.nowMs() - createdMs >= maxAge.toMillis();
+    boolean isOld = isSpent() ? !alwaysSpent : loop.nowMs() - createdMs >= maxAge.toMillis();
     return added > 1 && (bytes >= maxBytes || isOld);
   }
 
@@ -261,6 +261,7 @@ final class LedgerWriter {
 
   /** Sends again what has failed, and notes who is slow. */
   void tick() {
+    alwaysSpent &= isSpent();
     for (Copy copy : copies) {
       checkPace(copy);
       copy.ticksAwaited = copy.entriesInFlight == 0 && !copy.onTrial ? 0 : copy.ticksAwaited + 1;

@@ -263,6 +263,10 @@ final class Model {
   private static void skipStamp(ByteSource in) {
     in.unsigned();
     in.signed();
+    if (in.unsigned() > 0) {
+      in.signed(); // More on the spell of rationing.
+      in.unsigned();
+    }
   }
 
   private byte[] joinChunks(int first, long bytes) {

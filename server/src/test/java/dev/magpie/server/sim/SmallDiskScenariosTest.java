@@ -77,6 +77,31 @@ class SmallDiskScenariosTest {
     awaitNewEventsInAResult(world, 300_000);
   }
 
+  @Test
+  void takeoversDoNotUseUpTheLastRoom() {
+    Plan shorter = planOf(20_000);
+    Simulation world = Scenario.settled(1, shorter, new StoragePlan(3, 1 << 28, HOUR_MS, HOUR_MS));
+    world.hosts.forEach(host -> host.tell(planOf(Durations.FOREVER_MS)));
+    RetentionScenariosTest.restartAll(world, 0);
+    fillUp(world);
+
+    restartOften(world, 30);
+    long latest = world.model.latest();
+    restartOften(world, 15);
+
+    assertThat(world.model.latest()).isGreaterThan(latest);
+    world.hosts.forEach(host -> host.tell(shorter));
+    RetentionScenariosTest.restartAll(world, 0);
+    awaitNewEventsInAResult(world, 600_000);
+  }
+
+  private static void restartOften(Simulation world, int times) {
+    for (int restarts = 0; restarts < times; restarts++) {
+      RetentionScenariosTest.restartAll(world, 0);
+      world.scheduler.runFor(15_000);
+    }
+  }
+
   private static void awaitNewEventsInAResult(Simulation world, long limitMs) {
     long now = world.plan.layout().windowOf(world.scheduler.timeOfDayMs());
     BooleanSupplier resumed =

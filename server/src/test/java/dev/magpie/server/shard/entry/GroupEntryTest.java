@@ -27,20 +27,20 @@ class GroupEntryTest {
     byte[] noise = new byte[3 << 20];
     new Random(1).nextBytes(noise);
     GroupEntry entry = entryOf(noise);
-    assertThat(entry.toBytes()).hasSize(noise.length + 18);
+    assertThat(entry.toBytes()).hasSize(noise.length + 19);
     assertSame(GroupEntry.parse(entry.toBytes()), entry);
   }
 
   @Test
   void theStoredFormStaysAsItIs() {
-    byte[] stored = {5, 2, 14, 16, 16, 6, 9, 10, 22, 2, 3, 2, 42, 43};
+    byte[] stored = {5, 2, 14, 16, 16, 6, 9, 10, 0, 22, 2, 3, 2, 42, 43};
     assertSame(GroupEntry.parse(stored), entryOf(new byte[] {42, 43}));
     assertThat(entryOf(new byte[] {42, 43}).toBytes()).isEqualTo(stored);
   }
 
   @Test
   void theHeadIsReadWithoutTheItems() {
-    assertSame(GroupEntry.parseHead(Arrays.copyOf(entryOf(NAMES).toBytes(), 10)), entryOf());
+    assertSame(GroupEntry.parseHead(Arrays.copyOf(entryOf(NAMES).toBytes(), 11)), entryOf());
   }
 
   @Test
