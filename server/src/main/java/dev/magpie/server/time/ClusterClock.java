@@ -123,6 +123,9 @@ public final class ClusterClock implements TimeOfDay {
   /** How long it waits in any case, for another node that has kept the time to ask it. */
   private static final long LEAST_PATIENCE_MS = 2 * POLL_MS;
 
+  /** How long the deputies wait for a quorum of the voters, who may be gone for good. */
+  private static final long DEPUTIES_PATIENCE_MS = 30_000;
+
   private final Loop loop;
   private final Peers peers;
   private final InstantSource wall;
@@ -156,7 +159,8 @@ public final class ClusterClock implements TimeOfDay {
    * @param rememberedMs the cluster's time when this node last ran, if it knows
    * @param voters an odd number of nodes, the same on every node
    * @param deputies those that measure the {@link #pace} while no quorum of the voters answers, if
-   *     the cluster can work without one. They have no say in the time
+   *     the cluster can work without one. They start the time if no node keeps it, and have no
+   *     other say in it
    * @param storeClock reads the metadata store's clock, which stands in if no other node is a
    *     deputy
    * @param stretch by how much to lengthen the pause between polls
@@ -318,6 +322,10 @@ public final class ClusterClock implements TimeOfDay {
           lastPoll = poll;
           if (kept == null) {
             start(poll);
+            List<Voter> asked = kept != null || poll.hasQuorum() ? List.of() : deputies.get();
+            if (!asked.isEmpty()) {
+              afterPoll(() -> pollDeputies(asked), this::startWithoutVoters);
+            }
           } else if (poll.hasQuorum() && before != null && before.timeline().isSameAs(timeline())) {
             // Polls overlap, and one from before a new timeline would undo it.
             follow(poll);
@@ -339,8 +347,9 @@ public final class ClusterClock implements TimeOfDay {
       pace = ofVoters.paceSince(lastPoll);
       return;
     }
+    boolean alone = asked.stream().allMatch(deputy -> deputy.id().equals(self.id()));
     afterPoll(
-        () -> pollDeputies(asked),
+        () -> alone ? pollStore() : pollDeputies(asked),
         poll -> {
           pace = poll.paceSince(lastDeputiesPoll);
           lastDeputiesPoll = poll;
@@ -348,10 +357,10 @@ public final class ClusterClock implements TimeOfDay {
   }
 
   private CompletableFuture<Poll> pollDeputies(List<Voter> asked) {
-    if (asked.stream().anyMatch(deputy -> !deputy.id().equals(self.id()))) {
-      return poll(addressesOf(asked), new TimeQuery(null, null))
-          .thenApply(poll -> poll.from(asked));
-    }
+    return poll(addressesOf(asked), new TimeQuery(null, null)).thenApply(poll -> poll.from(asked));
+  }
+
+  private CompletableFuture<Poll> pollStore() {
     return timed(
             STORE,
             () -> storeClock.get().thenApply(ms -> new Times(STORE, ms, ms, null, 0, null, 0)))
@@ -453,14 +462,38 @@ public final class ClusterClock implements TimeOfDay {
     follow(poll);
     long waitedMs = loop.nowMs() - startMs;
     OptionalLong clock = clockToStartFrom(poll, waitedMs);
-    OptionalLong lastMs = poll.rememberedMs();
     if (kept == null
         && clock.isPresent()
         && poll.includes(self.id())
-        && (lastMs.isEmpty() || waitedMs >= LEAST_PATIENCE_MS)) {
-      long clockMs = loop.nowMs() + clock.getAsLong();
-      begin(lastMs.isEmpty() ? clockMs : timeAfterOutage(poll, clockMs, lastMs.getAsLong()), false);
+        && (poll.rememberedMs().isEmpty() || waitedMs >= LEAST_PATIENCE_MS)) {
+      beginByClock(poll, clock.getAsLong());
     }
+  }
+
+  /** A single node may be all the deputies, so they start no later than the store's clock shows. */
+  private void startWithoutVoters(Poll ofDeputies) {
+    if (kept == null) {
+      learnFromKeeper(ofDeputies);
+    }
+    if (kept == null
+        && ofDeputies.hasQuorum()
+        && ofDeputies.includes(self.id())
+        && loop.nowMs() - startMs >= DEPUTIES_PATIENCE_MS) {
+      long theirs = ofDeputies.medianClock().orElseThrow();
+      afterPoll(
+          this::pollStore,
+          store -> {
+            if (kept == null && store.isComplete()) {
+              beginByClock(ofDeputies, Math.min(theirs, store.medianClock().orElseThrow()));
+            }
+          });
+    }
+  }
+
+  private void beginByClock(Poll poll, long clock) {
+    long clockMs = loop.nowMs() + clock;
+    OptionalLong lastMs = poll.rememberedMs();
+    begin(lastMs.isEmpty() ? clockMs : timeAfterOutage(poll, clockMs, lastMs.getAsLong()), false);
   }
 
   private OptionalLong clockToStartFrom(Poll poll, long waitedMs) {

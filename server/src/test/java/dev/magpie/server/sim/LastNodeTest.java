@@ -1,5 +1,6 @@
 package dev.magpie.server.sim;
 
+import static dev.magpie.server.sim.Scenario.HOUR_MS;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -15,19 +16,22 @@ import dev.magpie.server.time.ClusterClock;
 import dev.magpie.server.time.ClusterClock.Voter;
 import java.time.Instant;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** With an external ZooKeeper, one node of three is left, and its data must age truly. */
+/** With an external ZooKeeper, most of the members that keep the time are gone. */
 class LastNodeTest {
   private static final long MINUTE_MS = 60_000;
 
   private final Scheduler scheduler = new Scheduler(1, line -> {});
+  private final Map<String, Node> present = new TreeMap<>();
   private long storeErrorMs;
 
   @Test
@@ -37,26 +41,44 @@ class LastNodeTest {
 
   @Test
   void norDoesAStoreWhoseClockIsSetAhead() {
-    scheduler.after(MINUTE_MS / 2, () -> storeErrorMs = Scenario.HOUR_MS);
+    scheduler.after(MINUTE_MS / 2, () -> storeErrorMs = HOUR_MS);
 
     assertThat(servedWithinAMinute(1)).isBetween(MINUTE_MS - 2000, MINUTE_MS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"a, 0, 0", "x, 0, 0", "x, 3600000, 0", "x, 0, 3600000"})
+  void theTimeStartsWithoutThemAndNoSingleClockPutsItAhead(
+      String id, long clockErrorMs, long storeAheadMs) {
+    storeErrorMs = storeAheadMs;
+    Node first = new Node(id, 1, clockErrorMs);
+    scheduler.runFor(MINUTE_MS);
+    Node later = new Node("y", 1, HOUR_MS);
+    scheduler.runFor(2000);
+
+    assertKnowsTheTime(first);
+    assertKnowsTheTime(later);
+  }
+
+  @Test
+  void aSlowClockThatStartsALittleBeforeTheOthersIsOutvoted() {
+    Node slow = new Node("a", 1, -HOUR_MS);
+    scheduler.runFor(20_000);
+    new Node("b", 1, 0);
+    new Node("c", 1, 0);
+    scheduler.runFor(MINUTE_MS);
+
+    assertKnowsTheTime(slow);
+  }
+
+  private void assertKnowsTheTime(Node node) {
+    assertThat(node.clock.whenAgreed()).isDone();
+    assertThat(node.clock.timeMs() - scheduler.timeOfDayMs()).isBetween(-100L, 100L);
+  }
+
   private long servedWithinAMinute(int speed) {
-    Node node = new Node(speed);
-    ClusterClock clock =
-        new ClusterClock(
-            node,
-            node,
-            () -> Instant.ofEpochMilli(node.nowMs()),
-            new Member("a", "a", null, Set.of(), "", "a", "", Availability.READY),
-            1000,
-            null,
-            () -> Stream.of("a", "b", "c").map(id -> new Voter(id, id)).toList(),
-            () -> List.of(new Voter("a", "a")),
-            () -> completedFuture(scheduler.timeOfDayMs() + storeErrorMs),
-            () -> 1);
-    ServedTime served = new ServedTime(node, clock, new Stamp(0, 0));
+    Node node = new Node("a", speed, 0);
+    ServedTime served = new ServedTime(node, node.clock, new Stamp(0, 0));
     scheduler.every(50, served::ms);
     scheduler.runFor(MINUTE_MS);
     return served.ms();
@@ -65,15 +87,30 @@ class LastNodeTest {
   private final class Node implements Peers, Loop {
     private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
     private final int speed;
+    private final ClusterClock clock;
 
-    Node(int speed) {
+    Node(String id, int speed, long clockErrorMs) {
       this.speed = speed;
+      clock =
+          new ClusterClock(
+              this,
+              this,
+              () -> Instant.ofEpochMilli(scheduler.timeOfDayMs() + clockErrorMs),
+              new Member(id, id, null, Set.of(), "", id, "", Availability.READY),
+              1000,
+              null,
+              () -> Stream.of("a", "b", "c").map(one -> new Voter(one, one)).toList(),
+              () -> present.keySet().stream().map(one -> new Voter(one, one)).toList(),
+              () -> completedFuture(scheduler.timeOfDayMs() + storeErrorMs),
+              () -> 1);
+      present.put(id, this);
     }
 
     @Override
     public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
-      return address.equals("a")
-          ? requireNonNull(handlers.get(request.getClass()))
+      Node asked = present.get(address);
+      return asked != null
+          ? requireNonNull(asked.handlers.get(request.getClass()))
               .apply(request)
               .thenApply(request.replyType()::cast)
           : failedFuture(new IllegalStateException("it is down"));

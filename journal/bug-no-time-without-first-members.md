@@ -1,0 +1,27 @@
+# With an external ZooKeeper, a cluster never started once most of its first members were gone
+
+Status: fixed.
+
+## How it showed
+
+On real nodes, three members were drained and removed in favour of three new ones, and ZooKeeper was then restored from before that. The old members were listed again.
+Every node said for good that it waited for the voters to agree on the time (P59). No event could be read, and neither `remove` nor `give-up` could be given, since a node takes orders only once it knows the time.
+
+## Cause
+
+Without voters, the first few members by id keep the time, whether they are up or not, and it took a quorum of them to start it.
+
+## Fix
+
+A node that hears no such quorum takes the time from the members that are up. If none of those has it after 30 s, they start it. A single node may be all that is up,
+so they take the earlier of their median clock and ZooKeeper's clock. No one wrong clock can therefore put the time ahead, which nothing would undo.
+
+The first case then resumed 30 s after the restore, and all its 7,360 receipts were right.
+
+## Cost
+
+If a node with a slow clock is started over 30 s before all others, the time starts behind, though not before the time that the node remembers. It used to wait for them. `status` reports that, and `magpie leap` mends it.
+
+## Test
+
+`LastNodeTest.theTimeStartsWithoutThemAndNoSingleClockPutsItAhead`.
