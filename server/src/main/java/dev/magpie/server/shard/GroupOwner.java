@@ -55,6 +55,12 @@ final class GroupOwner {
   private static final long TICK_MS = 100;
 
   /**
+   * A span costs the loop many times as much as another event. After so many it takes a break, or
+   * on a full processor it would seem to hang, and all its groups would lose their logs.
+   */
+  private static final int SPANS_PER_STEP = 2048;
+
+  /**
    * The watermarks come just after a window's end. For so long the group saves and looks at them in
    * these short steps, and not only on the beat.
    */
@@ -329,6 +335,9 @@ final class GroupOwner {
     private final Admission admission;
     private final SealPolicy policy;
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
+    // The letters that were taken from the inbox, and are left for a further step.
+    private final Deque<Letter> taken = new ArrayDeque<>();
+    private boolean stepScheduled;
     private final long beganMs = loop.nowMs();
     private final ServedTime served;
     private final Ration ration;
@@ -372,6 +381,7 @@ final class GroupOwner {
 
     void begin() {
       tenure.atEnd(() -> unanswered.forEach(GroupOwner.this::refuse));
+      tenure.atEnd(() -> refuse(List.copyOf(taken)));
       // Every log begins with a checkpoint, and a new one may spare the next owner this replay.
       if (ration.take() || state.lostBelow() > state.oldestOpen()) {
         sealBelow(oldestAllowed());
@@ -407,7 +417,7 @@ final class GroupOwner {
 
     /** Returns when to look again. */
     private long sealWhatIsDue() {
-      if (!sealing || awaitsTheTime()) {
+      if (!sealing || awaitsTheTime() || !taken.isEmpty()) {
         return context.timeMs() + TURN_STEP_MS;
       }
       long nowMs = context.timeMs();
@@ -590,7 +600,8 @@ final class GroupOwner {
       if (oldestAllowed() > state.oldestOpen() && (hasRoom || ration.take())) {
         sealBelow(oldestAllowed());
       }
-      List<Letter> letters = inbox.takeAll();
+      boolean firstStep = taken.isEmpty();
+      List<Letter> letters = nextLetters();
       if (letters.isEmpty()) {
         return;
       }
@@ -604,7 +615,10 @@ final class GroupOwner {
       int freshBytes = 0;
       boolean memoryFull = false;
       long nowMs = context.timeMs();
-      noteAnyPause();
+      if (firstStep) {
+        // To the senders, all steps together are one pause.
+        noteAnyPause();
+      }
       for (Letter letter : letters) {
         Batch batch = letter.batch();
         try {
@@ -646,6 +660,31 @@ final class GroupOwner {
           });
       if (memoryFull) {
         makeRoom();
+      }
+    }
+
+    private List<Letter> nextLetters() {
+      if (taken.isEmpty()) {
+        taken.addAll(inbox.takeAll());
+      }
+      List<Letter> letters = new ArrayList<>(taken.size());
+      for (int spans = 0; spans < SPANS_PER_STEP && !taken.isEmpty(); ) {
+        spans += taken.element().batch().spans().size();
+        letters.add(taken.remove());
+      }
+      if (!taken.isEmpty() && !stepScheduled) {
+        stepScheduled = true;
+        tenure.schedule(1, this::step);
+      }
+      return letters;
+    }
+
+    private void step() {
+      stepScheduled = false;
+      saveWaiting();
+      sealWhatIsDue();
+      if (inbox.waiting() > 0) {
+        scheduleSave();
       }
     }
 

@@ -1,19 +1,27 @@
 package dev.magpie.server.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
 import dev.magpie.server.Spans;
+import dev.magpie.server.cluster.Ownership;
+import dev.magpie.server.node.Core;
 import dev.magpie.server.sim.Model.Sent;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +126,39 @@ class ExportScenariosTest {
     assertThat(recent).allMatch(Sent::isSaved);
     assertThat(refusals).map(Refusal::reason).containsOnly(Reason.TOO_OLD);
     assertThat(refusals).map(Refusal::savedEvents).containsExactly(10, 10, 10);
+  }
+
+  /** Each batch takes the owner about a third of a second, and they come as their window ends. */
+  @Test
+  void aFloodOfSpansOnAFullProcessorCostsTheOwnerNoLogAndTheWindowNoSpan() {
+    Simulation world = Scenario.settled(1, Plan.of(3, 10_000, 8000));
+    Layout layout = world.plan.layout();
+    int group = layout.groupOf(layout.rowStartOf("api"));
+    Host owner = world.ownerOf(Context.groupLog(group));
+    Core core = requireNonNull(owner.core());
+    long window = layout.windowOf(world.scheduler.timeOfDayMs()) + 1;
+    world.scheduler.runFor(layout.endOf(window) - 200 - world.scheduler.timeOfDayMs());
+    Map<String, Ownership> owners = core.context().directory().view().owners();
+
+    owner.groupBytesPerMs = 100;
+    Event event = new Event(world.scheduler.timeOfDayMs(), "m", "eu", 1);
+    List<Sent> spans = new ArrayList<>();
+    List<CompletableFuture<OpenWindows>> answers = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      Batch batch = Spans.batchOf("api", i * 2500, Collections.nCopies(2500, event));
+      spans.addAll(world.model.sendSpans(batch));
+      answers.add(core.groups().save(group, batch));
+    }
+    for (int i = 0; i < 100 && !answers.stream().allMatch(CompletableFuture::isDone); i++) {
+      world.scheduler.runFor(100);
+    }
+    owner.groupBytesPerMs = 0;
+    world.scheduler.runFor(8000);
+
+    assertThat(core.context().directory().view().owners()).isEqualTo(owners);
+    assertThat(spans).allMatch(span -> span.windows()[0] == window);
+    assertThat(world.model.latest()).isGreaterThanOrEqualTo(window);
+    assertThat(world.model.published()).allMatch(one -> one.result().missingShards().isEmpty());
   }
 
   private static List<Event> spansOfManyMerchants(Simulation world) {

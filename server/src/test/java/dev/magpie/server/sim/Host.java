@@ -54,6 +54,8 @@ final class Host {
   double busyPerLog;
   // The processor time that each thread of its groups reports to have used.
   long groupsWorkedMs;
+  // If positive, the threads of its groups get so little processor that they log only this much.
+  long groupBytesPerMs;
   long cpuDelayMs;
   long logDelayMs;
   // Its writers get no more than one entry through in this time.

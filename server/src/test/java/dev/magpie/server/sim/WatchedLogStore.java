@@ -193,6 +193,10 @@ final class WatchedLogStore implements LogStore {
       scheduler.check(entry.length <= LogStore.MAX_ENTRY_BYTES, Promise.NO_SURPRISE, () -> "size");
       Append append = new Append(next++, entry, new CompletableFuture<>());
       held.add(append);
+      if (life.host.groupBytesPerMs > 0) {
+        Spell busy = life.host.groupsHang;
+        busy.lastFor(Math.max(0, busy.leftMs()) + entry.length / life.host.groupBytesPerMs);
+      }
       if (life.host.entryMs == 0) {
         sendNext();
       } else {
