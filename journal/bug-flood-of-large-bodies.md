@@ -1,6 +1,6 @@
 # One source's large bodies starved light senders and results
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -26,28 +26,45 @@ after a takeover or a long pause, each short pause renewed its wait. That was fi
 At first the name was only guessed from the two ends of a body, and exports of traces were not paced. Now `SourceFinder` follows a body's quotes and brackets to the name that the parser will read,
 and an export counts for the source that has most of its spans (`MainSource`).
 
-What remains is the binary protocol. To pace it, a waiting frame must stay charged to its sender and hold up its connection, and the Java client must not take that wait for a failed node. That has not been tried.
+Then the binary protocol was paced too. A frame that waits for its turn stays charged to its sender and holds up its connection. Frames and bodies of every size now count, since a sender could otherwise cut its flood into small ones.
+
+A paced flood of exports could still make a result partial. The owner saved all waiting batches in one task, and spans are dear. On a full core that task took five seconds, so the owner seemed to hang and lost every log of that thread, and their recovery missed the deadline.
+Now it saves about 2,000 spans at a time, with the thread's other work in between, and seals only when all that had waited are through.
 
 ## Cost
 
-A source that sends large HTTP bodies in parallel needs a few round trips to reach its pace, and has 512 KB at a time on each node while answers take over 500 ms.
-A large export, and a large batch whose first kilobyte lacks its source, is inflated twice and skimmed once before it is parsed. That was not measured.
+A source with over 512 KB unanswered on one node needs a few round trips to reach its pace, and gets no more than that at a time while answers take over 500 ms. That now holds for a very busy Java client too.
+It may take such a wait for a failed node and send through another, which is safe. A frame that has waited for five seconds gets 429.
+
+Every batch now takes a lock and sets a timer on the node that receives it. Every export, and a large batch whose first kilobyte lacks its source, is skimmed once before it is parsed, and inflated again if it has to wait.
+A backlog of spans makes more log entries, with a millisecond between them. None of this was measured.
 
 ## Test
 
 `LimitsTest.aSourceWithManyLargeBodiesKeepsOutNoOtherAtItsAddress`, `ParsersTest`, `PacerTest`, `SourceFinderTest` and `TracesTest.aSourceWithManyLargeExportsIsPacedAndKeepsOutNoOther`.
-`BinaryTest.aSourceWithManyLargeFramesIsPaced` is expected to fail. It shows that the frames are all let in, and not the late results.
+`BinaryTest.aSourceWithManyLargeFramesIsPaced` and `soIsOneThatCutsThemSmall` fail without the pacing of frames, and `ParsersTest.soIsOneThatCutsItsBodiesSmall` without that of small bodies.
+`ExportScenariosTest.aFloodOfSpansOnAFullProcessorCostsTheOwnerNoLogAndTheWindowNoSpan` fails without the steps.
+
+On a quieter machine the drill's other floods no longer broke P67 by themselves, so busy loops were added to the nodes' one core. Each figure is one run:
+
+| The flood | Busy loops | Before | After |
+|---|---|---|---|
+| Binary frames | 8 | Results were up to 12.9 s late, light batches waited 12.3 s, and six logs were taken over. | 4.7 and 6.1 s late, waits of 1.8 s, and no takeover. |
+| Exports of traces | 14 | An owner stalled for 5.1 s and lost two logs. Results were up to 10.7 s late. | 5.9 and 7.4 s late. In the second run three logs were taken over. |
+| Exports of traces | 20 | 9.6 s late, with three takeovers. | 7.5 s late, and no takeover. |
+
+No result was partial in any of these runs, so the partial one was not reproduced, only the stall that the nodes' logs showed as its cause. A single batch is still one step, so a processor that is slow enough can stall an owner with one.
 
 ## Review
 
 Someone else found no turn that leaks and no waiting body that is not charged, but found that [a light sender was held up](bug-pacing-refuses-light-sender.md). They also ran the drill with three other floods of the same size:
 
-| The flood | With the first pacing | Now |
+| The flood | With the first pacing | After that review |
 |---|---|---|
 | JSON with spaces at both ends | Results were 12 s late or more, in three runs of three. | P67 was kept in the one run. |
 | Exports of traces | Five results were partial and light batches waited 13 s, in the one run. | One result was partial, in the one run. |
-| Binary frames on 64 connections | Results were 18 s late and light batches waited 13 s, in the one run. | It is still not paced. |
+| Binary frames on 64 connections | Results were 18 s late and light batches waited 13 s, in the one run. | It was not yet paced. |
 
-So on a core that is already full, even a paced flood of exports can make a live owner stall until it loses its groups.
+That led to the pacing of frames and to the steps, above.
 
 A third engineer only read the pacing of hidden sources and of exports, and found no way to lose or double an event, since a body waits before any of it is saved. That exports without a source shared one window was [a bug of its own](bug-unnamed-senders-share-a-window.md).

@@ -21,8 +21,23 @@ A source that would hold under 1/4096 of the room is refused only when its token
 After ten heavy sources in turn, a source that wants a quarter of an equal share is still refused, until their spans expire. By calculation, about 35 names that choose their batches' sizes can still use up the whole room.
 Senders that share one token leave [a fifth to the other tokens](../docs/security.md#limits-for-each-token), as before.
 
-While the first source fills the table, a group cannot tell whether others will follow. If it takes those spans, it must keep them for six minutes (P80), and cannot give their room to anyone.
-If it keeps an equal share for each of a hundred sources that may come, a single server gets 18 spans a second. That would refuse most honest users of an idle cluster, and was not built. An index over the log would lift the limit itself.
+The fix for regrouped spans caused this bug, since the table used to hold whole exports. That fix stays, because the old bug was a wrong answer and this one is a refusal that the sender sees.
+
+## Why no rule of admission can fix it
+
+A group has room on its heap for R spans (P63), about 690,000 on 2 GB. It must know each for six minutes: if it forgot one sooner, it could not tell that span's retry from a new span of the same source and time, and would count one twice or reject the other (P80).
+So within six minutes nothing that was taken can be given back.
+
+Let sources 1 to n come one after another, each sending until it is refused, and let source i get x(i) spans in. These add up to R at most. Suppose that some x(i) is less than x(1).
+Take a second run that is the same, except that source i wants only x(i) + 1 spans. The group has seen the same things when that last span comes, and refuses it, although source i has sent less than source 1 did. That breaks P67.
+To keep it for n sources, a group must therefore refuse the first of them at R/n, on an idle cluster and before it knows whether any other will come.
+
+P67 excepts only very many names. For a hundred, one source would get 6,900 spans in six minutes, or 18 a second, where one API server has 500 requests. A lawful export of 100,000 spans could be saved only for n up to 6.
+Beyond that its rest would get 429 until it was too old, and be lost (P25). That is [a worse bug](bug-large-export-never-saved.md) than this one, so no such limit was built.
+Shares that fall more slowly than ours could be tuned to pass the test with ten sources. They would take most of a lone source's capacity, and the same bug would show with more sources.
+
+The argument does not cover fingerprints that are kept outside the heap, so a fix is possible. The log already has them, and an index over it would leave only the limits that all batches have.
+It was not tried. The owner would have to put batches aside while it reads entries at a sender's will, trimming would have to spare those entries, and a mistake in either would count spans twice.
 
 ## Cost
 
@@ -30,7 +45,7 @@ Forty equal sources get 1,797 spans a second where they got 1,845, and 1,431 for
 
 ## Test
 
-`SessionsTest.heavySourcesThatComeInTurnLeaveRoomForLightOnes`. `heavySourcesThatComeInTurnLeaveALighterOneAllThatItNeeds` shows what is left, and is expected to fail.
+`SessionsTest.heavySourcesThatComeInTurnLeaveRoomForLightOnes`. `heavySourcesThatComeInTurnLeaveALighterOneAllThatItNeeds` and `fortySourcesThatSendSingleSpansLeaveRoomForOneMore` show what is left, and are expected to fail.
 
 ## Review
 

@@ -33,6 +33,7 @@ Leaving the attributes out of a span's fingerprint would not have helped, since 
 - A change takes effect up to five minutes after most nodes have it. One span that is dated ahead delays it until that span's time, which is a day at most.
 - While spans flow, the metadata gets one write every two and a half minutes. The first export after a pause waits for it. If the metadata is out of reach, exports get 503 after two and a half to five minutes, or at once after a pause.
 - That write first needs an entry in the log of group 0. While that group is out of reach or its disks are full, all exports get 503 after the same times, whatever their own groups. A node waits five seconds for a takeover.
+- Neither wait breaks a promise. Receipts must go on while one node is at fault (P60), which leaves the voters a quorum and group 0 an owner, and exports resume by themselves when a larger fault ends (P59).
 - A group's log has a new kind of entry, its checkpoint a new item, and the nodes a new request, `ExtendAttributes`.
 - The schedule keeps 16 periods, and older spans are rejected. The guidance has a new field.
 

@@ -42,6 +42,8 @@ Spans without an id are invalid in OpenTelemetry, and are still known only in th
 
 So the default 16 groups take about 29,000 spans a second, a hundredth of the design load. The limit grows with the heap. Exporters drop what is refused for too long, so a larger fleet must use the Java client, which pays nothing for this.
 
+No promise names a rate for OpenTelemetry, and what a full table refuses gets 429 and is not lost silently. But the small table does break the promise that lighter senders are not refused, which is [a bug of its own](bug-heavy-exporters-lock-out-light-ones.md).
+
 - A span takes 16 bytes in the log, where an event took 4, and 16 more bytes between nodes.
 - A full table's checkpoint is 7 MB, as before, but it is reached far sooner. It took 3 to 11 ms to make. On three real nodes with 486,000 spans in one group, results came within a second of their window's end, also while each node was killed in turn.
 - Looking a span up and adding it took 3 µs of the group's thread. The node that reads the export computes one SHA-256 for each span.

@@ -145,7 +145,7 @@ class ExportScenariosTest {
     List<Sent> spans = new ArrayList<>();
     List<CompletableFuture<OpenWindows>> answers = new ArrayList<>();
     for (int i = 0; i < 12; i++) {
-      Batch batch = Spans.batchOf("api", i * 2500, Collections.nCopies(2500, event));
+      Batch batch = Spans.batchOf("api", i * 2500L, Collections.nCopies(2500, event));
       spans.addAll(world.model.sendSpans(batch));
       answers.add(core.groups().save(group, batch));
     }

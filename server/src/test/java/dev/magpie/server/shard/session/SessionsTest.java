@@ -902,6 +902,29 @@ class SessionsTest {
     }
   }
 
+  /** Each takes all of its share, where a large batch would leave some over. */
+  @Test
+  @ExpectedToFail(
+      value = "A few dozen sources in turn can use up all of a group's room for spans",
+      withExceptions = AssertionError.class)
+  void fortySourcesThatSendSingleSpansLeaveRoomForOneMore() {
+    budgetBytes = 1 << 20;
+    reload();
+    for (int heavy = 0; heavy < 40; heavy++) {
+      String source = "heavy-" + heavy;
+      assertRefused(
+          () -> {
+            for (int i = 0; ; i++) {
+              offer(spans(source, i, 10));
+            }
+          },
+          Refusal.OVERLOADED);
+    }
+
+    Batch light = spans("light", 0, 10);
+    assertThatCode(() -> offer(light)).doesNotThrowAnyException();
+  }
+
   /** In a small table, each source sends until it is refused. */
   private void floodInTurn(int sources, String token) {
     budgetBytes = 4 << 20;
