@@ -109,7 +109,8 @@ final class Parsers {
     if (atHand != null && begun.isDone()) {
       return begun.thenCompose(turn -> during(turn, () -> work.apply(atHand)));
     }
-    // They have places of their own, or a flood of bodies whose source is still sought could keep them all out.
+    // They have places of their own, or a flood of bodies whose source is still sought could keep
+    // them all out.
     Caller paced = new Caller(caller.token(), caller.host() + " paced");
     return begun.thenCompose(
         turn ->
