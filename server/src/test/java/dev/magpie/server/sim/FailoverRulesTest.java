@@ -310,7 +310,7 @@ class FailoverRulesTest {
             ""),
         new Rule(
             "the line stands still while the owner lags",
-            "Failover.eachLogOfADeadOwner",
+            "Failover.aStandbyKeepsItsPlace",
             STANDBY,
             "if (lagMs() < settings.timeoutMs() / 2)",
             "if (true)"),

@@ -48,6 +48,23 @@ class FailoverScenariosTest {
     heirs.forEach((log, heir) -> assertThat(world.ownerOf(log)).isEqualTo(heir));
   }
 
+  /** Full processors make the wait long enough for the line to change in the middle of it. */
+  @RepeatedTest(1)
+  void aStandbyKeepsItsPlaceWhileTheOwnerLags() {
+    Simulation world = cluster(5, 1000);
+    world.hosts.forEach(host -> host.busyPerLog = 0.33);
+    world.scheduler.runFor(500);
+    Host first = standby(world, GROUP, 0);
+    long epoch = world.metadata.truth().epochOf(GROUP);
+    world.ownerOf(GROUP).crash();
+    world.scheduler.runFor(400);
+    first.cold.lastFor(10_000);
+    world.scheduler.runFor(400);
+    assertThat(standby(world, GROUP, 0)).isNotEqualTo(first);
+    world.await("it moves", 2000, () -> world.metadata.truth().epochOf(GROUP) > epoch);
+    assertThat(world.ownerOf(GROUP)).isEqualTo(first);
+  }
+
   @RepeatedTest(SEEDS)
   void theSecondStandbyStepsInOneTimeoutLater() {
     Simulation world = cluster(5, 1000);
