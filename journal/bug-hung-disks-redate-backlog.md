@@ -25,3 +25,5 @@ After a stall, a sender without watermarks that just has nothing to send is awai
 ## Test
 
 In `HeldUpSendersScenariosTest`, `aWindowWaitsForSendersThatWaitedForReceiptsWhileAllDisksHung` and `aWindowWaitsForASenderWithoutWatermarksThatWaitedForAReceiptWhileAllDisksHung`.
+
+On four real nodes, two hangs and a pause of three nodes redated nothing of the Java clients. That proves little, since six hangs without the fix redated nothing either.

@@ -20,4 +20,4 @@ Where a hand-over has failed, a window that ends in those two seconds waits for 
 
 ## Test
 
-`HeldUpSendersScenariosTest.nodesThatAllStopAtOnceLeaveTheirWindowsOpen`. It tells the groups itself, since the simulation does not run `Node`.
+`HeldUpSendersScenariosTest.nodesThatAllStopAtOnceLeaveTheirWindowsOpen`. It tells the groups itself, since the simulation does not run `Node`. On four real nodes, two stops of all then redated nothing of the Java clients.

@@ -31,6 +31,7 @@ We also tried to await every punctual sender that has a gap in its numbers. In t
 ## Cost
 
 Nobody can tell senders that died with a machine from those that wait at one which is cut off. So if punctual senders die at about the time that a node fails, results come up to 8 s after their windows, for about ten seconds. It was 3.5 s.
+A sender whose events are punctual but whose watermarks always lag has the same effect while a node is silent. On four real nodes with senders of all kinds, the latest result beside a deaf node took 8.1 s in both tries, and 3.6 to 6.3 s before.
 A window whose punctual sender misses the grace is sealed one round trip between the nodes later, and each node that has such a group asks all others a few times.
 
 Nodes have one more request. Where each receipt takes over 4 s, a client now keeps changing nodes.
@@ -39,6 +40,8 @@ Nodes have one more request. Where each receipt takes over 4 s, a client now kee
 
 In `HeldUpSendersScenariosTest`, `aWindowWaitsForSendersThatTakeSixSecondsToLeaveAnIsolatedNode` and `aWindowWaitsForSendersWhoseNodeHasABadLink`.
 In `SenderTest`, `aClientThatSlowReceiptsMadePatientLeavesASilentNodeWhileItsWindowWaits` and `noNewWatermarkOvertakesTheBatchesThatAreSentAgain`.
+
+With the cluster of seed 6302 and a shorter list of faults, two deaf nodes redated nothing of the Java clients, and a split of the peer network 0.5% of one window. Before the fix, one of six deaf nodes had redated 4.2%.
 
 The cost is bounded by the three tests of `WatermarkScenariosTest` whose names begin with `sendersThatDiedWith`, `sendersThatDiedAs` and `sendersThatDieIn`. The first used to demand 3.5 s after a crash,
 which contradicts the wait for senders that are back after 6 s. That bound is now demanded after a clean stop.
