@@ -33,7 +33,7 @@ If the bookies have deleted a ledger that the manifest lists, its log says that 
 ## Why no fix is possible
 
 What remains is the deletion itself. A bookie deletes every ledger that BookKeeper's metadata does not list, at each round of its garbage collection, and it asks no client. Let the metadata go back to a moment T, and let a round come while Magpie is stopped.
-Then an entry survives only if it lies in a ledger that was listed at T. If T is before Magpie first used that BookKeeper, there is none, and the bookies end up just as if Magpie had never run.
+Then an entry survives only if it lies in a ledger that was listed at T. If T is before Magpie first used that BookKeeper, there is none, and the bookies end up just as if Magpie had never run. So a step back of both metadata to before a log's first segment is also the one that cannot be reported.
 
 For a later T, the ledgers listed at T are finitely many, and a ledger gives its room back only by being deleted. A client that writes only to ledgers that it made ahead of time protects no more than a fixed stretch, unless it never trims (against P57), or uses their ids again.
 
@@ -49,7 +49,7 @@ The old ledger is fenced at once, so a lagging third member may miss its last en
 ## Test
 
 In `ExternalBookKeeperTest`: `entriesThatOldMetadataHasForgottenAreFoundAgain`, `aManifestIsMadeWholeFromAnyOfItsEarlierVersions`, `segmentsThatAllMetadataHasForgottenAreFoundWhileTheBookiesHoldThem` and `entriesThatTheBookiesHaveDroppedAreReportedAsLost`.
-In `ExternalStepBackTest`: `aStepBackIsSeenHoweverEmptyAndRecentTheOpenSegment` and `ledgersThatBookKeeperAloneHasForgottenAreEnteredAgainByATakeover`.
+In `ExternalStepBackTest`: `aStepBackIsSeenHoweverEmptyAndRecentTheOpenSegment` and `ledgersThatBookKeeperAloneHasForgottenAreEnteredAgainByATakeover`. The owner's look every ten seconds calls the same code, and was tried once by hand.
 `ExternalBookKeeperTest.entriesThatTheBookiesHaveDroppedAreFoundAgain` shows what remains, and is expected to fail.
 
 ## Review
