@@ -165,9 +165,9 @@ class PlantedBugsTest {
             List.of(RETAINED),
             new Edit(
                 SERVER + "publish/Publisher.java",
-                "= expiry.head();",
+                "= expiry.head(ration.spell());",
                 "= new ResultEntry.Head(new dev.magpie.server.retention.Stamp(context.timeMs(),"
-                    + " feed.latest() + 1), expiry.head().expired());")),
+                    + " feed.latest() + 1), expiry.head(ration.spell()).expired());")),
         new Bug(
             "believing one voter's clock",
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
