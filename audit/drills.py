@@ -17,7 +17,8 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import callers  # noqa: F401 (these four add drills)
+import callers  # noqa: F401 (these five add drills)
+import deluge  # noqa: F401
 import mishaps  # noqa: F401
 import surroundings  # noqa: F401
 import users  # noqa: F401

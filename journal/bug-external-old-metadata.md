@@ -58,3 +58,6 @@ The first fix only reported the loss. Its reviewer added the record in BookKeepe
 
 A third engineer only read both, and found no way for them to harm a log whose metadata has not gone back, unless a copy of the cluster uses the same BookKeeper. [That](bug-copy-writes-to-external-bookkeeper.md), [a search that gave up too soon](bug-external-search-gives-up.md) and [a race over the anchor](bug-external-anchor-race.md) have since been shown.
 The two changed tests are as strict as before: one still demands an exact set of ledgers, and the other's old case must now lose nothing.
+
+A further reader judged the changes to the fixture `StockBookies` from `15be9cd1` to `72bdd788`. They weaken no test, and the old form was not wrong. They only add ways to run auto-recovery, drop a ledger, reset the ledgers' ids and delete a cookie.
+The bookies' checks of their disks are still on, and their flush interval is still BookKeeper's default, except where a new test calls `putOffFlushes`.

@@ -65,3 +65,6 @@ By reading, no way was found to count a span with an id twice across rounds, tak
 
 The capacity was not raised. On three nodes with 2 GB a group has 77 MB for everything, of which this table and the sessions have 21 MB and the reference load needs 30 to 53 MB.
 More memory could therefore give back a factor of two or three out of 500, and each takeover would have that much more to read. Only the index over the log, above, could give back much.
+
+A further reader judged the change to the two older tests of `ExportScenariosTest`. They are as strict as before: the seeds, the faults, the times and the draws are the same, and the model now follows each span where it followed each batch.
+The old form was not wrong for the old code, but it cannot stay, since it sent batches that had a fingerprint for a name and none for their spans. With the look-up of saved spans made to find nothing, all 101 cases fail, and those that were read complain of a span that is saved twice.
