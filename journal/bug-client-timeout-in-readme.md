@@ -21,3 +21,7 @@ None.
 ## Test
 
 None, since only a document changed.
+
+## Review
+
+Someone else compared the README with `MagpieClient`. Both places say 400 ms, as the code does, and 600 ms is no longer named.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `LedgerFilesTest.aTailIsFoundAfterTheLastJumpOfTheLedgerCounter`.
+
+## Review
+
+Someone else read the fix and worked out the ids. The counter stops jumping at half of the ids below the first tail's, so no tail's id exceeds 1.8 × 10¹⁸. The pattern takes all of those, and no number that is too large to parse.

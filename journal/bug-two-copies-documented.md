@@ -21,3 +21,7 @@ None.
 ## Test
 
 `NodeConfigTest.everyNumberOfCopiesThatThePageOnStorageDescribesIsAccepted`.
+
+## Review
+
+Someone else searched the other documents, and none offers `copies = 2`. The test reads only the page on storage.
