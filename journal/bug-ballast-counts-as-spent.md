@@ -22,3 +22,7 @@ Large disks have less room for takeovers while they are spent.
 ## Test
 
 `SpentReserveTest.theRoomThatTheBallastGivesBackIsUsedAtTheFullPace`. It can fail only where the tests' own file system is large.
+
+## Review
+
+Someone else worked out the thresholds, and found them right for storage's own writes. But the smaller margin was less than the voters' log needs, and on real nodes [that stopped the metadata for good](bug-voter-log-takes-last-room.md).

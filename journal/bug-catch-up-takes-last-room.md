@@ -22,3 +22,7 @@ Results catch up more slowly: a day's backlog of ten-second windows takes a quar
 ## Test
 
 `SmallDiskScenariosTest.overdueResultsLeaveRoomForTheNextExpiry`. `theClusterGoesOnByItselfOnceItsEventsHaveExpired` has its first form back, and passes with both retentions.
+
+## Review
+
+Someone else only read the fix. The pace is over twice that of the windows, so the backlog ends before the pacing does. A new owner was not held back, which [a later fix](bug-reserve-used-up.md) has closed.

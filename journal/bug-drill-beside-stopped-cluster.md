@@ -46,3 +46,5 @@ That engineer added the copy beside the folder and the rule for handovers.
 A third engineer only read both, and found no fault. The changed setups of the existing tests remove only the new records that would keep those tests from reaching their cases, and their assertions are kept.
 
 These reviews came before the admission.
+
+Someone else looked for ways in which the admission could stop a cluster with one bad disk. There was none in 69 random histories on real voters, which included `give-up` and disks from before it.

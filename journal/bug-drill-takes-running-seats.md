@@ -45,3 +45,5 @@ Both ways were tried again after the second fix, by its author. The real voters 
 Someone else only read the second fix. It ignores a teller only while the voter that would be moved still answers, and no lasting wait was found in that.
 
 These reviews came before the introductions.
+
+Their reviewer found the drill on a retired founder's machine, and saw it refused after the second fix. In 69 random histories of moves, handovers and old disks, the first form of the introductions locked no real node out.

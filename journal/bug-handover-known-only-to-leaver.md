@@ -37,3 +37,5 @@ A third engineer only read the second fix, and found no way for a leaver that vo
 The test that was replaced let the heir serve and then erased it, beside one lost disk and one that was put back, so it did not build the case that it named. The new one builds that case and demands the leaver's last writes, but it allows a second `give-up` where the old one allowed only one.
 
 These reviews came before the last fix, since which the test allows only one again.
+
+Someone else read the last fix, and cut the power of real nodes during two handovers and two `give-up`s. They went on each time, with every receipt kept. Those cuts were not aimed at the moment when only the leaver knows.

@@ -25,3 +25,7 @@ A segment has a new field, with 32 ledgers at most. So a node reports a loss tha
 ## Test
 
 `ManifestTailTest.thoseThatKnowOfItReportItsLossWhenTheyReturn`. `aSegmentThatWasDroppedAsEmptyIsNotReported` shows that an ordinary takeover raises no alarm.
+
+## Review
+
+Someone else read the fix for false alarms after trims, restores and old disks, and found only the one that is named under Cost, which has no test. No node reported a lost segment in two runs of restores, drains and `give-up` on real nodes, one of them with power cuts.

@@ -25,3 +25,7 @@ If a node with a slow clock is started over 30 s before all others, the time sta
 ## Test
 
 `LastNodeTest.theTimeStartsWithoutThemAndNoSingleClockPutsItAhead`.
+
+## Review
+
+The engineer who had found the bug ran the case again. The nodes start the time after 30 s, and `status` then shows the objections. Since [takeovers wait for absent machines](bug-second-line.md), the logs then wait until the old members are given up, as the last steps of the restore say. After that all 6,384 receipts were right.

@@ -24,3 +24,7 @@ One more read after a claim that is lost, and one more vote after a read of a ma
 ## Test
 
 In `OldMetadataTest`, `aNodeThatHadSeenTheLostSegmentListsItAgainToo` and `aNodeThatRanThroughARestoreWritesNoOldManifestBack`. Also `FormerVotersTest.aNodeThatRemembersWhatTheMetadataHasLostStops`.
+
+## Review
+
+The engineer who had found the bug ran both cases again, and read the fix for false alarms. A node forgets or stops only after a vote has confirmed the older state, so a lagging server cannot set either off.

@@ -27,3 +27,5 @@ None.
 ## Review
 
 Someone else only read the fix, and found no fault.
+
+A second reviewer moved voters to new ports, with their disks and without, in 25 random histories with stops in between. None was left waiting.

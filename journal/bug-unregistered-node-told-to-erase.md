@@ -22,3 +22,7 @@ Three more requests to the metadata store for each removal, and one small entry 
 ## Test
 
 `FormerVotersTest.norIsOneThatWasKilledThereBeforeItHadRegistered`.
+
+## Review
+
+Another engineer had shown the second case on real nodes, with an external ZooKeeper, and ran it again. The node now stays up, and objects like the others.

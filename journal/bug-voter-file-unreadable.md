@@ -22,3 +22,7 @@ None.
 ## Test
 
 `DamagedVoterTest.smallFilesWithBadBlocksCountAsDamaged` and `DatabaseTest.anOldSnapshotThatCannotBeReadFailsNoPurge`. Both stand in for the bad block with a file whose reads fail.
+
+## Review
+
+The engineer who had found the bug ran the same cases again, with an I/O error from each of seven files in turn and from an old snapshot. The voter healed each time.

@@ -21,3 +21,7 @@ On such a disk a voter writes up to twice as much, and can go back less far if a
 ## Test
 
 `SpaceTest.aVoterGoesOnWritingInTheLastRoomOfItsDisk` writes 6 MB through a voter on a file system of 4 MB. It needs the right to mount.
+
+## Review
+
+The engineer who had found the bug ran the same three nodes again. Each voter's folder stayed between 1.0 and 1.3 MB for over four minutes, and 7 MB stayed free.
