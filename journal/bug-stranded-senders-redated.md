@@ -24,7 +24,8 @@ Now a group asks before it gives up on a punctual sender whose watermark is behi
 A node that does not answer counts as a fault too. One rule then covers every fault, wherever it was: it holds the window for that sender until 4.5 s after its end.
 Only the limit depends on [the kind of fault](../docs/architecture.md#when-a-window-closes). That also closes the cases of a bad link, and of a node without logs.
 
-The Java client now leaves a silent node after 4 s at most. After a move it sends all its old batches before any new one, whose watermark would otherwise tell the window to stop waiting.
+The Java client now leaves a silent node after 4 s at most. After a move, a new batch carries no watermark while it overtakes old ones, or the window would stop waiting for those.
+A first attempt held the new batches back instead. While one group was down, that would have kept their events from all the others.
 
 We also tried to await every punctual sender that has a gap in its numbers. In the simulation that delayed results by up to 8 s after each crash, so such a sender still gets only 500 ms beyond the other waits.
 
@@ -39,7 +40,7 @@ Nodes have one more request. Where each receipt takes over 4 s, a client now kee
 ## Test
 
 In `HeldUpSendersScenariosTest`, `aWindowWaitsForSendersThatTakeSixSecondsToLeaveAnIsolatedNode` and `aWindowWaitsForSendersWhoseNodeHasABadLink`.
-In `SenderTest`, `aClientThatSlowReceiptsMadePatientLeavesASilentNodeWhileItsWindowWaits` and `noNewWatermarkOvertakesTheBatchesThatAreSentAgain`.
+In `SenderTest`, `aClientThatSlowReceiptsMadePatientLeavesASilentNodeWhileItsWindowWaits`, `noNewWatermarkOvertakesTheBatchesThatAreSentAgain` and `newBatchesGoOutWhileOldOnesAreRefused`.
 
 With the cluster of seed 6302 and a shorter list of faults, two deaf nodes redated nothing of the Java clients, and a split of the peer network 0.5% of one window. Before the fix, one of six deaf nodes had redated 4.2%.
 

@@ -349,10 +349,8 @@ final class Sender implements Host.Guest, EventLoop.Client {
 
   private void sendNew(long nowMs) {
     Link link = route.current();
-    while (link != null
-        && !overloaded
-        && !isResending()
-        && nextSequence - settledBelow() < MAX_UNSETTLED) {
+    while (link != null && !overloaded && nextSequence - settledBelow() < MAX_UNSETTLED) {
+
       if (cutDue) {
         cutDue = false;
         cut(nowMs);
@@ -379,14 +377,6 @@ final class Sender implements Host.Guest, EventLoop.Client {
     }
   }
 
-  /**
-   * Whether some batch has yet to be tried on the current link. A new one must not overtake it,
-   * since a window soon stops waiting once a sender's watermark has reached its end.
-   */
-  private boolean isResending() {
-    return !waiting.isEmpty() && waiting.getFirst().lastSentMs < linkedAtMs;
-  }
-
   private void cut(long nowMs) {
     long wallClockMs = host.wallClockMs();
     watermark.noteCut(nowMs, wallClockMs, outbox.cut(rhythm.stragglersBeforeMs(wallClockMs)));
@@ -396,8 +386,14 @@ final class Sender implements Host.Guest, EventLoop.Client {
     }
   }
 
-  /** A client that closes says so, and no window waits for it again. */
+  /**
+   * A client that closes says so, and no window waits for it again. A new batch overtakes those
+   * that have yet to be tried on the current link, so it has no watermark.
+   */
   private long watermarkMs() {
+    if (!waiting.isEmpty() && waiting.getFirst().lastSentMs < linkedAtMs) {
+      return Batch.NO_WATERMARK;
+    }
     return outbox.isClosed() && nextSequence > 0 ? Long.MAX_VALUE : watermark.ms();
   }
 

@@ -324,8 +324,36 @@ class SenderTest {
       world.b.state = State.UP;
       world.c.state = State.UP;
       world.load(10_000);
-      assertThat(world.host.stored.values()).extracting(SimulatedHost.Stored::atMs).isSorted();
+      long lastEventMs =
+          world.host.stored.values().stream()
+              .filter(stored -> stored.batch().size() > 0 && stored.batch().earliestMs() < 10_000)
+              .mapToLong(SimulatedHost.Stored::atMs)
+              .max()
+              .orElseThrow();
+      assertThat(world.host.stored.values())
+          .filteredOn(stored -> stored.batch().label().watermarkMs() >= 10_000)
+          .isNotEmpty()
+          .allMatch(stored -> stored.atMs() >= lastEventMs);
     }
+  }
+
+  /**
+   * While one of its groups is down, each batch is refused, and yet the others save their parts.
+   */
+  @Test
+  void newBatchesGoOutWhileOldOnesAreRefused() {
+    World world = new World();
+    world.load(1_000);
+    List<Long> offeredMs = new ArrayList<>();
+    for (Node node : world.host.nodes.values()) {
+      node.refuse =
+          batch -> {
+            offeredMs.add(batch.latestMs());
+            return unavailable();
+          };
+    }
+    world.load(19_400);
+    assertThat(offeredMs).anyMatch(timeMs -> timeMs >= 19_900);
   }
 
   @Test
