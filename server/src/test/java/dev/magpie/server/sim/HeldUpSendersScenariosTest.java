@@ -8,6 +8,7 @@ import dev.magpie.server.Context;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fault of the cluster holds up punctual senders, and their windows wait for them. */
 @Tag("slow")
@@ -103,13 +104,31 @@ class HeldUpSendersScenariosTest {
     assertNothingIsRedated();
   }
 
+  /** Each batch needs several groups, and one of them finds no new owner for a long time. */
+  @Test
+  @ExpectedToFail(
+      value = "Healthy groups wait at most 8 s for senders that another group holds up",
+      withExceptions = AssertionError.class)
+  void aWindowWaitsForSendersThatWaitForAGroupWithoutAnOwner() {
+    Host dead = world.ownerOf(Context.groupLog(0));
+    world.metadata.down.lastFor(14_000);
+    dead.crash();
+    fleet.senders.forEach(sender -> sender.source.strandAt(dead, 15_000));
+
+    assertNothingIsRedatedWithin(30_000);
+  }
+
   private void runUntilWindowEnd(long offsetMs) {
     long windowMs = world.plan.layout().windowMs();
     world.scheduler.runFor(Math.floorMod(offsetMs - world.scheduler.timeOfDayMs(), windowMs));
   }
 
   private void assertNothingIsRedated() {
-    assertThat(resultsWithin(world, 15_000))
+    assertNothingIsRedatedWithin(15_000);
+  }
+
+  private void assertNothingIsRedatedWithin(long ms) {
+    assertThat(resultsWithin(world, ms))
         .isNotEmpty()
         .extracting(published -> published.result().redatedEvents())
         .containsOnly(0L);
