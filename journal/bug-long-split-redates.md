@@ -4,7 +4,7 @@ Status: open.
 
 ## How it showed
 
-Five real nodes were split into two and three for 17 s, and clients reached all of them. Of 16 windows in a row, 23 to 49% were redated, in all groups (P36). That was before [the roll call](bug-stranded-senders-redated.md), and it was not traced.
+Five real nodes were split into two and three for 17 s, and clients reached all of them. Of 16 windows in a row, 23 to 49% were redated, in all groups (P36). That was before [the roll call](bug-stranded-senders-redated.md), and it was not traced. With it, one of two shorter splits still redated 11% of a window.
 The simulation shows what the roll call leaves: a group has no owner for 14 s, its senders wait for their receipts, and the other groups of those senders redate their backlog.
 
 ## Cause
