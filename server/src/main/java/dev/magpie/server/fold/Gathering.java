@@ -77,6 +77,8 @@ public final class Gathering {
   private final Consumer<List<Integer>> onProgress;
   private final Map<Integer, Search> missing = new TreeMap<>();
   private final List<WindowPart> parts = new ArrayList<>();
+  // For each node that was asked, whether it has replied.
+  private final Map<String, Boolean> replied = new TreeMap<>();
   private final Hedge hedge;
   private final long beganMs;
   private final List<String> arrivals = new ArrayList<>();
@@ -255,20 +257,26 @@ public final class Gathering {
         Placement.candidates(view).stream()
             .filter(node -> !node.id().equals(context.self()) && !node.equals(errand.node()))
             .toList();
+    // One that has not answered for this window is probably out of reach too.
+    List<Member> likely =
+        others.stream().filter(node -> replied.getOrDefault(node.id(), true)).toList();
+    List<Member> ways = likely.isEmpty() ? others : likely;
     Search search = missing.get(errand.groups().get(0));
-    return others.isEmpty() || search == null
+    return ways.isEmpty() || search == null
         ? errand
         : new Errand(
-            others.get(Math.floorMod(window + search.asks / 2, others.size())), errand.groups());
+            ways.get(Math.floorMod(window + search.asks / 2, ways.size())), errand.groups());
   }
 
   private void send(Errand errand) {
     long sentMs = loop.nowMs();
     long heldMs = waitNowMs();
     Fetch request = new Fetch(window, errand.groups(), heldMs, limits.replyBytes(next), false);
+    replied.putIfAbsent(errand.node().id(), false);
     loop.after(
         NodeFold.fetch(context, errand.node(), request, TIMEOUT_MS),
         reply -> {
+          replied.put(errand.node().id(), true);
           askAgainSoon(errand, sentMs, heldMs, true);
           noteAdvancing(reply.advancing());
           reply.deferred().forEach(group -> searchOf(group).deferred = true);
