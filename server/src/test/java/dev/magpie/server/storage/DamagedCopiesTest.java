@@ -217,9 +217,10 @@ class DamagedCopiesTest extends StorageFixture {
     try (Client client = cluster.client()) {
       cluster.start("a");
       client.takeOver(LOG, 3);
+      // A node that ends its write-off only now distrusts the new segment, so the writer stays.
+      cluster.node("a").awaitRepair();
+      cluster.node("c").awaitRepair();
     }
-    cluster.node("a").awaitRepair();
-    cluster.node("c").awaitRepair();
   }
 
   private void giveUpAllEntries() throws Exception {

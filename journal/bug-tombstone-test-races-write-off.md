@@ -1,0 +1,26 @@
+# A test of tombstones waited for a repair that needed a writer
+
+Status: fixed.
+
+## How it showed
+
+`DamagedCopiesTest.aTombstoneIsReplacedOnceItsEntryHasReturned` failed once on a busy machine. A node counted a segment as short for a minute, and named no problem.
+
+## Cause
+
+The test was wrong. It starts a node that was given up, takes the log over, closes that writer, and waits for the node's repair. The node ends its write-off in its first round of repair, and from then on distrusts all older ledgers.
+If the takeover came first, the open segment was one of those. Only a writer can close an open segment, so the node rightly went on counting it. In a cluster every log has an owner, which moves on at once.
+
+Holding back the node's read of the write-offs until after the takeover gave the same failure.
+
+## Fix
+
+The writer stays until the repair has ended. What the test demands and how long it waits are unchanged. It passed with the read held back.
+
+## Cost
+
+None.
+
+## Test
+
+That one, and `whatANodeBringsBackAfterItWasGivenUpIsNeitherHiddenNorOverwritten`, which begins in the same way.
