@@ -263,8 +263,10 @@ final class Database extends ZKDatabase {
     }
     files.write(() -> DurableFiles.sync(files.folder()));
     long oldestZxid = zxidOf(kept.get(kept.size() - 1));
+    // First, or a log that begins meanwhile would seem needless if the snapshots are ahead of it.
+    File[] present = allFiles();
     List<File> neededLogs = List.of(snapLog.getSnapshotLogs(oldestZxid));
-    for (File file : allFiles()) {
+    for (File file : present) {
       long zxid = zxidOf(file);
       if (zxid >= 0 && zxid < oldestZxid && !neededLogs.contains(file)) {
         files.write(() -> Files.deleteIfExists(file.toPath()));

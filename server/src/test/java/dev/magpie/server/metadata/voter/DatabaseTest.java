@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
@@ -185,6 +186,31 @@ class DatabaseTest {
     reopen();
     assertThat(database.getDataTreeLastProcessedZxid()).isEqualTo(zxidOf(23));
     assertThat(database.hasHoles()).isFalse();
+  }
+
+  /** After its disk has hung, a follower has applied much that it has yet to log. */
+  @Test
+  void aLogThatBeginsDuringAPurgeStaysThoughTheSnapshotsAreAheadOfIt() throws Exception {
+    for (int applied = 1000; applied < 1003; applied++) {
+      database.getDataTree().lastProcessedZxid = zxidOf(applied);
+      snapshot();
+    }
+    FutureTask<Void> catchingUp =
+        new FutureTask<>(
+            () -> {
+              for (int number = 21; number < 220; number++) {
+                database.rollLog();
+                log(number);
+                assertThat(logFrom(number)).exists();
+              }
+              return null;
+            });
+    new Thread(catchingUp).start();
+
+    while (!catchingUp.isDone()) {
+      database.purge();
+    }
+    catchingUp.get();
   }
 
   @Test
