@@ -26,3 +26,7 @@ Large disks have less room for takeovers while they are spent.
 ## Review
 
 Someone else worked out the thresholds, and found them right for storage's own writes. But the smaller margin was less than the voters' log needs, and on real nodes [that stopped the metadata for good](bug-voter-log-takes-last-room.md).
+
+## Review
+
+A reviewer only read the thresholds, and found that they are as described.

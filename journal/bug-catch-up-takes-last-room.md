@@ -13,11 +13,11 @@ Rationing builds up a backlog, and ended altogether as soon as the disks had som
 
 ## Fix
 
-After a spell of rationing, an owner writes at most ten seals or results a second, or four in each window if that is more. That lasts as long again as the spell did.
+After a spell of rationing, an owner writes at most ten seals or results a second, or four in each window if that is more. That lasts as long again as the spell did, and now 30 s at most.
 
 ## Cost
 
-Results catch up more slowly: a day's backlog of ten-second windows takes a quarter of an hour. A new owner knows nothing of its predecessor's spell, and is not held back.
+Results catch up more slowly. At first a day's backlog of ten-second windows took a quarter of an hour.
 
 ## Test
 
@@ -26,3 +26,7 @@ Results catch up more slowly: a day's backlog of ten-second windows takes a quar
 ## Review
 
 Someone else only read the fix. The pace is over twice that of the windows, so the backlog ends before the pacing does. A new owner was not held back, which [a later fix](bug-reserve-used-up.md) has closed.
+
+## Review
+
+A reviewer took the pace out, and two scenarios of `SmallDiskScenariosTest` stopped for good, so it is needed. Its cost [broke the promise to be on time within 90 s](bug-slow-catch-up-with-room.md), which is mended.

@@ -17,12 +17,14 @@ import java.util.function.LongSupplier;
  * <p>Each entry records that time, and a new owner goes on with the pause that had begun. So
  * takeovers add no entries, and a segment that stays empty is deleted after the next one.
  *
- * <p>An owner hears only a few times a second whether the disks are spent. So it works off the
- * backlog at a measured pace, or the burst would take the last room before it could be told.
+ * <p>An owner hears only a few times a second whether the disks are spent. So it begins to work off
+ * the backlog at a measured pace, or the burst would take the last room before it could be told.
+ * Later the publisher keeps to that pace only while the disks are below their reserve.
  */
 public final class Ration {
   private static final int PAUSES_IN_SPELL = 4;
   private static final long CATCH_UP_PAUSE_MS = 100;
+  private static final long LONGEST_PACED_MS = 30_000;
   private static final long NOT_SPENT = Long.MIN_VALUE;
 
   /**
@@ -54,6 +56,7 @@ public final class Ration {
   private long nextMs = Long.MIN_VALUE;
   // By then the backlog is worked off, at twice the pace of the windows or more.
   private long caughtUpMs = Long.MIN_VALUE;
+  private long pacedUntilMs = Long.MIN_VALUE;
 
   /** {@code last} is that of the log's last entry. */
   public Ration(
@@ -92,6 +95,7 @@ public final class Ration {
     // A shorter retention frees nothing until more entries are written, so the pauses begin anew.
     if (spentSinceMs != NOT_SPENT && (!spent || retentionMs.getAsLong() < spellsRetentionMs)) {
       caughtUpMs = Math.max(caughtUpMs, spentSinceMs) + 2 * (nowMs - spentSinceMs);
+      pacedUntilMs = Math.min(caughtUpMs, nowMs + LONGEST_PACED_MS);
       spentSinceMs = NOT_SPENT;
       nextMs = nowMs;
     }
@@ -114,7 +118,7 @@ public final class Ration {
     if (spentSinceMs != NOT_SPENT) {
       return Math.max(windowMs, (nowMs - spentSinceMs) / PAUSES_IN_SPELL);
     }
-    return nowMs < caughtUpMs ? catchUpPauseMs(windowMs) : 0;
+    return nowMs < pacedUntilMs ? catchUpPauseMs(windowMs) : 0;
   }
 
   /** The least time between two results of a backlog that might fill the disks. */

@@ -78,6 +78,17 @@ class SmallDiskScenariosTest {
   }
 
   @Test
+  void resultsAreSoonOnTimeOnceTheDisksHaveAmpleRoomAgain() {
+    Simulation world = filledUp(1, planOf(HOUR_MS));
+    world.scheduler.runFor(HOUR_MS / 3);
+
+    world.logs.machines.forEach(machine -> machine.disk.limitTo(Long.MAX_VALUE));
+    world.scheduler.runFor(80_000);
+
+    Scenario.assertCompleteFor(world, 10_000, Scenario.FRESH_MS);
+  }
+
+  @Test
   void takeoversDoNotUseUpTheLastRoom() {
     Plan shorter = planOf(20_000);
     Simulation world = Scenario.settled(1, shorter, new StoragePlan(3, 1 << 28, HOUR_MS, HOUR_MS));
