@@ -28,3 +28,8 @@ A node that has just joined or moved can own no log until a listed node has run 
 ## Test
 
 `ExternalStepBackTest.aCopyOfTheClusterChangesNothing` and `aNodeAtANewAddressIsLetInByAnotherOrByAnOperator`. `aCopyWithTheSameAddressesChangesNothingEither` shows what remains, and is expected to fail.
+
+## Review
+
+A reviewer only read it, looking for an honest cluster that is locked out. Nodes that join, move or are replaced while a listed one runs are let in. One more case needs the operator: BookKeeper's metadata goes back to before all present addresses while Magpie is stopped.
+The promises to resume without an operator assume the embedded storage, so none is broken.

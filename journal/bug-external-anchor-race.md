@@ -23,3 +23,7 @@ At each new segment, appends wait for one more read of Magpie's metadata. A take
 ## Test
 
 `ExternalStepBackTest.aWriterWhoseSegmentWasForgottenBeforeItsAnchorIsToldNothing`.
+
+## Review
+
+A reviewer only read it, and went through the orders of the writer's two steps and the takeover's two. In each, one of them finds the other.

@@ -61,3 +61,6 @@ The two changed tests are as strict as before: one still demands an exact set of
 
 A further reader judged the changes to the fixture `StockBookies` from `15be9cd1` to `72bdd788`. They weaken no test, and the old form was not wrong. They only add ways to run auto-recovery, drop a ledger, reset the ledgers' ids and delete a cookie.
 The bookies' checks of their disks are still on, and their flush interval is still BookKeeper's default, except where a new test calls `putOffFlushes`.
+
+A fourth attacked the synchronous signposts with stock bookies, and found [two ways in which a log waited for ever](bug-signpost-never-written.md), both mended. By reading, a ledger that was rightly trimmed is entered again only in a race, and is then deleted after the next hourly scan.
+The exact set of ledgers in `ExternalBookKeeperTest` gained the roster, and is as strict as before.

@@ -21,3 +21,7 @@ After such a step back, a log waits for that bookie until it returns or is decom
 ## Test
 
 `ExternalStepBackTest.aTakeoverWaitsForASilentBookieThatMayHoldAForgottenSegment`.
+
+## Review
+
+A reviewer only read it, and found no way in which silence still counts as a denial, other than that of a bookie that has been decommissioned.

@@ -116,6 +116,44 @@ class ExternalStepBackTest extends StorageFixture {
     }
   }
 
+  /** The backup is older than the retention, so its anchor names a segment that is long gone. */
+  @Test
+  void aLogGoesOnAfterBookKeeperAloneHasGoneBackPastATrim() throws Exception {
+    Segment trimmed = ownAndAppend(10);
+    Backup backup = backUp();
+    ownAndAppend(10);
+    try (LedgerLogStore store = open()) {
+      store.trim(LOG, 10).join();
+      await(() -> !StockBookies.backUp(client).containsKey(trimmed.ledger()));
+    }
+    drop(trimmed, "a", "b", "c");
+    StockBookies.restore(backup.ledgers(), client);
+
+    try (LedgerLogStore store = open()) {
+      assertThat(takeOver(store, LOG, ++epoch).start()).isGreaterThanOrEqualTo(20);
+      assertThat(store.read(LOG, 10, 20).join()).hasSize(10);
+    }
+  }
+
+  @Test
+  void aLogGoesOnOnceTwoLostBookiesAreDecommissioned() throws Exception {
+    try (LedgerLogStore store = open()) {
+      LogWriter writer = takeOver(store, LOG, 1);
+      written.append(writer, 10);
+      await(() -> holds(store, "c", manifest().openLedger(), 10));
+      stock.stop("a", "b");
+      stock.start("d", "e");
+      await(() -> manifest().segmentsOn("d") + manifest().segmentsOn("e") > 0);
+      writer.close();
+
+      stock.deleteCookieOf("a");
+      stock.deleteCookieOf("b");
+
+      written.append(takeOver(store, LOG, 2), 10);
+      written.check(store, 0);
+    }
+  }
+
   /**
    * One owner stands still with its segment committed, and the manifest goes back. It wakes when
    * the next has read the anchor, and is about to commit a segment of its own.

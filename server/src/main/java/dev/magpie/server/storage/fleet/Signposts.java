@@ -42,7 +42,7 @@ final class Signposts {
   }
 
   /**
-   * Completes once a quorum has it.
+   * Completes once a quorum has it, or all members do that still have the ledger.
    *
    * @param durable how many entries BookKeeper has closed the ledger with
    */
@@ -52,8 +52,9 @@ final class Signposts {
     LedgerEntry signpost =
         LedgerEntry.of(closed.ledger(), id, Math.max(-1, durable - 2), -1, Json.toBytes(next));
     List<CompletableFuture<Added>> sent = toAll(closed, node -> bookies.restore(node, signpost));
-    return decided(
-        closed, sent, quorumOf(closed), Added.SYNCED::equals, added -> added != Added.SYNCED);
+    // A recovery's write is fenced only by a bookie that has deleted the ledger, as after a trim.
+    Predicate<Added> isMissing = added -> added != Added.SYNCED && added != Added.FENCED;
+    return decided(closed, sent, quorumOf(closed), Added.SYNCED::equals, isMissing);
   }
 
   /** Fences the segment, and gives the one that came after it. Fails if that cannot be told yet. */
