@@ -144,7 +144,7 @@ final class Route {
     if (current != null) {
       LOG.debug("{} saves nothing; looking for another node", current.url());
       nodes.failed(current.url(), nowMs);
-      patience.timedOut();
+      patience.stalled();
       searching = true;
       connectAtMs = candidates.isEmpty() ? nowMs : connectAtMs;
     }

@@ -298,6 +298,7 @@ final class Sender implements Host.Guest, EventLoop.Client {
 
   private void refused(Link link, Reply.Refused reply, long nowMs) {
     Refusal refusal = reply.refusal();
+    patience.refused();
     if (reply.sequence() == Frames.NO_SEQUENCE) {
       broke(link, refusal.detail());
       return;
@@ -350,7 +351,6 @@ final class Sender implements Host.Guest, EventLoop.Client {
   private void sendNew(long nowMs) {
     Link link = route.current();
     while (link != null && !overloaded && nextSequence - settledBelow() < MAX_UNSETTLED) {
-
       if (cutDue) {
         cutDue = false;
         cut(nowMs);

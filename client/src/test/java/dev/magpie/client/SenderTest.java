@@ -313,6 +313,19 @@ class SenderTest {
     assertThat(world.sender.node()).isNotEqualTo(Optional.of("a"));
   }
 
+  /** As behind a very slow link, where a client that kept moving would never hear an answer. */
+  @Test
+  void aClientGetsItsReceiptsWhereEachTakesTwelveSeconds() {
+    World world = new World();
+    for (long saveMs : List.of(3_000L, 6_000L, 12_000L)) {
+      world.host.nodes.values().forEach(node -> node.saveMs = saveMs);
+      world.load(30_000);
+    }
+    long saved = world.sender.stats().saved();
+    world.load(60_000);
+    assertThat(world.sender.stats().saved()).isGreaterThan(saved);
+  }
+
   @Test
   void noNewWatermarkOvertakesTheBatchesThatAreSentAgain() {
     for (long pausedMs = 4_000; pausedMs < 7_000; pausedMs += 200) {
