@@ -133,6 +133,11 @@ public final class Gathering {
     }
   }
 
+  /** No standby is asked for a part within this time. */
+  public void leaveToOwners(long ms) {
+    hedge.postpone(List.copyOf(missing.keySet()), ms);
+  }
+
   /** Whether a group is missing only because its large part has not had a turn yet. */
   public boolean awaitsLargeParts() {
     return large.stream()

@@ -48,6 +48,12 @@ public final class Publisher {
 
   private static final long LATE_MS = 500;
 
+  /**
+   * A new publisher that finds results this late follows a node that hung. The heirs of that node's
+   * groups get as long to make their parts again, since standbys would only compete with them.
+   */
+  private static final long REBUILD_MS = 3000;
+
   private record Prepared(byte[] json, SummaryRef summary) {}
 
   private final Context context;
@@ -68,6 +74,7 @@ public final class Publisher {
   private long nextToGather;
   private long gatheredMs;
   private long lastTickMs;
+  private long hedgeFromMs;
   private boolean folding;
 
   private Publisher(Context context, Tenure tenure, ResultFeed feed, ResultEntry.Head last) {
@@ -106,6 +113,8 @@ public final class Publisher {
     nextToGather = context.firstWindow() + tenure.nextIndex();
     feed.publishFrom(tenure, nextToGather - 1, expired);
     lastTickMs = loop.nowMs();
+    boolean late = context.timeMs() - layout.endOf(nextToGather) > REBUILD_MS;
+    hedgeFromMs = late ? lastTickMs + REBUILD_MS : lastTickMs;
     Arrays.fill(awaitedSinceMs, lastTickMs);
     Arrays.fill(progressMs, lastTickMs);
     tenure.beginServing();
@@ -149,6 +158,9 @@ public final class Publisher {
       gatherings.addLast(
           new Gathering(
               context, loop, window, groups -> arrived(window, groups), this::progressed));
+      if (loop.nowMs() < hedgeFromMs) {
+        gatherings.getLast().leaveToOwners(hedgeFromMs - loop.nowMs());
+      }
     }
     Gathering next = gatherings.peekFirst();
     if (next != null && !folding) {
