@@ -27,3 +27,7 @@ After a stall, a sender without watermarks that just has nothing to send is awai
 In `HeldUpSendersScenariosTest`, `aWindowWaitsForSendersThatWaitedForReceiptsWhileAllDisksHung` and `aWindowWaitsForASenderWithoutWatermarksThatWaitedForAReceiptWhileAllDisksHung`.
 
 On four real nodes, two hangs and a pause of three nodes redated nothing of the Java clients. That proves little, since six hangs without the fix redated nothing either.
+
+## Review
+
+Someone else stalled one node's logs in the simulation. The stall of another group could [delay a partial result](bug-roll-call-delays-partial-result.md), so it now holds a window for 8 s at most.

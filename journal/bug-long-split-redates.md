@@ -9,16 +9,27 @@ The simulation shows what the roll call leaves: a group has no owner for 14 s, i
 
 ## Cause
 
-A group that nobody serves reports no stall. The other groups learn only that a node is silent or holds batches, and wait at most 8 s for that, since a result is promised within 11 s while one node is at fault (P60).
+The healthy groups wait for such senders only until the result is due, which is 8 s after the window's end by default. The same goes for senders that another group's stall holds up.
+They also wait only for senders with watermarks: one without is given up at the grace while another group has no owner.
 
 ## Fix
 
-None has been tried. The roll call could count a group without a serving owner as a stall. The healthy groups would then delay the partial result (P62) for as long as they wait, so that needs a choice between the two.
+The roll call now learns which groups are served. While one is not and all nodes answer, the others wait until `partial_after`. With `never`, the simulated case redates nothing.
+
+A real attempt went further, and waited until `max_wait` whatever the deadline. The failing test then passed. But with an owner dead for 30 s and watermarks that lagged, no partial result came at all, and the first result took 33.5 s (P62). So it was taken back.
+
+## Why no fix is possible
+
+This covers only a sender that sends nothing until it has its receipt, while the results log is in reach. A healthy group must seal within 3 s of the deadline, or the partial result is late (P62), or lacks a group that is making progress (P53).
+The sender's events come after that seal, so they are redated (P36). A published window cannot take them later (P7).
+
+It does not cover the rest, which could be narrowed: a split in which an owner is silent and there is no deadline, a results log that is out of reach too, and senders without watermarks.
+The Java client could also get its backlog to the healthy groups sooner. After a move it sends only one old batch in each pause until a receipt comes.
 
 ## Cost
 
-None.
+Nodes tell each other which groups they serve.
 
 ## Test
 
-`HeldUpSendersScenariosTest.aWindowWaitsForSendersThatWaitForAGroupWithoutAnOwner`, which is expected to fail.
+In `HeldUpSendersScenariosTest`, `aWindowWaitsForSendersThatWaitForAGroupWithoutAnOwner` and `aWindowWaitsForASenderWithoutWatermarksThatWaitsForASlowTakeover` are expected to fail. `withoutADeadlineAWindowWaitsForSendersThatWaitForAGroupWithoutAnOwner` and `aWindowWaitsForSendersThatWaitForASlowTakeover` pass.

@@ -23,3 +23,7 @@ An owner that stalls again and again on full processors now loses its logs, and 
 ## Test
 
 `HeldUpSendersScenariosTest.aWindowWaitsForSendersThatMissedTheMomentBetweenTwoPausesOfAllNodes`. `StutterScenariosTest` bounds the cost.
+
+## Review
+
+Someone else read the fix and ran its tests, and found no fault.

@@ -21,3 +21,7 @@ Where a hand-over has failed, a window that ends in those two seconds waits for 
 ## Test
 
 `HeldUpSendersScenariosTest.nodesThatAllStopAtOnceLeaveTheirWindowsOpen`. It tells the groups itself, since the simulation does not run `Node`. On four real nodes, two stops of all then redated nothing of the Java clients.
+
+## Review
+
+Someone else only read it. The stop cannot hang on it, since it sets a flag, and after a hand-over the node has no group left to hold back. No test covers the call in `Node.close`.

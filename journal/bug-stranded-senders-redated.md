@@ -31,11 +31,11 @@ We also tried to await every punctual sender that has a gap in its numbers. In t
 
 ## Cost
 
-Nobody can tell senders that died with a machine from those that wait at one which is cut off. So if punctual senders die at about the time that a node fails, results come up to 8 s after their windows, for about ten seconds. It was 3.5 s.
+A node whose process has died refuses connections, and holds no senders. But nobody can tell a machine without power from one that is cut off. So if punctual senders die at about the time that a node falls silent, results come up to 8 s after their windows, for about ten seconds. It was 3.5 s.
 A sender whose events are punctual but whose watermarks always lag has the same effect while a node is silent. On four real nodes with senders of all kinds, the latest result beside a deaf node took 8.1 s in both tries, and 3.6 to 6.3 s before.
 A window whose punctual sender misses the grace is sealed one round trip between the nodes later, and each node that has such a group asks all others a few times.
 
-Nodes have one more request. Where each receipt takes over 4 s, a client now keeps changing nodes.
+Nodes have one more request. Where each receipt takes over 4 s, a client changes nodes more often.
 
 ## Test
 
@@ -44,5 +44,18 @@ In `SenderTest`, `aClientThatSlowReceiptsMadePatientLeavesASilentNodeWhileItsWin
 
 With the cluster of seed 6302 and a shorter list of faults, two deaf nodes redated nothing of the Java clients, and a split of the peer network 0.5% of one window. Before the fix, one of six deaf nodes had redated 4.2%.
 
-The cost is bounded by the three tests of `WatermarkScenariosTest` whose names begin with `sendersThatDiedWith`, `sendersThatDiedAs` and `sendersThatDieIn`. The first used to demand 3.5 s after a crash,
-which contradicts the wait for senders that are back after 6 s. That bound is now demanded after a clean stop.
+The tests of `WatermarkScenariosTest` whose names begin with `sendersThatDie` bound the cost.
+
+## Review
+
+The fix had changed two fault tests, and someone else judged both.
+
+`sendersThatDiedWithANodeHoldAWindowForThreeSecondsAtMost` had been loosened to 8 s. It was not wrong, since a dead process can be told from one that is cut off. It is back as it was, and passes now that the roll call
+tells them apart. A firewall that rejects packets passes for a dead process, and so earns only the wait that follows any takeover.
+
+`FailoverScenariosTest.aColdNodeGetsNoLogByBalancingFailureOrARestartOfAnother` had been given senders that retry within 100 ms. The old test was wrong. Its senders lost tries at dead nodes for 2 s and more, and it demanded results within 1.5 s,
+so it forbade the wait that P36 promises. Even at d1b29dd its results came later than that with 8 of 30 seeds, and 29 of the runs redated events. The new form keeps every limit.
+The old workload stays beside it in `aColdNodeGetsNoLogWhileSendersTryNodesAtRandom`, with the limit that the documents give for that wait.
+
+Attacks in the simulation showed three faults that the fix had brought in: [a roll call to every node](bug-roll-call-asks-every-node.md), [late partial results](bug-roll-call-delays-partial-result.md) and [a client that starves on a slow link](bug-client-starves-on-slow-link.md).
+With watermarks that always lagged, one node with slow or flapping storage delayed results by 7.6 s at most. The batches without a watermark were only read.

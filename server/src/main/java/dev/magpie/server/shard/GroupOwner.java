@@ -41,7 +41,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,6 +185,10 @@ final class GroupOwner {
   boolean isAdvancingTo(long window, long withinMs) {
     return sealedBelow <= window
         && Math.max(progressMs, follower.replayedMs()) >= loop.nowMs() - withinMs;
+  }
+
+  boolean isServing() {
+    return tenure.isServing();
   }
 
   /** As of the last seal. */
@@ -398,7 +401,7 @@ final class GroupOwner {
 
     private void tick() {
       stamp();
-      policy.setWaits(context.graceMs(), context.maxWaitMs());
+      policy.setWaits(context.graceMs(), context.maxWaitMs(), context.partialAfterMs());
       parts.dropThrough(published.getAsLong());
       admission.settle();
       tenure.setDueIn(dueMs(parts.sealedBelow()) - context.timeMs());
@@ -466,8 +469,12 @@ final class GroupOwner {
         return;
       }
       RollCall.Findings findings = rollCall.call();
-      Stream.concat(Stream.ofNullable(lastStall), findings.stalls().stream())
-          .forEach(stall -> policy.noteStall(stall.beganMs(), Math.min(stall.endedMs(), nowMs)));
+      if (lastStall != null) {
+        policy.noteStall(lastStall.beganMs(), Math.min(lastStall.endedMs(), nowMs));
+      }
+      for (RollCall.Stall stall : findings.stalls()) {
+        policy.noteStallElsewhere(stall.beganMs(), Math.min(stall.endedMs(), nowMs));
+      }
       if (awaited.heldUp() && untilDueMs <= 0) {
         policy.noteHeldUp(window, findings, nowMs);
       }

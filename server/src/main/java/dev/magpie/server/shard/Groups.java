@@ -15,6 +15,7 @@ import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.shard.session.SessionUsage;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -106,7 +107,7 @@ public final class Groups {
     this.unansweredBytes = new AtomicLongArray(context.layout().groups());
     long openMs = 3 * context.layout().windowMs() + context.graceMs();
     this.memory = new GroupMemory(context.heap().groups(), loop::nowMs, openMs + FOLLOWER_IDLE_MS);
-    this.rollCall = new RollCall(context, loop);
+    this.rollCall = new RollCall(context, loop, this::served);
     Peers peers = context.peers();
     peers.serve(SealedQuery.class, query -> ask(query.group(), GroupOwner::sealed));
     peers.serve(
@@ -144,6 +145,17 @@ public final class Groups {
         view.members().values().stream()
             .filter(node -> node.has(Role.SHARD) && !view.guidance().isDraining(node.id()))
             .count();
+  }
+
+  private List<Integer> served() {
+    List<Integer> served = new ArrayList<>();
+    for (int group = 0; group < owners.length(); group++) {
+      GroupOwner owner = owners.get(group);
+      if (owner != null && owner.isServing()) {
+        served.add(group);
+      }
+    }
+    return served;
   }
 
   public RollCall rollCall() {

@@ -3,35 +3,71 @@ package dev.magpie.server.shard;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.NoAnswer;
 import dev.magpie.server.runtime.Padded;
 import dev.magpie.server.runtime.Peers;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Asks all nodes whether the cluster is holding senders up. A group cannot see that by itself: its
  * sender may be waiting at a node that is cut off, or for another group's disks. The roll is called
- * only when a punctual sender is about to miss the grace. Thread-safe.
+ * only when a punctual sender is about to miss the grace. In a large cluster the question is passed
+ * on through a tree. Thread-safe.
  */
 public final class RollCall {
   /** A node that takes longer to answer counts as silent. */
   private static final long TIMEOUT_MS = 1000;
 
-  private static final long PAUSE_MS = 50;
+  /** A question may be lost with a connection that the node's last process left behind. */
+  private static final long ASK_AGAIN_MS = 100;
 
-  record Question() implements Peers.Request<Answer>, Padded {}
+  private static final long PAUSE_MS = 50;
+  private static final long NEVER_MS = Integer.MAX_VALUE;
+  private static final int FAN_OUT = 4;
+
+  /** A group that nobody serves for longer is in no ordinary takeover or planned move. */
+  private static final long TAKEOVER_MS = 2000;
 
   /**
-   * @param heldAgoMs how long ago the node last held a batch that it could not get saved
+   * @param others the addresses of the nodes for which the asked one shall answer too
    */
-  record Answer(long heldAgoMs, List<Stall> stalls) implements Padded {}
+  record Question(List<String> others) implements Peers.Request<Answer>, Padded {}
+
+  /**
+   * For one node or several.
+   *
+   * @param heldAgoMs how long ago one last held a batch that it could not get saved
+   * @param served the groups that they serve
+   */
+  record Answer(boolean silent, long heldAgoMs, List<Stall> stalls, List<Integer> served)
+      implements Padded {
+    static final Answer SILENT = new Answer(true, NEVER_MS, List.of(), List.of());
+
+    /** It holds nobody up, since its senders have lost their connections. */
+    static final Answer DEAD = new Answer(false, NEVER_MS, List.of(), List.of());
+
+    static Answer of(List<Answer> all) {
+      return new Answer(
+          all.stream().anyMatch(Answer::silent),
+          all.stream().mapToLong(Answer::heldAgoMs).min().orElseThrow(),
+          all.stream().flatMap(one -> one.stalls().stream()).toList(),
+          all.stream().flatMap(one -> one.served().stream()).distinct().toList());
+    }
+  }
 
   /** A time in which none of a log's appends became durable. It may still be going on. */
   record Stall(String log, long epoch, long beganMs, long endedMs) {}
@@ -40,40 +76,38 @@ public final class RollCall {
    * All times are the cluster's.
    *
    * @param calledMs when the last call began that is over
-   * @param heldMs when some node last held a batch that it could not get saved
-   * @param silentMs when some node last failed to answer
+   * @param heldMs when some node last held a batch that it could not get saved, or a group was
+   *     without service
+   * @param silentMs when some node last failed to answer, or a group had long been without service
+   * @param unservedMs when all nodes last answered, and there was a group that none of them served
    * @param stalls the recent ones that have cost no owner its log
    */
-  record Findings(long calledMs, long heldMs, long silentMs, List<Stall> stalls) {
-    static final Findings NONE = new Findings(0, 0, 0, List.of());
+  record Findings(long calledMs, long heldMs, long silentMs, long unservedMs, List<Stall> stalls) {
+    static final Findings NONE = new Findings(0, 0, 0, 0, List.of());
   }
-
-  private record Reply(boolean silent, long heldMs, List<Stall> stalls) {}
 
   private final Context context;
   private final Loop loop;
+  private final Supplier<List<Integer>> served;
   private final AtomicBoolean calling = new AtomicBoolean();
   // The last of each group that this node has run.
   private final Map<String, Stall> ownStalls = new ConcurrentSkipListMap<>();
+  private volatile LongSupplier heldAgoMs = () -> NEVER_MS;
   private volatile Findings findings = Findings.NONE;
+  // Since then each call has found a group that nobody serves. Belongs to the loop.
+  private long unservedSinceMs;
 
-  RollCall(Context context, Loop loop) {
+  /** The supplier gives the groups that this node serves. */
+  RollCall(Context context, Loop loop, Supplier<List<Integer>> served) {
     this.context = context;
     this.loop = loop;
+    this.served = served;
   }
 
   /** Answers the other nodes from now on. See {@link Answer} for what the supplier tells. */
   public void serve(LongSupplier heldAgoMs) {
-    context
-        .peers()
-        .serve(
-            Question.class,
-            question -> {
-              long sinceMs = context.timeMs() - SealPolicy.MAX_RETRIES_MS;
-              ownStalls.values().removeIf(stall -> stall.endedMs() < sinceMs);
-              return CompletableFuture.completedFuture(
-                  new Answer(heldAgoMs.getAsLong(), List.copyOf(ownStalls.values())));
-            });
+    this.heldAgoMs = heldAgoMs;
+    context.peers().serve(Question.class, question -> answerWith(question.others()));
   }
 
   void noteOwn(Stall stall) {
@@ -91,39 +125,101 @@ public final class RollCall {
   private void askAll() {
     long calledMs = context.timeMs();
     ClusterView view = context.directory().view();
-    List<CompletableFuture<Reply>> replies =
+    Set<String> owners =
+        view.owners().values().stream().map(Ownership::owner).collect(Collectors.toSet());
+    // Each caller begins after itself, so all nodes pass questions on to the same few successors.
+    List<String> others =
         view.members().values().stream()
-            .filter(node -> view.present().contains(node.id()) && !node.leaving())
+            .filter(
+                node ->
+                    owners.contains(node.id())
+                        || (view.present().contains(node.id()) && !node.leaving()))
             .filter(node -> node.has(Role.INGEST) || node.has(Role.SHARD))
-            .map(this::ask)
+            .filter(node -> !node.id().equals(context.self()))
+            .sorted(Comparator.comparing(node -> node.id().compareTo(context.self()) < 0))
+            .map(Member::peerAddress)
             .toList();
-    Futures.all(replies)
-        .thenRunAsync(
-            () -> {
-              sumUp(calledMs, replies.stream().map(CompletableFuture::join).toList());
+    answerWith(others)
+        .thenAcceptAsync(
+            answer -> {
+              sumUp(calledMs, answer);
               loop.schedule(PAUSE_MS, () -> calling.set(false));
             },
             loop);
   }
 
-  private CompletableFuture<Reply> ask(Member node) {
-    return context
-        .peers()
-        .ask(node.peerAddress(), new Question(), TIMEOUT_MS)
-        .thenApply(
-            answer -> new Reply(false, context.timeMs() - answer.heldAgoMs(), answer.stalls()))
-        .exceptionally(silence -> new Reply(true, 0, List.of()));
+  /** For this node and those. It never fails. */
+  private CompletableFuture<Answer> answerWith(List<String> others) {
+    long sinceMs = context.timeMs() - SealPolicy.MAX_RETRIES_MS;
+    ownStalls.values().removeIf(stall -> stall.endedMs() < sinceMs);
+    Answer own =
+        new Answer(false, heldAgoMs.getAsLong(), List.copyOf(ownStalls.values()), served.get());
+    List<CompletableFuture<Answer>> answers = new ArrayList<>();
+    answers.add(CompletableFuture.completedFuture(own));
+    long untilMs = loop.nowMs() + TIMEOUT_MS;
+    int size = (others.size() + FAN_OUT - 1) / FAN_OUT;
+    for (int from = 0; from < others.size(); from += size) {
+      answers.add(ask(others.subList(from, Math.min(others.size(), from + size)), untilMs));
+    }
+    return Futures.all(answers)
+        .thenApply(all -> Answer.of(answers.stream().map(CompletableFuture::join).toList()));
   }
 
-  private void sumUp(long calledMs, List<Reply> replies) {
+  /** The first of them asks the rest. If it cannot, the second does. */
+  private CompletableFuture<Answer> ask(List<String> nodes, long untilMs) {
+    long leftMs = untilMs - loop.nowMs();
+    if (nodes.size() == 1 || leftMs <= 0) {
+      CompletableFuture<Answer> answer = new CompletableFuture<>();
+      keepAsking(nodes.get(0), untilMs, answer);
+      return answer;
+    }
+    List<String> rest = List.copyOf(nodes.subList(1, nodes.size()));
+    return context
+        .peers()
+        .ask(nodes.get(0), new Question(rest), leftMs)
+        .exceptionallyComposeAsync(
+            failure ->
+                ask(nodes.subList(0, 1), untilMs)
+                    .thenCombine(
+                        ask(rest, untilMs), (first, more) -> Answer.of(List.of(first, more))),
+            loop);
+  }
+
+  private void keepAsking(String node, long untilMs, CompletableFuture<Answer> answer) {
+    long leftMs = untilMs - loop.nowMs();
+    if (answer.isDone() || leftMs <= 0) {
+      answer.complete(Answer.SILENT);
+      return;
+    }
+    context
+        .peers()
+        .ask(node, new Question(List.of()), leftMs)
+        .whenComplete(
+            (given, failure) -> {
+              if (failure == null) {
+                answer.complete(given);
+              } else if (Loop.cause(failure) instanceof NoAnswer none && none.portClosed()) {
+                answer.complete(Answer.DEAD);
+              }
+            });
+    loop.schedule(ASK_AGAIN_MS, () -> keepAsking(node, untilMs, answer));
+  }
+
+  private void sumUp(long calledMs, Answer answer) {
+    long nowMs = context.timeMs();
+    boolean followsLastCall = calledMs - findings.calledMs() < 2 * TIMEOUT_MS;
+    boolean allServed = answer.served().size() == context.layout().groups();
+    if (!followsLastCall || allServed) {
+      unservedSinceMs = nowMs;
+    }
     ClusterView view = context.directory().view();
     findings =
         new Findings(
             calledMs,
-            replies.stream().mapToLong(Reply::heldMs).reduce(findings.heldMs(), Math::max),
-            replies.stream().anyMatch(Reply::silent) ? context.timeMs() : findings.silentMs(),
-            replies.stream()
-                .flatMap(reply -> reply.stalls().stream())
+            allServed ? Math.max(findings.heldMs(), nowMs - answer.heldAgoMs()) : nowMs,
+            answer.silent() || nowMs - unservedSinceMs > TAKEOVER_MS ? nowMs : findings.silentMs(),
+            allServed || answer.silent() ? findings.unservedMs() : nowMs,
+            answer.stalls().stream()
                 .filter(stall -> stall.epoch() == view.epochOf(stall.log()))
                 .toList());
   }

@@ -48,8 +48,14 @@ final class SealPolicy {
    */
   static final long MAX_RETRIES_MS = 4500;
 
-  /** From a window's end. One silent node must leave time to show the result within 11 s. */
-  private static final long SILENT_NODE_LIMIT_MS = 8000;
+  /** From a window's end. A fault elsewhere must leave time to show a result within 11 s. */
+  private static final long ELSEWHERE_LIMIT_MS = 8000;
+
+  /** A partial result is promised within 3 s of its deadline, and needs one to be published. */
+  private static final long PAST_DEADLINE_MS = 2000;
+
+  /** A group that nobody serves this long after a window's end has made its result late anyway. */
+  private static final long LATE_RESULT_MS = 10_000;
 
   /** How soon a group looks again for the outcome of a roll call. */
   private static final long LOOK_AGAIN_MS = 10;
@@ -72,7 +78,11 @@ final class SealPolicy {
   /** A backlog has ended when none of it has come for this long. */
   private static final long BACKLOG_GAP_MS = 500;
 
-  private record Outage(long beganMs, long lengthMs) {
+  private record Outage(long beganMs, long lengthMs, boolean elsewhere) {
+    Outage(long beganMs, long lengthMs) {
+      this(beganMs, lengthMs, false);
+    }
+
     long endMs() {
       return beganMs + lengthMs;
     }
@@ -83,13 +93,16 @@ final class SealPolicy {
     }
 
     boolean liesWithin(Outage other) {
-      return beganMs >= other.beganMs - STALL_SLACK_MS && endMs() <= other.endMs() + STALL_SLACK_MS;
+      return elsewhere == other.elsewhere
+          && beganMs >= other.beganMs - STALL_SLACK_MS
+          && endMs() <= other.endMs() + STALL_SLACK_MS;
     }
   }
 
   private final Layout layout;
   private long graceMs;
   private long maxWaitMs;
+  private long partialAfterMs;
   // Outages that follow each other closely form one spell. These say when the group first and last
   // served again in it, and for how long it did not serve: at most, and for certain.
   private long firstResumedMs;
@@ -120,7 +133,7 @@ final class SealPolicy {
    */
   SealPolicy(ClusterSettings settings, long oldestOpen, long lastEntryMs, long nowMs) {
     layout = settings.layout();
-    setWaits(settings.graceMs(), settings.maxWaitMs());
+    setWaits(settings.graceMs(), settings.maxWaitMs(), settings.partialAfterMs());
     // The last owner may itself have been waiting, for an outage before.
     long dueMs = layout.endOf(oldestOpen) + graceMs;
     outageMs = Math.max(0, nowMs - Math.min(lastEntryMs, dueMs));
@@ -134,7 +147,8 @@ final class SealPolicy {
   }
 
   /** They change when a member restarts with another file. */
-  void setWaits(long graceMs, long maxWaitMs) {
+  void setWaits(long graceMs, long maxWaitMs, long partialAfterMs) {
+    this.partialAfterMs = partialAfterMs;
     this.graceMs = graceMs;
     this.maxWaitMs = Math.max(graceMs, maxWaitMs);
   }
@@ -152,15 +166,24 @@ final class SealPolicy {
   }
 
   /**
-   * No append of some group became durable in this time. Senders wait for their receipts, so that
+   * No append of this group became durable in this time. Senders wait for their receipts, so that
    * is an outage, although the group takes batches. It may be told again, with a later end.
    */
   void noteStall(long beganMs, long endedMs) {
-    if (endedMs > wokeMs) {
-      addPause(beganMs, endedMs);
+    addStall(new Outage(beganMs, endedMs - beganMs));
+  }
+
+  /** Likewise for another group, which the senders' batches may need too. */
+  void noteStallElsewhere(long beganMs, long endedMs) {
+    addStall(new Outage(beganMs, endedMs - beganMs, true));
+  }
+
+  private void addStall(Outage stall) {
+    if (stall.endMs() > wokeMs) {
+      addPause(stall.beganMs(), stall.endMs());
     }
-    if (endedMs - beganMs > BUSY_DISK_MS) {
-      keepIfLong(new Outage(beganMs, endedMs - beganMs));
+    if (stall.lengthMs() > BUSY_DISK_MS) {
+      keepIfLong(stall);
     }
   }
 
@@ -292,9 +315,9 @@ final class SealPolicy {
     // Each pause renews the wait for the next tries, but only while there are signs of a backlog.
     long awaitedMs = Math.max(latestMs, refusedMs + retryMs);
     for (Outage outage : longOutages) {
-      latestMs = Math.max(latestMs, outage.caughtUpMs(dueMs));
+      latestMs = Math.max(latestMs, limitMs(outage, window));
       long triedMs = Math.max(outage.endMs(), arrivalMs) + retryMs;
-      awaitedMs = Math.max(awaitedMs, Math.min(triedMs, outage.caughtUpMs(dueMs)));
+      awaitedMs = Math.max(awaitedMs, Math.min(triedMs, limitMs(outage, window)));
     }
     long heldMs = Math.max(Math.min(resumedMs + retryMs, awaitedMs), arrivalMs + BACKLOG_GAP_MS);
     heldMs = Math.min(heldMs, Math.min(catchUpEndMs, latestMs));
@@ -303,6 +326,17 @@ final class SealPolicy {
     return awaited.late()
         ? Math.max(Math.max(heldMs, punctualMs), Math.min(reroutedMs, latestMs))
         : heldMs;
+  }
+
+  private long elsewhereLimitMs() {
+    return Math.min(ELSEWHERE_LIMIT_MS, partialAfterMs + PAST_DEADLINE_MS);
+  }
+
+  /** Until when this outage may hold the window, whatever arrives. */
+  private long limitMs(Outage outage, long window) {
+    long endMs = layout.endOf(window);
+    long caughtUpMs = outage.caughtUpMs(endMs + graceMs);
+    return outage.elsewhere() ? Math.min(caughtUpMs, endMs + elsewhereLimitMs()) : caughtUpMs;
   }
 
   /** Until when the faults so far hold a window for a punctual sender that is behind. */
@@ -314,10 +348,15 @@ final class SealPolicy {
     long untilMs =
         Math.min(Math.max(troubleMs + MAX_RETRIES_MS, rollAwaitedMs), dueMs + MAX_RETRY_MS);
     untilMs =
-        Math.max(untilMs, Math.min(roll.silentMs() + MAX_RETRIES_MS, endMs + SILENT_NODE_LIMIT_MS));
+        Math.max(untilMs, Math.min(roll.silentMs() + MAX_RETRIES_MS, endMs + elsewhereLimitMs()));
+    // Until its deadline the result waits for a group that nobody serves, so this one can wait too.
+    if (roll.unservedMs() >= Math.min(roll.calledMs(), endMs + LATE_RESULT_MS)) {
+      untilMs =
+          Math.max(untilMs, Math.min(roll.unservedMs() + MAX_RETRIES_MS, endMs + partialAfterMs));
+    }
     for (Outage outage : longOutages) {
       untilMs =
-          Math.max(untilMs, Math.min(outage.endMs() + MAX_RETRIES_MS, outage.caughtUpMs(dueMs)));
+          Math.max(untilMs, Math.min(outage.endMs() + MAX_RETRIES_MS, limitMs(outage, window)));
     }
     return untilMs;
   }

@@ -168,6 +168,12 @@ class NettyPeersTest {
   }
 
   @Test
+  void aPortAtWhichNobodyListensIsKnownToBeClosed() {
+    assertThat(failureOf(asker.ask(address, new Ping(), LONG_MS)))
+        .isInstanceOfSatisfying(NoAnswer.class, none -> assertThat(none.portClosed()).isTrue());
+  }
+
+  @Test
   void aSlowHandlerIsNotTakenForADeadNode() throws Exception {
     start(port)
         .serve(

@@ -141,7 +141,7 @@ class SealPolicyTest {
     for (long nowMs = END_MS + 500; ; nowMs += 100) {
       RollCall.Findings findings =
           new RollCall.Findings(
-              nowMs, batchesAreHeld ? nowMs : 0, aNodeIsSilent ? nowMs : 0, List.of());
+              nowMs, batchesAreHeld ? nowMs : 0, aNodeIsSilent ? nowMs : 0, 0, List.of());
       policy.noteHeldUp(WINDOW, findings, nowMs);
       if (policy.sealAtMs(WINDOW, new Awaited(true, false, true, true, false, 1), true) <= nowMs) {
         return nowMs - END_MS;

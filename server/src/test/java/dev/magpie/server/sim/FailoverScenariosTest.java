@@ -341,6 +341,16 @@ class FailoverScenariosTest {
     Simulation world = cluster(5, 1000);
     // As clients do, they leave a dead node at once. Otherwise windows would have to wait for them.
     world.sources.forEach(source -> source.retryWithin(100));
+    assertThatAColdNodeGetsNoLog(world, 1500);
+  }
+
+  /** They lose tries at the dead nodes, for which a window waits up to 3 s beyond its grace. */
+  @RepeatedTest(2)
+  void aColdNodeGetsNoLogWhileSendersTryNodesAtRandom() {
+    assertThatAColdNodeGetsNoLog(cluster(5, 1000), 3000 + Scenario.PROMPT_MS);
+  }
+
+  private void assertThatAColdNodeGetsNoLog(Simulation world, long lateMs) {
     Host cold = world.hosts.get(seed % 5);
     cold.crash();
     world.scheduler.runFor(2000);
@@ -349,9 +359,9 @@ class FailoverScenariosTest {
     world.scheduler.runFor(3000);
     Host dead = world.hosts.get((seed + 1) % 5);
     dead.crash();
-    assertCompleteFor(world, 3000, 1500);
+    assertCompleteFor(world, 3000, lateMs);
     world.stop(world.hosts.get((seed + 2) % 5), () -> {});
-    assertCompleteFor(world, 3000, 1500);
+    assertCompleteFor(world, 3000, lateMs);
     assertThat(logsOf(world, cold)).isEmpty();
     world.await("it gets logs once it is warm", 6000, () -> world.logsServedBy(cold) > 0);
   }
@@ -446,6 +456,13 @@ class FailoverScenariosTest {
     Simulation world = cluster(3, 1000);
     world.ownerOf(Context.RESULTS_LOG).computeHangs = true;
     assertCompleteFor(world, 30_000, 8000);
+  }
+
+  @RepeatedTest(SEEDS)
+  void standbysDoNotCompeteWithTheHeirsOfAPublisherThatHung() {
+    Simulation world = cluster(3, 1000);
+    world.ownerOf(Context.RESULTS_LOG).computeHangs = true;
+    assertCompleteFor(world, 12_000, 9500);
   }
 
   @RepeatedTest(2)

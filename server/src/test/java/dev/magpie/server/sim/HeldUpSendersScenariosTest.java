@@ -4,7 +4,10 @@ import static dev.magpie.server.sim.Scenario.resultsWithin;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.Durations;
 import dev.magpie.server.Context;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -13,13 +16,18 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A fault of the cluster holds up punctual senders, and their windows wait for them. */
 @Tag("slow")
 class HeldUpSendersScenariosTest {
-  private final Simulation world =
-      new Simulation(new Scheduler(1, line -> {}), Plan.of(3, 2000, 8000));
-  private final Fleet fleet = new Fleet(world);
+  private Simulation world;
+  private Fleet fleet;
 
   @BeforeEach
   void addPunctualSenders() {
+    begin(8000);
+  }
+
+  private void begin(long partialAfterMs) {
     Seeds.silenceNodes();
+    world = new Simulation(new Scheduler(1, line -> {}), Plan.of(3, 2000, partialAfterMs));
+    fleet = new Fleet(world);
     world.hosts.forEach(world::start);
     world.demandRecovery();
     for (int i = 0; i < 12; i++) {
@@ -104,18 +112,85 @@ class HeldUpSendersScenariosTest {
     assertNothingIsRedated();
   }
 
+  @Test
+  void aWindowWaitsForSendersThatWaitForASlowTakeover() {
+    runUntilWindowEnd(-900);
+    Host dead = world.ownerOf(Context.groupLog(0));
+    world.metadata.down.lastFor(6000);
+    dead.crash();
+    fleet.senders.forEach(sender -> sender.source.strandAt(dead, 7500));
+
+    assertNothingIsRedated();
+  }
+
+  /** Its owner lives, and nobody can take its place. */
+  @Test
+  void sendersThatWaitForAGroupWhichCannotWriteDelayNoPartialResult() {
+    Host stuck = world.hosts.get((world.ownerOf(Context.RESULTS_LOG).index + 1) % 3);
+    world.metadata.down.lastFor(30_000);
+    stuck.noLogs.lastFor(30_000);
+    fleet.senders.forEach(sender -> sender.source.sendWatermarks(60_000));
+
+    assertThat(resultsWithin(world, 18_000))
+        .anyMatch(published -> !published.result().complete())
+        .extracting(Model.Published::lateMs)
+        .allMatch(lateMs -> lateMs < 8000 + 3000);
+  }
+
+  @Test
+  void sendersThatASilentNodeMayHoldDelayNoPartialResultThatIsDueSooner() {
+    begin(2000);
+    world.metadata.down.lastFor(20_000);
+    world.hosts.get((world.ownerOf(Context.RESULTS_LOG).index + 1) % 3).paused.lastFor(20_000);
+    fleet.senders.forEach(sender -> sender.source.sendWatermarks(60_000));
+
+    assertThat(resultsWithin(world, 10_000))
+        .anyMatch(published -> !published.result().complete())
+        .extracting(Model.Published::lateMs)
+        .allMatch(lateMs -> lateMs < 2000 + 3000);
+  }
+
+  @Test
+  void withoutADeadlineAWindowWaitsForSendersThatWaitForAGroupWithoutAnOwner() {
+    begin(Durations.FOREVER_MS);
+    strandSendersBehindAGroupWithoutAnOwner();
+
+    assertNothingIsRedatedWithin(30_000);
+  }
+
   /** Each batch needs several groups, and one of them finds no new owner for a long time. */
   @Test
   @ExpectedToFail(
       value = "Healthy groups wait at most 8 s for senders that another group holds up",
       withExceptions = AssertionError.class)
   void aWindowWaitsForSendersThatWaitForAGroupWithoutAnOwner() {
+    strandSendersBehindAGroupWithoutAnOwner();
+
+    assertNothingIsRedatedWithin(30_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Healthy groups give a sender without watermarks only the grace",
+      withExceptions = AssertionError.class)
+  void aWindowWaitsForASenderWithoutWatermarksThatWaitsForASlowTakeover() {
+    List<Source> sources =
+        IntStream.range(0, 6).mapToObj(i -> fleet.add(50, false).source).toList();
+    world.scheduler.runFor(6000);
+    runUntilWindowEnd(-900);
+    Host dead = world.ownerOf(Context.groupLog(0));
+    world.metadata.down.lastFor(4000);
+    dead.crash();
+    sources.forEach(source -> source.strandAt(dead, 5000));
+
+    assertNothingIsRedatedWithin(10_000);
+  }
+
+  private void strandSendersBehindAGroupWithoutAnOwner() {
     Host dead = world.ownerOf(Context.groupLog(0));
     world.metadata.down.lastFor(14_000);
     dead.crash();
     fleet.senders.forEach(sender -> sender.source.strandAt(dead, 15_000));
-
-    assertNothingIsRedatedWithin(30_000);
   }
 
   private void runUntilWindowEnd(long offsetMs) {

@@ -95,7 +95,7 @@ final class Network {
       if (server != null) {
         server.later(to.taskDelayMs(), () -> handle(server));
       } else if (scheduler.chance(0.5)) {
-        reply(() -> fail("connection refused"));
+        reply(() -> fail(NoAnswer.PORT_CLOSED));
       }
     }
 

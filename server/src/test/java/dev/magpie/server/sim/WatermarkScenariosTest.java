@@ -166,13 +166,23 @@ class WatermarkScenariosTest {
     assertWhole(resultsWithin(world, 8000), 0, GRACE_MS + 3000);
   }
 
-  /** Nobody can tell them from senders that wait at a node which is only cut off. */
   @RepeatedTest(2)
-  void sendersThatDiedWithANodeHoldAWindowForEightSecondsAtMost() {
+  void sendersThatDiedWithANodeHoldAWindowForThreeSecondsAtMost() {
     addSenders(12);
     Scenario.crashPauseOrCutOff(world, world.ownerOf(Context.RESULTS_LOG), 0);
     fleet.senders.subList(0, 4).forEach(sender -> sender.dead = true);
+    assertWhole(resultsWithin(world, 8000), 0, GRACE_MS + 3000 + EARLY_MS);
+    assertWhole(resultsWithin(world, 4000), 0, GRACE_MS + EARLY_MS);
+  }
+
+  /** Nobody can tell them from senders that wait at that node. */
+  @RepeatedTest(1)
+  void sendersThatDiedAsANodeWasCutOffHoldAWindowForEightSecondsAtMost() {
+    addSenders(12);
+    Scenario.crashPauseOrCutOff(world, world.ownerOf(Context.RESULTS_LOG), 2);
+    fleet.senders.subList(0, 4).forEach(sender -> sender.dead = true);
     assertWhole(resultsWithin(world, 13_000), 0, 8000 + EARLY_MS);
+    assertWhole(resultsWithin(world, 8000), 0, GRACE_MS + 3000 + EARLY_MS);
     assertWhole(resultsWithin(world, 4000), 0, GRACE_MS + EARLY_MS);
   }
 

@@ -1,0 +1,24 @@
+# In a large cluster, the roll call made a node talk to all others
+
+Status: fixed.
+
+## How it showed
+
+In a simulated cluster of 256 nodes the busiest had 255 partners, where 96 are allowed. The fault was never released.
+
+## Cause
+
+[The roll call](bug-stranded-senders-redated.md) asked every node directly. One sender without watermarks that has nothing to send is enough to begin one.
+
+## Fix
+
+A node asks at most four others, and each of those answers for a quarter of the rest. Each caller begins with the node after itself, so a node passes all questions on to the same few.
+If a relay is dead, the next one takes its place. If it is silent, the call has found a fault already.
+
+## Cost
+
+A roll call in a cluster of 256 nodes takes four round trips.
+
+## Test
+
+`CrowdScenariosTest.theBusiestNodeIsHardlyBusierInAClusterOfFourTimesTheSize`.
