@@ -9,13 +9,15 @@ If it ran through a restore, it said that every copy of the newer entries was lo
 
 ## Cause
 
-A node keeps the newest manifest that it has seen, and ignored any with the same or a lower version. It keeps the logs' epochs in the same way.
+A node keeps the newest manifest that it has seen, and ignored any with the same or a lower version. It keeps the logs' epochs, the guidance and the regions in the same way.
 
 ## Fix
 
 A manifest with a lower version, or with other bytes under the same one, is read again after a vote. If that confirms it, the node forgets its own. So a change is always made to the manifest that is stored.
 
 Too much in a node rests on epochs that only rise. So a node that finds a log's stored epoch below one that it has seen stops, and says that it should be started again and that nothing should be erased.
+At first only a node that claimed or owned the log looked. One that merely watched went on ignoring new owners, drains and regions. Now each node compares all three whenever it reads them, as it does after each new connection,
+and takes the stored value if the version is the same.
 
 ## Cost
 
@@ -23,8 +25,9 @@ One more read after a claim that is lost, and one more vote after a read of a ma
 
 ## Test
 
-In `OldMetadataTest`, `aNodeThatHadSeenTheLostSegmentListsItAgainToo` and `aNodeThatRanThroughARestoreWritesNoOldManifestBack`. Also `FormerVotersTest.aNodeThatRemembersWhatTheMetadataHasLostStops`.
+In `OldMetadataTest`, `aNodeThatHadSeenTheLostSegmentListsItAgainToo` and `aNodeThatRanThroughARestoreWritesNoOldManifestBack`. In `FormerVotersTest`, `aNodeThatRemembersWhatTheMetadataHasLostStops` and `soDoesOneThatOnlyWatches`.
 
 ## Review
 
 The engineer who had found the bug ran both cases again, and read the fix for false alarms. A node forgets or stops only after a vote has confirmed the older state, so a lagging server cannot set either off.
+A second reviewer put a voter's disk back under a node that only watched. That node never noticed, which is mended.

@@ -67,7 +67,7 @@ public final class Metadata implements AutoCloseable {
     this.charter = charter;
     presence = new Presence(store, peers, config.self());
     directory = new StoredDirectory(store, config.id(), presence);
-    directory.wentBack().thenRun(() -> evicted.complete(new JoinRefused(WENT_BACK)));
+    store.wentBack().thenRun(() -> evicted.complete(new JoinRefused(WENT_BACK)));
     regions =
         new StoredRegions(store, this::regionLimit, this::windowLifeMs, charter.regionHashKey());
     documents = new StoredDocuments(store);
@@ -147,7 +147,7 @@ public final class Metadata implements AutoCloseable {
 
   /**
    * Completes if this node was replaced or removed while it was paused or cut off, or if the store
-   * no longer holds its cluster or the epochs that it has seen. It must then stop.
+   * no longer holds its cluster or the view that it has seen. It must then stop.
    */
   public CompletableFuture<JoinRefused> evicted() {
     return evicted;

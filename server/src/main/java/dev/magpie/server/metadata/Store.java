@@ -34,6 +34,7 @@ final class Store {
   private static final String CLOCK = "clock";
 
   private final StoreSession session;
+  private final CompletableFuture<Void> wentBack = new CompletableFuture<>();
 
   Store(StoreSession session) {
     this.session = session;
@@ -152,6 +153,30 @@ final class Store {
    */
   CompletableFuture<Document> readLatest(String path) {
     return transact(Op.check("/", -1)).thenCompose(voted -> read(path));
+  }
+
+  /** Completes if the store has lost a version that this process has seen, and cannot unlearn. */
+  CompletableFuture<Void> wentBack() {
+    return wentBack;
+  }
+
+  /**
+   * Call it once the store has disagreed with a version that was seen of an entry which is never
+   * deleted. Nearly always the store is ahead then, or the answer was older than a write of ours.
+   */
+  void checkStillHas(String path, long seenVersion) {
+    read(path)
+        .thenCompose(
+            entry ->
+                entry.version() < seenVersion
+                    ? readLatest(path)
+                    : CompletableFuture.completedFuture(entry))
+        .thenAccept(
+            latest -> {
+              if (latest.version() < seenVersion) {
+                wentBack.complete(null);
+              }
+            });
   }
 
   CompletableFuture<Boolean> write(String path, byte[] bytes, int version) {

@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** A log's epoch is its entry's version plus one, so a claim is a single compare-and-set. */
@@ -35,9 +34,8 @@ final class StoredDirectory implements Directory {
   private final SortedMap<String, Member> members = new TreeMap<>();
   private final Set<String> present = new HashSet<>();
   private final SortedMap<String, Ownership> owners = new TreeMap<>();
-  private final CompletableFuture<Void> wentBack = new CompletableFuture<>();
   private Guidance guidance = Guidance.NONE;
-  private int guidanceVersion = Documents.ABSENT;
+  private volatile int guidanceVersion = Documents.ABSENT;
   private volatile ClusterView view = new ClusterView(members, present, owners, guidance);
 
   StoredDirectory(Store store, String id, Presence presence) {
@@ -69,29 +67,11 @@ final class StoredDirectory implements Directory {
             });
   }
 
-  /** Completes if the store has lost an epoch that this process has seen, and cannot unlearn. */
-  CompletableFuture<Void> wentBack() {
-    return wentBack;
-  }
-
-  /** Call it once the store has disagreed with an epoch. It is nearly always ahead then. */
   private void checkEpochOf(String log) {
     Ownership known = view.owners().get(log);
-    if (known == null) {
-      return;
+    if (known != null) {
+      store.checkStillHas(OWNERS + "/" + log, known.epoch() - 1);
     }
-    String path = OWNERS + "/" + log;
-    Predicate<Document> isBehind = entry -> entry.version() + 1L < known.epoch();
-    store
-        .read(path)
-        .thenCompose(
-            entry -> isBehind.test(entry) ? store.readLatest(path) : completedFuture(entry))
-        .thenAccept(
-            latest -> {
-              if (isBehind.test(latest)) {
-                wentBack.complete(null);
-              }
-            });
   }
 
   /** Ends each epoch in which this run knows its id to own a log. */
@@ -203,7 +183,25 @@ final class StoredDirectory implements Directory {
     publish();
   }
 
-  synchronized void heardOfOwners(Map<String, Document> entries) {
+  void heardOfOwners(Map<String, Document> entries) {
+    entries.forEach(
+        (log, entry) -> {
+          Ownership known = view.owners().get(log);
+          if (known != null && entry.version() + 1L < known.epoch()) {
+            checkEpochOf(log);
+          }
+        });
+    noteOwners(entries);
+  }
+
+  void heardOfGuidance(Document entry) {
+    if (entry.version() < guidanceVersion) {
+      store.checkStillHas(GUIDANCE, guidanceVersion);
+    }
+    noteGuidance(entry.parse(Guidance.class, Guidance.NONE), entry.version());
+  }
+
+  private synchronized void noteOwners(Map<String, Document> entries) {
     entries.forEach(
         (log, entry) -> {
           if (entry.exists()) {
@@ -213,22 +211,21 @@ final class StoredDirectory implements Directory {
     publish();
   }
 
-  void heardOfGuidance(Document entry) {
-    noteGuidance(Json.read(entry.bytes(), Guidance.class), entry.version());
-  }
-
   private synchronized void noteOwner(String log, Ownership news) {
     mergeOwner(log, news);
     publish();
   }
 
-  /** What is heard may lag behind our own claim, and must not undo it. */
+  /**
+   * What is heard may lag behind our own claim, and must not undo it. A store that has gone back in
+   * time may have given the same epoch to another node.
+   */
   private void mergeOwner(String log, Ownership news) {
-    owners.merge(log, news, (old, fresh) -> fresh.epoch() > old.epoch() ? fresh : old);
+    owners.merge(log, news, (old, fresh) -> fresh.epoch() >= old.epoch() ? fresh : old);
   }
 
   private synchronized Guidance noteGuidance(Guidance news, int version) {
-    if (version > guidanceVersion) {
+    if (version >= guidanceVersion) {
       guidance = news;
       guidanceVersion = version;
       publish();

@@ -95,7 +95,7 @@ final class StoredRegions implements RegionRegistry {
   private final HashFunction secretHash;
   private volatile Set<String> known = Set.of();
   private volatile Map<String, Long> retiredAtMs = Map.of();
-  private int knownVersion = Documents.ABSENT;
+  private volatile int knownVersion = Documents.ABSENT;
   private List<Change> waiting = new ArrayList<>();
   private boolean busy;
 
@@ -180,8 +180,16 @@ final class StoredRegions implements RegionRegistry {
         });
   }
 
-  synchronized void heard(Document stored) {
-    if (stored.version() > knownVersion) {
+  void heard(Document stored) {
+    if (stored.version() < knownVersion) {
+      store.checkStillHas(PATH, knownVersion);
+    }
+    note(stored);
+  }
+
+  /** A store that has gone back in time may have other regions under the same version. */
+  private synchronized void note(Document stored) {
+    if (stored.version() >= knownVersion) {
       knownVersion = stored.version();
       Regions regions = parse(stored);
       retiredAtMs = regions.retired().lately();
@@ -312,7 +320,9 @@ final class StoredRegions implements RegionRegistry {
   }
 
   private CompletableFuture<Void> apply(List<Change> round, Document stored, int triesLeft) {
-    heard(stored);
+    if (stored.version() != knownVersion) {
+      heard(stored);
+    }
     Regions before = parse(stored);
     Regions after = before;
     // Nobody is answered before the write holds: a refusal too may rest on an earlier change.
@@ -336,7 +346,7 @@ final class StoredRegions implements RegionRegistry {
               if (!written) {
                 return attempt(round, triesLeft - 1);
               }
-              heard(new Document(bytes, stored.version() + 1));
+              note(new Document(bytes, stored.version() + 1));
               return answer(round, refused, listing);
             });
   }

@@ -144,6 +144,7 @@ final class ViewWatcher implements AutoCloseable {
       watch.forEver(path).get();
       stale.add(path);
     }
+    directory.view().owners().keySet().forEach(log -> stale.add(OWNERS + "/" + log));
     markChildren(OWNERS);
     stale.add(PRESENT);
     long delayMs = ThreadLocalRandom.current().nextLong(crowded(RECHECK_WITHIN_MS) + 1);
@@ -166,10 +167,7 @@ final class ViewWatcher implements AutoCloseable {
     }
     for (Map.Entry<String, Consumer<Document>> entry : entries.entrySet()) {
       if (paths.contains(entry.getKey())) {
-        Document stored = store.read(entry.getKey()).get();
-        if (stored.exists()) {
-          entry.getValue().accept(stored);
-        }
+        entry.getValue().accept(store.read(entry.getKey()).get());
       }
     }
     if (paths.contains(PRESENT)) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.metadata.voter.Voter;
 import java.io.IOException;
@@ -290,6 +291,38 @@ class FormerVotersTest {
       assertThat(member.directory().claim("log", 1).get()).isFalse();
       await("it is told to stop", member.evicted()::isDone);
       assertThat(member.evicted().get()).hasMessageContaining("erase nothing");
+    }
+  }
+
+  /** It would ignore each new owner, drain or region until the versions had caught up. */
+  @ParameterizedTest
+  @ValueSource(strings = {"owner", "guidance", "regions"})
+  void soDoesOneThatOnlyWatches(String lost) throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
+      cluster.start("n");
+      Metadata watcher = cluster.node("n").join();
+      cluster.stop("v0");
+      Path backup = cluster.backUp("v0");
+      cluster.start("v0");
+      Metadata writer = cluster.node("v0").join();
+      switch (lost) {
+        case "owner" -> writer.directory().claim("log", 0).get();
+        case "guidance" -> writer.directory().amend(old -> old.withDrainOf("n")).get();
+        default -> writer.regions().register(List.of("eu"), BatchLabel.NO_TOKEN, 1).get();
+      }
+      await(
+          "it has heard",
+          () ->
+              watcher.directory().view().owners().containsKey("log")
+                  || watcher.directory().view().guidance().isDraining("n")
+                  || watcher.regions().knowsAll(List.of("eu")));
+      assertThat(watcher.evicted()).isNotDone();
+
+      cluster.stop("v0");
+      Rig.copy(backup, cluster.dataDir("v0"));
+      cluster.start("v0");
+      await("it is told to stop", watcher.evicted()::isDone);
+      assertThat(watcher.evicted().get()).hasMessageContaining("erase nothing");
     }
   }
 
