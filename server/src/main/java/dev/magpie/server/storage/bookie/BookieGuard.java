@@ -107,6 +107,15 @@ public final class BookieGuard {
     }
   }
 
+  /** Fences the earlier ledgers of this one's log, as far as this run has seen them. */
+  void fenceBefore(long ledger) {
+    for (long other : ledgers()) {
+      if (other < ledger && LedgerIds.logNumberOf(other) == LedgerIds.logNumberOf(ledger)) {
+        fence(other);
+      }
+    }
+  }
+
   /** Whether this node is sure that it has never taken the entry, in any run. */
   public boolean neverHad(long ledger, long entryId) {
     Witness witness = isTrusted(ledger) ? witnessed.get(ledger) : null;

@@ -104,11 +104,13 @@ final class GuardedBookie implements Bookie, LocalStore {
       throws IOException, BookieException, InterruptedException {
     try {
       admit(entry, to);
-      if (ManifestTail.isStoredAs(LedgerEntry.ledgerOf(entry))) {
+      long ledger = LedgerEntry.ledgerOf(entry);
+      if (ManifestTail.isStoredAs(ledger)) {
+        // A writer that is resumed from a snapshot may have forgotten that it rolled over.
+        guard.fenceBefore(ManifestTail.openLedgerOf(ledger));
         tails.add(entry, context, answerTo(entry, callback, context));
         return;
       }
-      long ledger = LedgerEntry.ledgerOf(entry);
       long id = LedgerEntry.idOf(entry);
       if (contradictsAnEarlierAppend(entry)) {
         guard.fence(ledger);
