@@ -21,3 +21,7 @@ See [the resumed writer](bug-resumed-writer.md#cost).
 ## Test
 
 `ResumedWriterTest.aResumedBookieKeepsWhatItHadBeforeTheSnapshot`.
+
+## Review
+
+Someone else read what the cut had guarded against. Wrong bytes now reach the writer's own machine only through a member that has missed all since the snapshot, which is the open case of the resumed writer. A run with real nodes and CRIU kept every receipt.

@@ -19,7 +19,7 @@ When the metadata returned, it closed its segment where it believed the log to e
 - The bookie on the writer's own machine went back too, and would take the new bytes. So it is sent an entry only once a member on another machine has synced it.
   At first it took them, and dropped them when it found that it had been put back. That left wrong bytes if it was restarted first, and [could drop a last copy](bug-resumed-bookie-drops-last-copy.md).
 - A takeover believes no bookie that is behind its marks, and a bookie that finds itself behind them stops its node's writers.
-- A second member that has missed everything since the snapshot cannot tell the new entries from the old. So a bookie that has neither taken an append nor reached the metadata for 30 s takes no more appends to the ledgers from before.
+- A second member that has missed everything since the snapshot cannot tell the new entries from the old. So a bookie that has neither taken an append nor reached the metadata or half of the storage machines for 30 s takes no more appends to the ledgers from before.
   The writer must then roll over, which needs the metadata, and is checked as above. The bookie still vouches for what it never had, so takeovers wait no more than before.
 
 What remains is a second member that has missed everything since the snapshot and does not know it: it was away for under 30 s, its clock stood still, or only the writer's entries did not reach it. It takes the new entries in the places of older ones,
@@ -40,7 +40,7 @@ A limit cannot catch them all, unless every receipt that lacks one member waits 
 If the writer's machine is a member, which is the rule, a receipt now waits for the slower of the two other members, or for two syncs in a row if that is sooner. It used to wait for the second fastest of three syncs.
 With one member down, a receipt therefore takes twice as long. An entry that is sent a second time is read from the store. A roll-over reads its members' histories. A takeover waits for a member's mark before it uses that member's entries. None of this was measured.
 
-A bookie that was paused or cut off for 30 s seems down until it has reached the voters, and its logs then roll over. So if no log is written for 30 s while the voters have no quorum, receipts wait for the voters. A bookie that gets no appends reads the metadata once more in five seconds.
+A bookie that was paused or cut off for 30 s seems down until it has reached the voters, and its logs then roll over.
 
 ## Test
 
@@ -52,3 +52,5 @@ With real nodes and CRIU, three runs of three then kept every receipt. In two of
 ## Review
 
 Someone else only read the first fix, and found that its cut could take the last copy of an entry.
+A second reviewer read the second write and its stand-in for stalls, memory and false blame, and found none. One more run with CRIU kept all 2,212 receipts.
+That review found [a forgotten roll-over](bug-resumed-writer-forgets-roll-over.md), which got round all the guards, and [idle bookies that stopped without the voters](bug-idle-bookie-needs-voters.md).

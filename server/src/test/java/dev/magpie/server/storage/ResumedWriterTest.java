@@ -1,6 +1,7 @@
 package dev.magpie.server.storage;
 
 import static dev.magpie.server.storage.StorageCluster.await;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,8 +12,12 @@ import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.History;
+import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Progress;
+import dev.magpie.server.storage.manifest.Segment;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -42,6 +47,19 @@ class ResumedWriterTest extends OldMetadataFixture {
 
     assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("taken over");
     assertTheForgottenEntriesAreKept(cluster.client());
+  }
+
+  /** It rolled over before its next entry, so the old ledger has none that it could contradict. */
+  @Test
+  void itAddsNothingToASegmentThatItHasClosedSinceTheSnapshot() throws Exception {
+    LogWriter writer = writeTen(cluster.client());
+    LedgerLogStore forgotten = cluster.client().store;
+    long ledger = forgotten.fleet().create(LOG, List.of(ALL), true).join();
+    Segment next = new Segment(ledger, 10, List.of(ALL));
+    Manifest rolled = forgotten.manifests().update(LOG, old -> old.continuedBy(next, 1)).join();
+    forgotten.fleet().deliverTail(LOG, rolled, null).join();
+
+    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("taken over");
   }
 
   @Test
@@ -138,6 +156,28 @@ class ResumedWriterTest extends OldMetadataFixture {
     assertThat(client.store.fleet().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
   }
 
+  @Test
+  void norDoesOneThatWasCutOffForLong() throws Exception {
+    Client client = cluster.client();
+    long ledger = writeTen(client).mark().segment();
+    List.of("a", "b").forEach(node -> cluster.node("c").client().to(node).reset(1));
+    await(() -> !cluster.node("c").store().health().reachesHalfOfTheMachines());
+    keepFromTheMetadataForLong("c");
+
+    LedgerEntry next = LedgerEntry.of(ledger, 11, 10, 0, AFTER_THE_RESUME);
+    assertThat(client.store.fleet().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
+  }
+
+  /** With long windows a log can be idle for minutes, and results must go on without the voters. */
+  @Test
+  void anIdleMemberThatLacksOnlyTheVotersWasNotAway() throws Exception {
+    LogWriter writer = writeTen(cluster.client());
+    cluster.stop("a");
+    keepFromTheMetadataForLong("c");
+
+    written.append(writer, 1);
+  }
+
   /** It still knows what it never had, so one other member is enough for a takeover. */
   @Test
   void suchAMemberStillVouchesAndTakesNewLedgers() throws Exception {
@@ -170,6 +210,20 @@ class ResumedWriterTest extends OldMetadataFixture {
     written.append(writer, 10);
     awaitTenOnAll();
     return writer;
+  }
+
+  /**
+   * Its clock gains only when the thread that keeps contact reads it, so none of that is a pause.
+   */
+  private void keepFromTheMetadataForLong(String node) throws Exception {
+    AtomicLong gainedMs = new AtomicLong();
+    cluster.node(node).documents().out = true;
+    cluster.node(node).nanoTime =
+        () -> {
+          boolean keeper = Thread.currentThread().getName().startsWith("storage-marks");
+          return System.nanoTime() + MILLISECONDS.toNanos(gainedMs.addAndGet(keeper ? 400 : 0));
+        };
+    await(() -> gainedMs.get() > 31_000);
   }
 
   private void awaitTenOnAll() throws Exception {

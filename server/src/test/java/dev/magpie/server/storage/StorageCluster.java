@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -150,6 +151,7 @@ public final class StorageCluster implements AutoCloseable {
     long maxStoredBytes = Long.MAX_VALUE;
     // The time that has passed while it stood still.
     volatile Duration skipped = Duration.ZERO;
+    volatile LongSupplier nanoTime = System::nanoTime;
     private @Nullable Client client;
     private @Nullable StorageNode storage;
 
@@ -170,7 +172,7 @@ public final class StorageCluster implements AutoCloseable {
                   port,
                   maxStoredBytes,
                   replaceAfter,
-                  () -> System.nanoTime() + skipped.toNanos()));
+                  () -> nanoTime.getAsLong() + skipped.toNanos()));
     }
 
     void stop() throws IOException {

@@ -22,7 +22,7 @@ final class Contact {
     this.lastNanos = nanoTime.getAsLong();
   }
 
-  /** The bookie has taken an append, or has reached the metadata store. */
+  /** The bookie has taken an append, or has reached the metadata store or enough others. */
   synchronized void note() {
     appendsFrom = appendsFrom();
     lastNanos = nanoTime.getAsLong();
@@ -37,7 +37,7 @@ final class Contact {
     return appendsFrom() == Long.MAX_VALUE;
   }
 
-  /** Whether it is time to reach the metadata store, since no appends come. */
+  /** Whether it is time to reach somebody, since no appends come. */
   synchronized boolean isFading() {
     return nanoTime.getAsLong() - lastNanos > LOST_AFTER_NANOS / 6;
   }

@@ -237,7 +237,10 @@ public final class StorageNode implements AutoCloseable {
         contact.regain(fleet.ids().boundary().get());
         LOG.info("Storage was out of touch, so it takes appends only for new segments");
       } else if (contact.isFading()) {
-        fleet.ids().read(false).get();
+        // Logs must go on while the voters have no quorum, however long their windows are.
+        if (!store.health().reachesHalfOfTheMachines()) {
+          fleet.ids().read(false).get();
+        }
         contact.note();
       }
     } catch (ExecutionException e) {

@@ -158,6 +158,7 @@ public final class Health {
   private volatile List<Site> sites = List.of();
   private volatile boolean zoned;
   private volatile String local = "";
+  private volatile long anotherAnsweredAt = Long.MIN_VALUE / 2;
   private final Set<String> formerSites = new HashSet<>();
   private int turn;
   private long rounds;
@@ -188,6 +189,17 @@ public final class Health {
         .skip(1)
         .findFirst()
         .orElse(0);
+  }
+
+  /**
+   * Whether bookies on at least half of the storage machines are up. Another one must really have
+   * answered lately, since in a crowd most are only presumed to be.
+   */
+  public boolean reachesHalfOfTheMachines() {
+    List<Site> all = sites;
+    long up = all.stream().filter(s -> of(s.node()).isUp()).map(Site::machine).distinct().count();
+    return 2 * up >= all.stream().map(Site::machine).distinct().count()
+        && millisSince(anotherAnsweredAt) < IN_USE_MS;
   }
 
   /** Has the bookie probed at the full rate for the next few seconds. */
@@ -403,6 +415,9 @@ public final class Health {
     if (report != null) {
       node.heardAt = loop.nowMs();
       node.everHeard = true;
+      if (!name.equals(local)) {
+        anotherAnsweredAt = node.heardAt;
+      }
     }
     node.report = report;
     node.doubted = report == null || !report.hasRoom();

@@ -1,0 +1,24 @@
+# An idle bookie refused appends while the voters had no quorum
+
+Status: fixed.
+
+## How it showed
+
+With the metadata out of reach, a bookie that got no append for 30 s refused all its ledgers, though every other bookie could be reached. So with windows longer than that, results and their stream would stop until the voters were back.
+It came with [a guard against resumed writers](bug-resumed-writer.md), and was in no release.
+
+## Cause
+
+Only an append or an answer of the metadata store told a bookie that it was not cut off.
+
+## Fix
+
+It also counts as in touch while bookies on half of the storage machines answer its probes. One that is paused, alone, or on the smaller side of a split still notices.
+
+## Cost
+
+A bookie that reaches half of the machines, but neither the voters nor a writer, no longer refuses that writer's ledger. Where the voters have no quorum and most storage machines are away too, a log that is idle for 30 s still waits for the voters.
+
+## Test
+
+`ResumedWriterTest.anIdleMemberThatLacksOnlyTheVotersWasNotAway`. `norDoesOneThatWasCutOffForLong` shows that the guard still works.
