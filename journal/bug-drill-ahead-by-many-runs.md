@@ -28,3 +28,4 @@ One more write in 64 starts of a node, and about 60 bytes of metadata for each s
 ## Review
 
 Someone else only read the first fix, and found no fault.
+A second reviewer only read the later one, for a resumed machine whose bookie restarts under the same token, and found none either.

@@ -20,7 +20,8 @@ The ledger's entries could not have told the two cases apart, since a dropped se
 
 ## Cost
 
-A segment has a new field, with 32 ledgers at most. So a node reports a loss that never happened if it holds unacknowledged entries of a dropped segment, and 32 more segments in a row stayed empty while it was away.
+A segment has a new field, with 32 ledgers at most. So a node [reports a loss that never happened](bug-empty-segment-reported-lost.md) if it holds unacknowledged entries of a dropped segment, and 32 more segments in a row stayed empty while it was away.
+A node that returns only after the segment before the lost one has expired cannot tell its own from one that was trimmed, and reports nothing.
 
 ## Test
 
@@ -28,4 +29,5 @@ A segment has a new field, with 32 ledgers at most. So a node reports a loss tha
 
 ## Review
 
-Someone else read the fix for false alarms after trims, restores and old disks, and found only the one that is named under Cost, which has no test. No node reported a lost segment in two runs of restores, drains and `give-up` on real nodes, one of them with power cuts.
+Someone else read the fix for false alarms after trims, restores and old disks, and found only the one that is named under Cost. No node reported a lost segment in two runs of restores, drains and `give-up` on real nodes, one of them with power cuts.
+A second reviewer gave that case its test, and checked on random manifests that no trim raises a report (`ManifestTest.noSegmentThatWasTrimmedOrLatelyDroppedIsTakenForLost`).

@@ -50,7 +50,7 @@ for each member beside its fences. None of this was measured. The metadata, the 
 Each new segment costs its members one more small entry and two short-lived files, and its first receipts may wait for that sync. A takeover sends one small read to each storage node,
 and waits up to a second if two machines have just fallen silent. That was not measured either.
 
-After two members of an open segment have restarted, its log waits while two other storage machines are away, until one returns or is given up. Above 32 nodes, such a takeover connects to every storage node for five seconds.
+After two members of an open segment have restarted, its log waits while two other storage machines are away, until one returns or is given up. That is [a bug of its own](bug-log-waits-for-non-members.md). Above 32 nodes, such a takeover connects to every storage node for five seconds.
 
 ## Test
 
@@ -62,3 +62,4 @@ In `ManifestTailTest`, `aSegmentIsKeptThoughAllThatKnowOfItAreDown` and `soIsItI
 
 Someone else read the tails, the survey and the marks for false alarms and hangs with one bad disk, and found none that ordinary faults cause. The simulation does not run this code.
 The reading also found [a drill that is many runs ahead](bug-drill-ahead-by-many-runs.md) and [tails with long ids](bug-tail-with-long-id.md).
+A second reviewer tried the wait with two of five machines away. A rolling restart does not meet it, and a restart of two members together with the writer does.

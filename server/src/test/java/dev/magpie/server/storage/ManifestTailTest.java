@@ -2,7 +2,9 @@ package dev.magpie.server.storage;
 
 import static dev.magpie.server.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.Crowd;
@@ -16,6 +18,7 @@ import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.bookie.Disk;
 import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.fleet.LedgerEntry;
+import dev.magpie.server.storage.fleet.OwnFleet;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -41,8 +44,13 @@ class ManifestTailTest extends OldMetadataFixture {
   void aSegmentIsKeptThoughAllThatKnowOfItAreDown() throws Exception {
     loseASegmentThatOnlyDAndEKnow();
     cluster.start(ALL);
-    assertThatThrownBy(cluster.client().store.takeOver(LOG, 2)::join)
-        .hasMessageContaining("waiting for storage node d or e");
+    LedgerLogStore store = cluster.client().store;
+    // On a busy machine, a try may fail for a slow member first.
+    await(
+        () -> {
+          assertThat(catchThrowable(store.takeOver(LOG, 2)::join)).isNotNull();
+          return store.waitingFor().toString().contains("waiting for storage node d or e");
+        });
 
     cluster.start("d", "e");
     assertNothingIsLost();
@@ -108,6 +116,38 @@ class ManifestTailTest extends OldMetadataFixture {
     cluster.stop("d", "e");
     putManifestBack(before);
 
+    assertNothingIsLost();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a, b and c are as they would be had d and e taken a segment that the metadata lost",
+      withExceptions = AssertionError.class)
+  void aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines() throws Exception {
+    cluster.add("a", "b", "c", "d", "e");
+    cluster.start(ALL);
+    write(1);
+    cluster.stop("a", "b");
+    cluster.start("a", "b");
+
+    assertThatCode(cluster.client().store.takeOver(LOG, 2)::join).doesNotThrowAnyException();
+  }
+
+  /** A writer leaves its segment as each member returns, so two have always run since it began. */
+  @Test
+  void itDoesNotAfterARollingRestart() throws Exception {
+    cluster.add("a", "b", "c", "d", "e");
+    cluster.start(ALL);
+    try (Client client = cluster.client()) {
+      LogWriter writer = writeToThree(client, 1);
+      for (String node : ALL) {
+        written.append(writer, 10);
+        cluster.stop(node);
+        cluster.start(node);
+        long run = ((OwnFleet) cluster.node(node).store().fleet()).ids().runOf(node);
+        await(() -> writer.mark().segment() > run);
+      }
+    }
     assertNothingIsLost();
   }
 

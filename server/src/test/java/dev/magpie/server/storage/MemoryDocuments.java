@@ -30,6 +30,11 @@ final class MemoryDocuments implements Documents {
     documents.keySet().retainAll(names);
   }
 
+  /** Likewise. */
+  synchronized void putBack(String name, Document earlier) {
+    documents.put(name, earlier);
+  }
+
   @Override
   public synchronized CompletableFuture<Document> read(String name) {
     return completedFuture(documents.getOrDefault(name, Document.NONE));

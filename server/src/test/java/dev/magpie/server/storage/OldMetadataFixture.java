@@ -31,9 +31,7 @@ abstract class OldMetadataFixture extends StorageFixture {
   }
 
   void putManifestBack(Document manifest) {
-    Map<String, Document> documents = new HashMap<>(metadata.backUp());
-    documents.put("logs/" + LOG, manifest);
-    metadata.putBack(documents);
+    metadata.putBack("logs/" + LOG, manifest);
   }
 
   /** Copies the stopped cluster, and runs first the copy and then the cluster itself. */

@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManifestTest {
   private static final List<String> MEMBERS = List.of("a", "b", "c");
@@ -49,6 +50,32 @@ class ManifestTest {
             LongStream.of(-1, 0, 9, 10, 19, 20, 99)
                 .map(i -> manifest.trimmedBefore(i).firstIndex()))
         .containsExactly(0L, 0L, 0L, 10L, 10L, 20L, 20L);
+  }
+
+  /** A member that was away may hold an entry of the first that was never acknowledged. */
+  @Test
+  @ExpectedToFail(
+      value = "a segment names only the last 32 that it has replaced",
+      withExceptions = AssertionError.class)
+  void aSegmentThatWasDroppedAsEmptyIsNeverTakenForLost() {
+    Manifest manifest = Manifest.EMPTY.continuedBy(segment(1, 0), 1);
+    for (long ledger = 2; ledger < 1000; ledger++) {
+      manifest = manifest.continuedBy(segment(ledger, 10), 1);
+    }
+    assertThat(manifest.hasSkipped(2)).isFalse();
+  }
+
+  @Test
+  void noSegmentThatWasTrimmedOrLatelyDroppedIsTakenForLost() {
+    Random random = new Random(1);
+    Manifest manifest = Manifest.EMPTY;
+    long end = 0;
+    for (long ledger = 1; ledger < 300; ledger++) {
+      manifest =
+          manifest.continuedBy(segment(ledger, end), 1).trimmedBefore(end - random.nextInt(20));
+      assertThat(LongStream.rangeClosed(1, ledger).filter(manifest::hasSkipped)).isEmpty();
+      end += random.nextInt(3);
+    }
   }
 
   @Test

@@ -1,0 +1,21 @@
+# A log waits for two machines that hold nothing of it
+
+Status: open.
+
+## How it showed
+
+Two of five storage machines were away for good. Then a log's writer ended, and two members of its open segment restarted before another took over, as they do in a restart of all. All three members were back, and yet the log waited until an operator gave up one of the absent machines. `status` names them.
+
+## Cause
+
+This is the price of [the wait for lost segments](bug-second-line.md). Before it, such a log went on by itself.
+
+## Why no fix is possible
+
+In a second run, the log moved to the two absent machines while its members were down, and the metadata then went back to before that. The metadata and all nodes that are up are the same in both runs. To go on loses saved events in the second (P2), and to wait needs an operator in the first (P59).
+
+We keep the wait, since `magpie give-up` or the removal of a dead node ends it, and nothing undoes the loss. A rolling restart does not meet it, because writers roll over as each member returns.
+
+## Test
+
+`ManifestTailTest.aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines` is expected to fail. `itDoesNotAfterARollingRestart` passes.
