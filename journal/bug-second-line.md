@@ -36,7 +36,8 @@ In each case that is left, nodes d and e hold a segment that the metadata has lo
   and d and e are gone for good. They hold nothing of this log then, and a, b and c are the same in both runs. One of two things must give. Either a writer waits until two former members have synced the tail.
   Then two slow or failing disks stop a log that has healthy machines to move to (P61, P64). Or a takeover waits whenever two machines are silent. Then the loss of any two machines, or of one zone, stops every later takeover until an operator acts (P59).
   Further witnesses for each segment would only move the number: the machines that let a writer go on must overlap those that let a takeover go on, and P64 allows any number of failing disks.
-- **It was the log's first segment.** Compare a run in which d and e were lost before the log was first needed. Some logs begin only with the first large result, which would then wait for an operator (P59).
+- **It was the log's first segment.** Compare a run in which d and e were lost just before the log began, which every log does in its cluster's first seconds. To wait would need an operator there (P59).
+  We tried that wait, for nodes that have had a run. Above 32 nodes it connects each new owner to every storage node, and `CrowdTest` failed with it, for a cause that we did not trace. It was left out.
 
 The second and third choices are between promises. Only the first case leaves no choice at all. In each of them, d and e [keep the segment and report it](bug-lost-segment-deleted-silently.md) when they return, or object to the metadata.
 
@@ -63,3 +64,4 @@ In `ManifestTailTest`, `aSegmentIsKeptThoughAllThatKnowOfItAreDown` and `soIsItI
 Someone else read the tails, the survey and the marks for false alarms and hangs with one bad disk, and found none that ordinary faults cause. The simulation does not run this code.
 The reading also found [a drill that is many runs ahead](bug-drill-ahead-by-many-runs.md) and [tails with long ids](bug-tail-with-long-id.md).
 A second reviewer tried the wait with two of five machines away. A rolling restart does not meet it, and a restart of two members together with the writer does.
+That review also took out a false claim, that some logs begin only with the first large result. So the first segment is the weakest of the three arguments: to wait there would cost little in a small cluster.
