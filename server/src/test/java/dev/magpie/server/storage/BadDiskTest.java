@@ -3,6 +3,7 @@ package dev.magpie.server.storage;
 import static dev.magpie.server.storage.StorageCluster.await;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.Folders;
@@ -88,6 +89,21 @@ class BadDiskTest extends StorageFixture {
       cluster.node(node).awaitRepair();
       checkHeldBy(node, written);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a and c are as they would be had b and an old disk of a taken a last entry",
+      withExceptions = AssertionError.class)
+  void afterACrashOfAllALogGoesOnWithoutAMemberThatStaysAway() throws Exception {
+    cluster.start("a", "b", "c");
+    try (Client client = cluster.client()) {
+      written.append(writeToThree(client, 1), 10);
+    }
+    cluster.stop("a", "b", "c");
+    cluster.start("a", "c");
+
+    assertThatCode(cluster.client().store.takeOver(LOG, 2)::join).doesNotThrowAnyException();
   }
 
   @Test
