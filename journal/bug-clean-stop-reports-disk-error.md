@@ -25,3 +25,5 @@ A writer learns that this member has gone only when the connection closes. That 
 ## Review
 
 Someone else only read the fix, and found no append that is acknowledged wrongly or awaited for ever. The connections close only after repair's reads of the disk have ended, so on a slow disk a writer waits longer than half a second, at most until its own timeout.
+
+A second reviewer only read `CleanStopTest`. It waits on the journal's order and on no clock, so a busy machine cannot fail it.

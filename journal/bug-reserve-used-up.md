@@ -55,3 +55,6 @@ The results of such a time are all empty, and one entry could stand for a run of
 
 A reviewer ran the scenario in its first form, and worked out the thresholds for large disks. That showed two faults of this fix, both mended since: [a burst of overdue results](bug-catch-up-takes-last-room.md) could stop the cluster for good, and [the ballast's room](bug-ballast-counts-as-spent.md) was rationed.
 By reading, one spent disk changes nothing while the two other members are up.
+
+A second reviewer read the record of the rationing in each entry, and found no state in which events stay refused or seals stay away once there is room. But [results caught up too slowly](bug-slow-catch-up-with-room.md), which is mended.
+The scenario with a retention of 150 s is tight because 150 results take about 210 KB, and its disks are spent at 240 KB. It passed on 64 seeds, and the scenario of takeovers on 13. The pinned bytes in `GroupEntryTest` gained the new byte and are as strict as before.

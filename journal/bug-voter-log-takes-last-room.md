@@ -25,3 +25,8 @@ On such a disk a voter writes up to twice as much, and can go back less far if a
 ## Review
 
 The engineer who had found the bug ran the same three nodes again. Each voter's folder stayed between 1.0 and 1.3 MB for over four minutes, and 7 MB stayed free.
+
+## Review
+
+A reviewer found that [a purge could delete the open log](bug-purge-deletes-open-log.md), which is mended. `VoterSearchTest` was then run on twelve new seeds with a snapshot after every 400 bytes, and no write was lost.
+One of its 24 cases, seed 92003 of the changes of a voter, could not hand a seat over, and mostly cannot without those snapshots either. The heir kept a moved voter's old address, since that test's voters do not join the cluster to announce a move. When they do, it passes.
