@@ -21,3 +21,7 @@ The page depends on the last words of that answer. `DashboardIT.lostResultsAreNa
 ## Test
 
 `DashboardIT.aResultThatExpiresWhileItIsAskedForIsNotCalledLost`.
+
+## Review
+
+Another engineer only read the fix, and found no fault. The refusal of a lost result is the only one of a range that ends in those words.

@@ -24,3 +24,7 @@ None.
 ## Test
 
 `ClockRateScenariosTest.aFastClockSourceDoesNotMoveTheTimeWhileAVoterIsDown`, which is expected to fail.
+
+## Review
+
+Another engineer only read the argument, and found no hole in it for three nodes.

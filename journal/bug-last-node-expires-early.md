@@ -24,3 +24,7 @@ While a node is the only one left, it writes an empty entry, `clock`, four times
 ## Test
 
 `LastNodeTest.aFastClockSourceAgesNothingEarly`. `ExternalServicesIT.dataExpiresWhileMostNodesAreDown` shows that data still expires with a real ZooKeeper.
+
+## Review
+
+Another engineer only read the fix. ZooKeeper's clock enters the pace and nothing else here, so it cannot move the time. A request that hangs ends after five seconds, and the pace is then 0.

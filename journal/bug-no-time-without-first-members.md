@@ -14,18 +14,21 @@ Without voters, the first few members by id keep the time, whether they are up o
 ## Fix
 
 A node that hears no such quorum takes the time from the members that are up. If none of those has it after 30 s, they start it. A single node may be all that is up,
-so they take the earlier of their median clock and ZooKeeper's clock. No one wrong clock can therefore put the time ahead, which nothing would undo.
+so ZooKeeper's clock counts as one more. They take the median of three or more clocks, or two that agree within a second. No one wrong clock can therefore decide the time.
 
 The first case then resumed 30 s after the restore, and all its 7,360 receipts were right.
 
 ## Cost
 
-If a node with a slow clock is started over 30 s before all others, the time starts behind, though not before the time that the node remembers. It used to wait for them. `status` reports that, and `magpie leap` mends it.
+If only one node is up, and its clock disagrees with ZooKeeper's, it waits until one of them is mended or another node is up.
 
 ## Test
 
-`LastNodeTest.theTimeStartsWithoutThemAndNoSingleClockPutsItAhead`.
+In `LastNodeTest`, `theTimeStartsWithoutThem`, `noSingleClockPutsItAheadOrBehind` and `aNodeThatStartsWithASlowClockWhileTheOthersAreCutOffDoesNotSetTheirTimeBack`.
 
 ## Review
 
 The engineer who had found the bug ran the case again. The nodes start the time after 30 s, and `status` then shows the objections. Since [takeovers wait for absent machines](bug-second-line.md), the logs then wait until the old members are given up, as the last steps of the restore say. After that all 6,384 receipts were right.
+
+The first fix took the earlier of the nodes' median and ZooKeeper's clock. Another engineer showed that one slow clock then decided the time (P58): a node that started alone began a new timeline in the past,
+and the nodes that had kept the time followed it back when they returned. That engineer changed the rule to the one above.

@@ -470,7 +470,7 @@ public final class ClusterClock implements TimeOfDay {
     }
   }
 
-  /** A single node may be all the deputies, so they start no later than the store's clock shows. */
+  /** A single node may be all the deputies, so the store's clock counts too. */
   private void startWithoutVoters(Poll ofDeputies) {
     if (kept == null) {
       learnFromKeeper(ofDeputies);
@@ -479,12 +479,14 @@ public final class ClusterClock implements TimeOfDay {
         && ofDeputies.hasQuorum()
         && ofDeputies.includes(self.id())
         && loop.nowMs() - startMs >= DEPUTIES_PATIENCE_MS) {
-      long theirs = ofDeputies.medianClock().orElseThrow();
       afterPoll(
           this::pollStore,
           store -> {
-            if (kept == null && store.isComplete()) {
-              beginByClock(ofDeputies, Math.min(theirs, store.medianClock().orElseThrow()));
+            if (kept == null) {
+              ofDeputies
+                  .with(store)
+                  .soundClock()
+                  .ifPresent(clock -> beginByClock(ofDeputies, clock));
             }
           });
     }

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With an external ZooKeeper, most of the members that keep the time are gone. */
 class LastNodeTest {
@@ -47,17 +48,42 @@ class LastNodeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a, 0, 0", "x, 0, 0", "x, 3600000, 0", "x, 0, 3600000"})
-  void theTimeStartsWithoutThemAndNoSingleClockPutsItAhead(
-      String id, long clockErrorMs, long storeAheadMs) {
-    storeErrorMs = storeAheadMs;
-    Node first = new Node(id, 1, clockErrorMs);
+  @ValueSource(strings = {"a", "x"})
+  void theTimeStartsWithoutThem(String id) {
+    Node first = new Node(id, 1, 0);
     scheduler.runFor(MINUTE_MS);
     Node later = new Node("y", 1, HOUR_MS);
     scheduler.runFor(2000);
 
     assertKnowsTheTime(first);
     assertKnowsTheTime(later);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3600000, 0", "-3600000, 0", "0, 3600000", "0, -3600000"})
+  void noSingleClockPutsItAheadOrBehind(long clockErrorMs, long storeAheadMs) {
+    storeErrorMs = storeAheadMs;
+    Node first = new Node("x", 1, clockErrorMs);
+    scheduler.runFor(MINUTE_MS);
+    Node later = new Node("y", 1, 0);
+    scheduler.runFor(2000);
+
+    assertKnowsTheTime(first);
+    assertKnowsTheTime(later);
+  }
+
+  @Test
+  void aNodeThatStartsWithASlowClockWhileTheOthersAreCutOffDoesNotSetTheirTimeBack() {
+    Node b = new Node("b", 1, 0);
+    Node c = new Node("c", 1, 0);
+    scheduler.runFor(10 * MINUTE_MS);
+    present.clear();
+    Node slow = new Node("a", 1, -5 * MINUTE_MS);
+    scheduler.runFor(MINUTE_MS);
+    present.putAll(Map.of("b", b, "c", c));
+    scheduler.runFor(2000);
+
+    Stream.of(b, c, slow).forEach(this::assertKnowsTheTime);
   }
 
   @Test
