@@ -20,9 +20,14 @@ We considered a new cluster id for a copy. But a cluster whose machines all get 
 
 ## Cost
 
-One request to each other ingest node at a start. Above 32 members there is none, and a node names no older node for its first 18 s.
+One request to each other ingest node at a start. Above 32 members a node asks only four, and names no other older node for its first 18 s.
 A bridge that starts while a node is down does not turn to that node later, unless it was given its URL.
 
 ## Test
 
-`CopyOfTheClusterIT.itNamesNoRealNodeToItsClients`, and `ClusterApiTest.aSenderFindsOtherNodesThatTakeEvents`.
+`CopyOfTheClusterIT.itNamesNoRealNodeToItsClients`, `FellowsTest`, and `ClusterApiTest.aSenderFindsOtherNodesThatTakeEvents`.
+
+## Review
+
+Another engineer found that above 32 members a node at first asked nobody, and so named only itself for 18 s. A Java client keeps only the nodes of its last greeting and those that it was given, so it could be left with one (P76).
+Such a node now asks four others. The rest was only read.

@@ -6,12 +6,17 @@ import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
-import dev.magpie.server.metadata.Metadata;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Which URLs this node may name to clients.
@@ -30,31 +35,44 @@ final class Fellows {
   private static final long ASK_MS = 1000;
   // Three sessions, since each election gives a dead one another term.
   private static final long OUTLAST_MS = 18_000;
+  // A crowd waits for the rest instead, or each of its nodes would connect to all.
+  private static final int ASKED_IN_A_CROWD = 4;
 
   private static final class Doubt {
     final Member node;
+    final boolean mayAsk;
     CompletableFuture<?> asking = completedFuture(null);
     long presentMs;
 
-    Doubt(Member node) {
+    Doubt(Member node, boolean mayAsk) {
       this.node = node;
+      this.mayAsk = mayAsk;
     }
   }
 
-  private final Metadata metadata;
+  private final Supplier<ClusterView> views;
+  private final BooleanSupplier connected;
   private final Peers peers;
   private final Loop loop;
   private final Map<String, Doubt> byUrl = new ConcurrentHashMap<>();
 
   /** {@code peers} must serve members only. */
-  Fellows(String self, Metadata metadata, Peers peers, Loop loop) {
-    this.metadata = metadata;
+  Fellows(
+      String self, Supplier<ClusterView> views, BooleanSupplier connected, Peers peers, Loop loop) {
+    this.views = views;
+    this.connected = connected;
     this.peers = peers;
     this.loop = loop;
     peers.serve(Hello.class, hello -> completedFuture(new Welcome()));
-    metadata.directory().view().members().values().stream()
-        .filter(node -> node.has(Role.INGEST) && !node.id().equals(self))
-        .forEach(node -> byUrl.put(node.url(), new Doubt(node)));
+    ClusterView view = views.get();
+    List<Member> others = new ArrayList<>(view.members().values());
+    others.removeIf(node -> !node.has(Role.INGEST) || node.id().equals(self));
+    Collections.shuffle(others);
+    others.sort(Comparator.comparing(node -> !view.present().contains(node.id())));
+    for (Member node : others) {
+      byUrl.put(
+          node.url(), new Doubt(node, Crowd.stretch(view) == 1 || byUrl.size() < ASKED_IN_A_CROWD));
+    }
     loop.execute(this::review);
   }
 
@@ -63,18 +81,17 @@ final class Fellows {
   }
 
   private void review() {
-    ClusterView view = metadata.directory().view();
+    ClusterView view = views.get();
     int stretch = Crowd.stretch(view);
     byUrl.forEach(
         (url, doubt) -> {
           Member now = view.members().get(doubt.node.id());
           boolean current = now != null && now.url().equals(url);
-          boolean present = view.present().contains(doubt.node.id()) && metadata.connected();
+          boolean present = view.present().contains(doubt.node.id()) && connected.getAsBoolean();
           doubt.presentMs = present ? doubt.presentMs + ROUND_MS * stretch : 0;
           if (!current || doubt.presentMs > OUTLAST_MS) {
             byUrl.remove(url);
-          } else if (present && stretch == 1 && doubt.asking.isDone()) {
-            // A crowd waits instead, or each of its nodes would connect to all.
+          } else if (present && doubt.mayAsk && doubt.asking.isDone()) {
             doubt.asking =
                 peers
                     .ask(doubt.node.peerAddress(), new Hello(), ASK_MS)

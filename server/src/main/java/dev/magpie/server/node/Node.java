@@ -137,7 +137,8 @@ public final class Node implements AutoCloseable {
     metadata = member;
     seatKeeper.joined(member);
     Peers members = peers.servingOnly(address -> member.directory().view().hasMemberAt(address));
-    Fellows fellows = new Fellows(config.id(), member, members, control);
+    Fellows fellows =
+        new Fellows(config.id(), member.directory()::view, member::connected, members, control);
     // The rest of the disk then belongs to that history too, and must not be served or tidied up.
     while (seatKeeper.hasAnotherHistory()) {
       Thread.sleep(1000);

@@ -1,0 +1,67 @@
+package dev.magpie.server.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.server.cluster.Availability;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class FellowsTest {
+  /** A client keeps only the nodes that its last greeting named, and those that it was given. */
+  @Test
+  void aNodeThatJoinsACrowdNamesAFewOthersAtOnce() {
+    SortedMap<String, Member> members = new TreeMap<>();
+    for (int number = 0; number < 100; number++) {
+      String id = "n" + number;
+      members.put(
+          id, new Member(id, id, null, Set.of(Role.INGEST), id, id, "", Availability.READY, null));
+    }
+    ClusterView view = new ClusterView(members, members.keySet(), new TreeMap<>(), Guidance.NONE);
+    Surroundings world = new Surroundings();
+
+    Fellows fellows = new Fellows("n0", () -> view, () -> true, world, world);
+
+    assertThat(world.asked).hasSizeBetween(2, 5).allMatch(fellows::mayName);
+  }
+
+  /** All answer at once, and no time passes. */
+  private static final class Surroundings implements Peers, Loop {
+    final List<String> asked = new ArrayList<>();
+
+    @Override
+    public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
+      asked.add(address);
+      return completedFuture(request.replyType().cast(new Fellows.Welcome()));
+    }
+
+    @Override
+    public <R, Q extends Request<R>> void serve(
+        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {}
+
+    @Override
+    public long nowMs() {
+      return 0;
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {}
+
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+  }
+}
