@@ -24,18 +24,19 @@ The second attempt kept a copy of the notes beside the data folder. It failed wh
 That argument took this for one bad disk. But `give-up` declares the missing voter's disk lost, so until that voter has caught up, the restored one is the second.
 
 Every voter of a copy has to start there, and gets into its first epoch only with the promises of a quorum of the others, or with an overrule in their place. It now writes that *admission* down before it takes any data of the epoch.
-If a whole quorum with data knows nothing of another voter's admission, all of them count as bad disks, so nobody is elected. Those who promised are judged by the epoch that they have accepted, and the rest by the one that they have entered.
+If a whole quorum with data knows nothing of another voter's admission, all of them count as bad disks, so nobody is elected. At first a voter counted as knowing if it had promised that epoch's number or a later one, so a real election that came to nothing let a short drill pass.
+Now each voter writes down to which leader's run it makes a promise. It knows of an admission only if that run is in its promises or its history, or if it has served since, in which case a copy's history conflicts with its own.
 The copy beside the data folder is gone.
 
 ## Cost
 
-One small file, written once in each epoch, and once more with a sync at each start. Two voters that really were restored from earlier epochs now wait for `give-up`, where they used to follow the third.
-So does one that is restored from before a `give-up`, if the voter that was given up has not caught up since. A voter with an old disk from before a handover needs two others to tell it of that.
+One small file, written once in each epoch. A voter also waits for it at each promise, which makes an election two syncs longer, and at each start. Two voters that really were restored from earlier epochs now wait for `give-up`, where they used to follow the third.
+So does one that is restored from before a `give-up`, if the voter that was given up has not caught up since, which is [an open bug](bug-old-disk-looks-like-drill.md). A voter with an old disk from before a handover needs two others to tell it of that.
 
 ## Test
 
 In `BranchTest`, `theDiskOfADrillBesideAStoppedClusterIsNotFollowed`, `norIsThatOfADrillWithTwoVotersOnOtherMachines`, `norAreItsSeatsTaken`, `andTheClusterGoesOnOnceThatDiskIsErased` and `theHeirOfSuchADrillIsNeitherBelievedNorIgnored`.
-`norIsThatOfADrillWithTwoVoters` and `norIsThatOfADrillWhichRanForAMoment` fail without the admission. `aVoterWhoseDiskIsFromBeforeAHandoverBelievesTwoOthers` and
+`norIsThatOfADrillWithTwoVoters` and `norIsThatOfADrillWhichRanForAMoment` fail without the admission, and `aDrillThatRanForAMomentIsNotFollowedAfterARealElectionThatCameToNothing` without the promises. `aVoterWhoseDiskIsFromBeforeAHandoverBelievesTwoOthers` and
 `aVoterThatWasGivenUpHelpsToMendADiskThatIsEmptyOrFromAfterThat` show that one bad disk still heals.
 
 ## Review
@@ -48,3 +49,6 @@ A third engineer only read both, and found no fault. The changed setups of the e
 These reviews came before the admission.
 
 Someone else looked for ways in which the admission could stop a cluster with one bad disk. There was none in 69 random histories on real voters, which included `give-up` and disks from before it.
+
+A fourth engineer ran `VoterSearchTest` with 120 new seeds, and no single bad disk made the admission hold up an election. That engineer showed that a short drill passed after a real election that came to nothing, and added the promises.
+The voter that was given up has no bad disk, so the wait beside it is listed as a bug and not as a cost.

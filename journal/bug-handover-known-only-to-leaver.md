@@ -18,7 +18,7 @@ If the only other voter that had logged the handover never returned, nobody beli
 After a crash it is a voter again, and stays one until a voter with a database tells it better. `give-up` then goes on from its database, and the handover goes ahead.
 
 That still needed a restart of a leaver that had not crashed, and a second `give-up` to let the heir in. Now a leaver whose heir has not served takes its seat back if it has lost the metadata, and every voter with a database that answers still counts on it.
-That is no more than a restart would do. And a voter that was overruled passes the overrule on to a holder whom the operator could not name. It does so only if no more than a bare quorum has been in touch since, for then it has every write that was committed meanwhile.
+That is no more than a restart would do. And a voter that was overruled passes the overrule on to a holder whom the operator could not name. It does so only if the seats that have been active since, with the heir's, are too few for a quorum without it, for then it has every write that was committed meanwhile.
 
 ## Cost
 
@@ -26,7 +26,7 @@ A leaver writes its note a moment later, and not at all while it cannot reach it
 
 ## Test
 
-In `FormerVotersTest`, `aHandoverThatOnlyTheLeaverHasNotedIsFinishedAfterACrashOfAll`, `aHandoverOfWhichOnlyTheLeaverKnowsLeavesNoSeatEmpty` and `norDoesOneWhoseLeaverRunsOn`. The last two allow one `give-up`.
+In `FormerVotersTest`, `aHandoverThatOnlyTheLeaverHasNotedIsFinishedAfterACrashOfAll`, `aHandoverOfWhichOnlyTheLeaverKnowsLeavesNoSeatEmpty` and `norDoesOneWhoseLeaverRunsOn`. The last two allow one `give-up`. `anOverruleIsNotPassedOnToTheHeirOfTheVoterThatWasGivenUp` shows where the overrule ends.
 `theLeaverOfSuchAHandoverCanBeGivenItsSeatBack` shows the way on if the heir's new database is lost as well, which takes a second bad disk.
 
 ## Review
@@ -39,3 +39,6 @@ The test that was replaced let the heir serve and then erased it, beside one los
 These reviews came before the last fix, since which the test allows only one again.
 
 Someone else read the last fix, and cut the power of real nodes during two handovers and two `give-up`s. They went on each time, with every receipt kept. Those cuts were not aimed at the moment when only the leaver knows.
+
+A fourth engineer found that the overrule was also passed on, any time later, to the heir of the very voter that had been given up, if that heir answered before it asked. Both other voters could do that in turn, and one bad disk could then lose the writes in between.
+The test shows the passing on; the loss was only argued. The rule now counts the heir's seat, and all seats that have been active since the overrule. By reading, a leaver that votes again is unproven, and so cannot count beside its heir.

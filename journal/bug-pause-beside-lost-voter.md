@@ -36,3 +36,7 @@ Until C returns or is given up, logs cannot change owner or roll over.
 ## Test
 
 `WitnessTest.norIfOneIsPausedJustAsTheThirdGoesDown` is expected to fail. `BranchTest.aMachineThatIsResumedFromASnapshotLosesNoWrite` shows what the wait prevents.
+
+## Review
+
+Another engineer only read the argument, and found no hole: a machine that loses power is as silent as a cut link, so B cannot tell the runs apart either.

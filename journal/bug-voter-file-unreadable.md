@@ -26,3 +26,5 @@ None.
 ## Review
 
 The engineer who had found the bug ran the same cases again, with an I/O error from each of seven files in turn and from an old snapshot. The voter healed each time.
+
+Another engineer only read the fix, and found no fault. An unreadable file now takes the same path as one with a wrong checksum.

@@ -190,6 +190,75 @@ class BranchTest {
     cluster.assertNothingLost(ALL);
   }
 
+  /** The files are those of {@link #norIsThatOfADrillWithTwoVoters}, but here v2 is right. */
+  @Test
+  @ExpectedToFail(
+      value = "The disk of v2 might be from a drill with two voters",
+      withExceptions = AssertionError.class)
+  void orOneFromBeforeAGiveUp() throws Exception {
+    cluster.found().stopAll();
+    Path old = cluster.backUp("v1");
+    cluster.start("v1", "v2");
+    cluster.overrule("v1", "v2");
+    cluster.write("v2", 5);
+    cluster.stopAll();
+    Rig.copy(old, cluster.dataDir("v1"));
+
+    cluster.start(ALL);
+    assertThat(cluster.servesUnless("v2", "v0, v1 went back in time")).isTrue();
+    cluster.assertNothingLost(ALL);
+  }
+
+  @Test
+  void aDrillThatRanForAMomentIsNotFollowedAfterARealElectionThatCameToNothing() throws Throwable {
+    giveV2TheDiskOfADrillBesideAStoppedCluster(
+        () -> {
+          cluster.restart(ALL);
+          cluster.writeInACopy("v2");
+        });
+    StoredNotes.keepOnlyTheAdmission(cluster.dataDir("v2"));
+    StoredNotes.promise(cluster.dataDir("v0"), 99);
+
+    cluster.start(ALL);
+    cluster.awaitWaiting("v2", "went back in time");
+  }
+
+  /** The drill leaves v0 out, and passes its seat on. Of the real voters, only v0 is up. */
+  @Test
+  @ExpectedToFail(
+      value = "To v0, the cluster may have moved and replaced it while it was down",
+      withExceptions = AssertionError.class)
+  void aHandoverInADrillUnseatsNoRealVoter() throws Exception {
+    cluster.found().write("v0", 5);
+    cluster.stopAll();
+    try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
+      Rig.copy(cluster.backUp("v1"), drill.dataDir("v1"));
+      Rig.copy(cluster.backUp("v2"), drill.dataDir("v2"));
+      Rig.copy(cluster.backUp("v0"), drill.dataDir("v0"));
+      drill.start(ALL);
+      drill.awaitServing(ALL);
+      drill.handOver("v0", "x");
+      drill.stop("v0");
+      cluster.start("v0");
+      VoterCluster.Node real = cluster.node("v0");
+      await("v0 is up", () -> Voter.hasDatabase(cluster.endpoint("v0"), real.peers).get());
+
+      // Each leader of the drill tells v0 who votes now, and v0 believes the second.
+      String[] seated = {"v2", "v1", "x"};
+      for (int round = 0; round < 9 && real.hasSeat(); round++) {
+        drill.start(seated);
+        drill.awaitServing(seated);
+        for (String voter : seated) {
+          drill.node(voter).join();
+        }
+        Thread.sleep(SEARCH_MS);
+        drill.stop(seated[round % seated.length]);
+        Thread.sleep(SEARCH_MS);
+      }
+      assertThat(real.hasSeat()).isTrue();
+    }
+  }
+
   @Test
   void norAreItsSeatsTaken() throws Throwable {
     giveV2TheDiskOfADrillInWhichXReplacedV0();

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Seat;
+import dev.magpie.server.metadata.voter.StoredNotes;
 import dev.magpie.server.metadata.voter.Voter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +36,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FormerVotersTest {
   private static final String[] FOUNDERS = {"v0", "v1", "v2"};
   private static final String[] HEIRS = {"heir0", "heir1", "heir2"};
+  private static final long OUT_OF_TOUCH_MS = 5500;
 
   @TempDir Path dir;
 
@@ -122,6 +125,89 @@ class FormerVotersTest {
       giveUpV1(cluster);
 
       cluster.assertNothingLost("v0", "x");
+    }
+  }
+
+  /** Otherwise x and v0 could commit writes behind the back of v2, who would trust x again. */
+  @Test
+  void anOverruleIsNotPassedOnToTheHeirOfTheVoterThatWasGivenUp() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.stopAll();
+      cluster.start("v0", "v2");
+      giveUpV1(cluster);
+      cluster.awaitServing("v0", "v2");
+      // The heir goes down before any voter has heard from it.
+      List<Seat> seats =
+          List.of(
+              cluster.endpoint("v0").inSeat(0, 0),
+              cluster.endpoint("x").inSeat(1, 0),
+              cluster.endpoint("v2").inSeat(0, 0));
+      cluster.node("v0").join().directory().amend(old -> old.withSeats(seats)).get();
+      cluster.awaitNoted("v0", "x");
+      cluster.stop("v2");
+      Thread.sleep(OUT_OF_TOUCH_MS);
+
+      StoredNotes.setSeats(cluster.dataDir("x"), seats);
+      cluster.startOneWay("x");
+      cluster.awaitWaiting("x", "cannot know that its disk is current");
+      Thread.sleep(2000);
+      assertThat(cluster.node("x").waitingFor()).contains("cannot know that its disk is current");
+    }
+  }
+
+  /** The process that v2 has replaced claimed the seat for its own address before it ended. */
+  @Test
+  void aVoterThatIsElectingTakesItsAddressBack() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.restart(FOUNDERS);
+      cluster.stop("v0", "v1");
+      List<Seat> seats =
+          List.of(
+              cluster.endpoint("v0").inSeat(0, 0),
+              cluster.endpoint("v1").inSeat(0, 0),
+              Rig.endpoint("v2").inSeat(0, 1));
+      StoredNotes.setSeats(cluster.dataDir("v0"), seats);
+      StoredNotes.setSeats(cluster.dataDir("v1"), seats);
+
+      cluster.start("v0", "v1");
+      cluster.assertNothingLost(FOUNDERS);
+    }
+  }
+
+  /** Until it does, no seat can pass to x. */
+  @Test
+  @ExpectedToFail(
+      value = "No voter saw a move, so the address in the configuration of x stands",
+      withExceptions = AssertionError.class)
+  void aNodeLearnsAnAddressThatWasChangedInTheConfigurationsOfAllVoters() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.start("x");
+      cluster.stop(FOUNDERS);
+      cluster.moveTo("v1", Rig.endpoint("v1"));
+      cluster.start(FOUNDERS);
+      cluster.awaitServing(FOUNDERS);
+
+      // Each node searches for the voters once a second.
+      Thread.sleep(2000);
+      assertThat(cluster.node("x").seatKeeper.servers()).contains(cluster.endpoint("v1"));
+    }
+  }
+
+  @Test
+  void aNewNodeMayListTheHeirsUnderOtherNames() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      retireTheFounders(cluster);
+      cluster.stop(FOUNDERS);
+      Stream.of(HEIRS).forEach(cluster::rename);
+
+      VoterCluster.Node node = cluster.startListing("n", HEIRS);
+      await(
+          "it may use them where they say that they are",
+          () ->
+              node.seatKeeper
+                  .servers()
+                  .equals(cluster.node("heir2").seatKeeper.seating().holders()));
+      node.join();
     }
   }
 

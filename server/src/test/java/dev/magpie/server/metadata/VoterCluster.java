@@ -170,9 +170,14 @@ final class VoterCluster implements AutoCloseable {
 
   /** Starts a voter that is proven and answers, but cannot catch up. */
   void startCutOff(String id) throws Exception {
+    startOneWay(id);
+    overrule(id);
+  }
+
+  /** Starts a voter that answers, but reaches nobody. */
+  void startOneWay(String id) throws Exception {
     running.put(id, new Node(config(id), OneWay::new));
     await("it is up", () -> Voter.hasDatabase(endpoint(id), node(id).peers).get());
-    overrule(id);
   }
 
   /** Gives the id to a new machine with an empty disk. The caller must close the old process. */
@@ -230,9 +235,14 @@ final class VoterCluster implements AutoCloseable {
 
   /** Returns once that voter gives this reason, and fails if it serves instead. */
   void awaitWaiting(String id, String reason) throws Exception {
+    assertThat(servesUnless(id, reason)).as(id + " serves").isFalse();
+  }
+
+  /** Returns once that voter serves or gives this reason, and says whether it serves. */
+  boolean servesUnless(String id, String reason) throws Exception {
     awaitOrExplain(
         id + " says: " + reason, () -> node(id).waitingFor().contains(reason) || node(id).serves());
-    assertThat(node(id).serves()).as(id + " serves").isFalse();
+    return node(id).serves();
   }
 
   /** Returns once these running voters trust their disks. */

@@ -2,6 +2,7 @@ package dev.magpie.server.metadata.voter;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -18,21 +19,27 @@ final class Attendance {
   /** The last of this voter's epochs in which it has seen another. */
   record Entry(long seat, long epoch) {}
 
-  /**
-   * The first epoch that this voter entered after its last start. It needed a quorum of the others
-   * for that, or an operator's overrule in place of those that were missing.
-   *
-   * @param promisers the seats of the others that had promised that epoch
-   */
-  record Admission(long epoch, List<Long> promisers) {
-    /** Whether a voter with data has gone back to before it, or has been away since. */
-    boolean isUnknownTo(long seat, long acceptedEpoch, long lastEpoch) {
-      return lastEpoch > 0 && (promisers.contains(seat) ? acceptedEpoch : lastEpoch) < epoch;
-    }
-  }
+  /** An epoch, and the lot of the run that led it. No copy of the cluster has that run. */
+  record Promise(long epoch, long leader) {}
 
-  record Notes(List<Entry> entries, Admission admission) {
-    static final Notes NONE = new Notes(List.of(), new Admission(0, List.of()));
+  /**
+   * What the file holds.
+   *
+   * @param admission the first epoch that this voter entered after its last start. It needed the
+   *     promises of a quorum of the others for that, or an overrule in place of those missing
+   * @param promises its last to each leader, unless it has served in that epoch or a later one
+   */
+  record Notes(List<Entry> entries, Promise admission, List<Promise> promises) {
+    static final Notes NONE = new Notes(List.of(), new Promise(0, 0), List.of());
+
+    /** Whether this voter has data, but has gone back to before that, or has been away since. */
+    boolean lacks(Promise admitted, History own) {
+      // If it has served since, then its history would conflict with that of a copy.
+      return own.lastEpoch() > 0
+          && own.lastServedEpoch() < admitted.epoch()
+          && own.epochs().stream().noneMatch(epoch -> epoch.mark() == admitted.leader())
+          && promises.stream().noneMatch(promise -> promise.leader() == admitted.leader());
+    }
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Attendance.class);
@@ -52,7 +59,8 @@ final class Attendance {
   }
 
   Notes notes() {
-    return new Notes(List.copyOf(bySeat.values()), saved.admission());
+    Notes last = saved;
+    return new Notes(List.copyOf(bySeat.values()), last.admission(), last.promises());
   }
 
   void note(long seat, long epoch) {
@@ -60,8 +68,16 @@ final class Attendance {
   }
 
   /** Call before the database takes anything of that epoch. */
-  synchronized void admit(Admission admission) throws IOException {
-    write(new Notes(notes().entries(), admission));
+  synchronized void admit(Promise admission) throws IOException {
+    write(new Notes(notes().entries(), admission, saved.promises()));
+  }
+
+  /** Call before anybody hears of the promise. */
+  synchronized void promise(Promise promise, long lastServedEpoch) throws IOException {
+    List<Promise> open = new ArrayList<>(saved.promises());
+    open.removeIf(old -> old.epoch() <= lastServedEpoch || old.leader() == promise.leader());
+    open.add(promise);
+    write(new Notes(notes().entries(), saved.admission(), List.copyOf(open)));
   }
 
   /** Nothing waits for this, and the earlier file is still true. */

@@ -2,7 +2,6 @@ package dev.magpie.server.metadata.voter;
 
 import dev.magpie.server.metadata.voter.Standing.Term;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,7 +119,7 @@ final class Guard {
       throw new IOException("a voter has withdrawn");
     }
     requireLatest(term.leader());
-    noteAdmission(term.epoch(), backers.values());
+    noteAdmission(term.leader(), term.epoch());
   }
 
   /**
@@ -144,14 +143,17 @@ final class Guard {
     Standing leading =
         company(heard, leader, epoch, committed)
             .orElseThrow(() -> new IOException("too few voters follow this leader"));
-    noteAdmission(epoch, boundTo(leading.run(), epoch, heard));
+    noteAdmission(Objects.requireNonNull(leading.run()), epoch);
     return leading;
   }
 
   private Optional<Standing> company(
       Map<String, Standing> heard, long leader, long epoch, long committed) {
     VoterRun run = otherVoters.roster().latest(leader);
-    List<Standing> bound = boundTo(run, epoch, heard);
+    List<Standing> bound =
+        heard.values().stream()
+            .filter(other -> run != null && isLatest(other) && other.isIn(run, epoch))
+            .toList();
     // An admission needs a quorum's promises even after an overrule, ours among them.
     boolean trusted = proven() && (provenAt != null || bound.size() + 1 >= otherVoters.quorum());
     return bound.stream()
@@ -160,17 +162,10 @@ final class Guard {
         .findAny();
   }
 
-  private List<Standing> boundTo(@Nullable VoterRun run, long epoch, Map<String, Standing> heard) {
-    return heard.values().stream()
-        .filter(other -> run != null && isLatest(other) && other.isIn(run, epoch))
-        .toList();
-  }
-
   /** Every voter of a copy of the cluster has to start there, and so its disk tells of that. */
-  private void noteAdmission(long epoch, Collection<Standing> promisers) throws IOException {
+  private void noteAdmission(VoterRun leader, long epoch) throws IOException {
     if (provenAt == null && !otherVoters.none()) {
-      List<Long> seats = promisers.stream().map(Standing::number).sorted().toList();
-      otherVoters.attendance().admit(new Attendance.Admission(epoch, seats));
+      otherVoters.attendance().admit(new Attendance.Promise(epoch, leader.lot()));
     }
   }
 

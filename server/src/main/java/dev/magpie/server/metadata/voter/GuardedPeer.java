@@ -114,7 +114,6 @@ final class GuardedPeer extends QuorumPeer {
       database.enterEpochOfData();
     }
     promisedEpoch = getAcceptedEpoch();
-    otherVoters.accept(promisedEpoch);
     // The chain is written first, and has a checksum, which ZooKeeper's files of epochs lack.
     long epoch = database.history().lastEpoch();
     if (epoch > getCurrentEpoch() && epoch <= promisedEpoch) {
@@ -264,11 +263,15 @@ final class GuardedPeer extends QuorumPeer {
     long leaderId = getCurrentVote().getId();
     VoterRun promisedTo = leaderId == getMyId() ? run : otherVoters.roster().latest(leaderId);
     Term promise = promisedTo == null ? null : new Term(promisedTo, epoch, position());
+    if (promisedTo != null) {
+      Attendance.Promise note = new Attendance.Promise(epoch, promisedTo.lot());
+      long served = database().history().lastServedEpoch();
+      database().files().write(() -> otherVoters.attendance().promise(note, served));
+    }
     writeEpoch(() -> super.setAcceptedEpoch(epoch));
     // In this order, or we would seem for a moment to have promised the epoch to someone else.
     term = promise;
     promisedEpoch = epoch;
-    otherVoters.accept(epoch);
   }
 
   @Override

@@ -53,6 +53,10 @@ record History(int seats, List<Epoch> epochs, long committed) {
     return epochs.isEmpty() ? 0 : epochs.get(epochs.size() - 1).number();
   }
 
+  long lastServedEpoch() {
+    return getEpochFromZxid(committed);
+  }
+
   boolean hasServed() {
     return committed > 0;
   }

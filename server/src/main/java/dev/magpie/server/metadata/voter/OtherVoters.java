@@ -42,7 +42,6 @@ final class OtherVoters {
   // By id: those whose last answer was of another cluster, or of another branch of this one.
   private final Map<String, Standing> conflicting = new ConcurrentHashMap<>();
   private volatile @Nullable String clusterId;
-  private volatile long ownAcceptedEpoch;
 
   OtherVoters(
       Seating seating,
@@ -105,11 +104,6 @@ final class OtherVoters {
     return seating.seats().size() == 1;
   }
 
-  /** Our own disk has promised this epoch. */
-  void accept(long epoch) {
-    ownAcceptedEpoch = epoch;
-  }
-
   /** Notes that a voter has accepted this epoch, and returns the highest of any so far. */
   long highestEpoch(long accepted) {
     return highestEpoch.accumulateAndGet(accepted, Math::max);
@@ -134,12 +128,8 @@ final class OtherVoters {
    */
   List<String> goneBack(Map<String, Standing> heard) {
     Map<Long, History> histories = historiesBySeat(heard);
-    Map<Long, Long> accepted = new HashMap<>(Map.of(number, ownAcceptedEpoch));
     Map<Long, Attendance.Notes> notes = new HashMap<>(Map.of(number, attendance.notes()));
-    for (Standing its : heard.values()) {
-      accepted.put(its.number(), its.acceptedEpoch());
-      notes.put(its.number(), its.attendance());
-    }
+    heard.values().forEach(its -> notes.put(its.number(), its.attendance()));
     Set<Long> behind = new HashSet<>();
     notes.forEach(
         (author, its) -> {
@@ -153,11 +143,10 @@ final class OtherVoters {
           History chain = histories.getOrDefault(author, History.EMPTY);
           histories.forEach(
               (seat, theirs) -> {
-                // One that is known to have gone back may have promised that number to another.
-                long promised =
-                    behind.contains(seat) ? theirs.lastEpoch() : accepted.getOrDefault(seat, 0L);
                 if (!seat.equals(author)
-                    && (its.admission().isUnknownTo(seat, promised, theirs.lastEpoch())
+                    && (notes
+                            .getOrDefault(seat, Attendance.Notes.NONE)
+                            .lacks(its.admission(), theirs)
                         || chain.hasForgotten(theirs.lastEpoch()))) {
                   unaware.add(seat);
                 }

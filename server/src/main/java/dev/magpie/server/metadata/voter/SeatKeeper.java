@@ -373,7 +373,8 @@ public final class SeatKeeper implements AutoCloseable {
                         !OtherVoters.isStranger(clusterId, its.clusterId())
                             && !isSquatter(address, its)
                             && (now == null || !now.disowns(address, its))
-                            && (!its.proven() || seating.learnFrom(its))));
+                            && (!its.proven() || seating.learnFrom(its))))
+        .whenComplete((answer, never) -> answer.ifPresent(its -> seating.noteName(address, its)));
   }
 
   /** The configuration may list a retired founder, on whose machine a drill's voter now runs. */

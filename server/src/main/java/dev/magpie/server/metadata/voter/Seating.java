@@ -10,6 +10,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,8 +42,8 @@ public final class Seating {
 
   private final Endpoint self;
   private final Path file;
-  // The addresses of the voters in the configuration.
-  private final List<String> listed;
+  // The addresses of the voters in the configuration, also as those voters give them.
+  private final Set<String> listed = ConcurrentHashMap.newKeySet();
   // Empty if the disk knew the seats.
   private final List<Seat> configured;
   private final boolean unseatedByNote;
@@ -57,7 +59,7 @@ public final class Seating {
   public Seating(NodeConfig config) throws IOException {
     self = config.self();
     file = config.dataDir().resolve("voters");
-    listed = config.voters().stream().map(Endpoint::peerAddress).toList();
+    config.voters().forEach(voter -> listed.add(voter.peerAddress()));
     seats = config.voters().stream().map(voter -> voter.inSeat(0, 0)).toList();
     List<Seat> kept = ListFile.read(file, Seat[].class);
     if (!seats.isEmpty() && !kept.isEmpty()) {
@@ -98,10 +100,17 @@ public final class Seating {
     return listed.contains(address);
   }
 
+  /** The configuration may have another name for the host of the voter that answered there. */
+  void noteName(String address, Standing its) {
+    if (isListed(address) && its.run() != null && its.number() <= its.seats().size()) {
+      listed.add(Endpoint.of(its.seats().get((int) its.number() - 1)).peerAddress());
+    }
+  }
+
   Standing.@Nullable Introduction introductionTo(String address) {
     return isListed(address) || address.equals(self.peerAddress())
         ? null
-        : new Standing.Introduction(self.id(), self.peerAddress(), listed);
+        : new Standing.Introduction(self.id(), self.peerAddress(), List.copyOf(listed));
   }
 
   /** Whether that node, or a voter in its configuration, is where we know one of today's voters. */

@@ -15,6 +15,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -100,6 +101,7 @@ public final class Voter implements AutoCloseable {
   private volatile boolean vouchedFor;
   // The ids of the voters that an operator's last overrule named; empty once it is not needed.
   private volatile Set<String> overruled = Set.of();
+  private volatile long overruledMs;
   private volatile String obstacle = "is starting";
   private volatile boolean closed;
   private long backOffMs = ROUND_MS;
@@ -335,6 +337,7 @@ public final class Voter implements AutoCloseable {
     if (!isProven()) {
       LOG.warn("An operator vouches for this voter's disk");
       vouchedFor = true;
+      overruledMs = otherVoters.witness().nowMs();
       overruled = vouch.voters().stream().map(Endpoint::id).collect(toUnmodifiableSet());
     }
     // Only now, or a server that starts at this moment could miss the vouch.
@@ -347,7 +350,8 @@ public final class Voter implements AutoCloseable {
 
   /**
    * A handover that was under way at an overrule ends after it, and the heir would wait for the
-   * same voter. While only a bare quorum is in touch, each of it has all that it has committed.
+   * same voter. As long as the seats that have been active since are too few for a quorum without
+   * us, the heir's included, we have all that was committed.
    */
   private void passOnOverrule(GuardedPeer running) {
     Set<String> named = overruled;
@@ -355,12 +359,18 @@ public final class Voter implements AutoCloseable {
     if (named.size() != place.seats()) {
       return;
     }
-    long inTouch =
-        otherVoters.bySeat().keySet().stream()
-            .filter(seat -> otherVoters.witness().holderOf(seat).isPresent())
-            .count();
+    Set<Long> active = new HashSet<>(otherVoters.witness().activeSince(overruledMs));
+    otherVoters
+        .bySeat()
+        .forEach(
+            (seat, holder) -> {
+              if (!named.contains(holder.id())) {
+                active.add(seat);
+              }
+            });
+    active.remove(place.number());
     Seating seating = otherVoters.seating();
-    if (inTouch >= otherVoters.quorum()) {
+    if (active.size() >= otherVoters.quorum()) {
       overruled = Set.of();
     } else if (!running.serving()
         && running.guard().proven()
@@ -505,6 +515,10 @@ public final class Voter implements AutoCloseable {
       if (running.isReplaced()) {
         backOffMs = REPLACED_MS;
         return new IOException("another process has started as this voter");
+      }
+      if (!running.serving()) {
+        // The process that we have replaced may have moved the seat back before it heard of us.
+        otherVoters.seating().claimAddress(otherVoters.seating().seats());
       }
       IOException failure = failures.poll(ROUND_MS, MILLISECONDS);
       if (failure != null || !running.isAlive()) {

@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -112,6 +114,19 @@ final class Witness {
     return Optional.ofNullable(answers.get(other))
         .filter(last -> elapsedMs.getAsLong() - last.askedMs() <= OUT_OF_TOUCH_MS)
         .map(last -> last.testimony().own().process());
+  }
+
+  /** The seats whose holders have asked us or answered since then, or may have gone on unseen. */
+  synchronized Set<Long> activeSince(long thenMs) {
+    noticeSilence();
+    return activeMs.entrySet().stream()
+        .filter(last -> last.getValue() >= thenMs)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  long nowMs() {
+    return elapsedMs.getAsLong();
   }
 
   synchronized long committed() {

@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The races that real servers cannot be made to run on cue. We are voter 1, and lead epoch 7. */
 @Tag("slow")
@@ -288,29 +289,61 @@ class GuardTest {
   /** A copy went on from epoch 1 for 300 elections. We and voter 2 are in the real epoch 6. */
   @Test
   void aChainThatHasForgottenAWholeQuorumsEpochsIsNotFollowed() throws Exception {
+    assertThat(goneBackBesideEpoch300(1)).containsExactly("v1", "v2");
+  }
+
+  /** We were down while the others held those elections, and voter 2 was restored since. */
+  @Test
+  @ExpectedToFail(
+      value = "The chain of voter 3 might be that of a copy",
+      withExceptions = AssertionError.class)
+  void aVoterThatWasAwayForThatLongIsNoSecondBadDisk() throws Exception {
+    assertThat(goneBackBesideEpoch300(0)).containsExactly("v2");
+  }
+
+  /** {@code mark}: that of voter 3's epochs. Ours have 0. */
+  private List<String> goneBackBesideEpoch300(long mark) throws IOException {
     List<History.Epoch> chain = new ArrayList<>(List.of(new History.Epoch(1, 0, 0)));
     for (long epoch = 46; epoch <= 300; epoch++) {
-      chain.add(new History.Epoch(epoch, 1, ((epoch - 1) << 32) + 1));
+      chain.add(new History.Epoch(epoch, mark, ((epoch - 1) << 32) + 1));
     }
-    Standing copy =
-        new Standing(
-            3,
-            List.of(),
-            0,
-            null,
-            null,
-            List.of(),
-            true,
+    Standing ahead =
+        third(
             new History(3, chain, 300L << 32),
-            false,
-            300,
-            null,
-            NOTHING,
             new Attendance.Notes(
-                List.of(new Attendance.Entry(2, 300)), new Attendance.Admission(2, List.of(2L))));
+                List.of(new Attendance.Entry(2, 300)), new Attendance.Promise(2, mark), List.of()));
+    return otherVoters(3).goneBack(Map.of("v2", in(run(2), OURS, false), "v3", ahead));
+  }
 
-    assertThat(otherVoters(3).goneBack(Map.of("v2", in(run(2), OURS, false), "v3", copy)))
-        .containsExactly("v1", "v2");
+  /** All crashed as voter 3 began epoch 7. Voter 2 has no promise of it, and may be restored. */
+  @Test
+  void onlyAPromiseToThatVeryLeaderShowsThatAnAdmissionWasReal() throws Exception {
+    Attendance.Promise admission = new Attendance.Promise(7, 42);
+    Standing admitted = third(SERVED, new Attendance.Notes(List.of(), admission, List.of()));
+    Map<String, Standing> heard = Map.of("v2", in(run(2), OURS, false), "v3", admitted);
+    new Attendance(dir).promise(new Attendance.Promise(7, 43), 6);
+    assertThat(otherVoters(3).goneBack(heard)).containsExactly("v1", "v2");
+
+    new Attendance(dir).promise(admission, 6);
+    new Attendance(dir).promise(new Attendance.Promise(8, 44), 6);
+    assertThat(otherVoters(3).goneBack(heard)).isEmpty();
+  }
+
+  private static Standing third(History history, Attendance.Notes notes) {
+    return new Standing(
+        3,
+        List.of(),
+        0,
+        null,
+        null,
+        List.of(),
+        true,
+        history,
+        false,
+        history.lastEpoch(),
+        null,
+        NOTHING,
+        notes);
   }
 
   private static VoterRun run(long voter) {

@@ -1,0 +1,38 @@
+# One old disk beside a voter that was long away can need an operator
+
+Status: open.
+
+## How it showed
+
+One voter is restored from a backup, and another has been down since that backup was made. All three are then up, and the third has all the data. Yet they wait for `magpie give-up` (P59) in two cases:
+
+1. The voter that was down had been given up, and the backup is from before that.
+2. More than 255 elections were held meanwhile.
+
+Version 0.2 went on by itself. Nothing is lost, and `magpie status` names the two voters.
+
+## Cause
+
+Both are [how the disk of a drill is kept out](bug-drill-beside-stopped-cluster.md). In the first case neither of the two knows how the third voter was let in. In the second, its history no longer has their epochs.
+
+## Fix
+
+None. The second case would end if a voter kept every epoch. But each question between voters carries the history, which would then grow without a bound while elections fail. That was not tried.
+
+## Why no fix is possible
+
+This holds for the first case. Take voters A, B and C, which are stopped, and a backup of B.
+
+1. B and C start, A is given up, and they commit writes. All stop, B is restored, and all three start.
+2. B and C start as a drill on the real machines, and give A up. They stop, B is restored, the restore of C is forgotten, and all three start.
+
+The machines and their files are the same in both runs. In the first, C must be followed at once. In the second, following it replaces the real metadata with the drill's, and storage deletes what the drill had trimmed.
+Magpie waits, since a fault may cost time but never a right answer.
+
+## Cost
+
+Until the operator has decided, the metadata has no quorum. [The table of conflicts](../docs/metadata.md#histories-that-conflict) says what to do.
+
+## Test
+
+`BranchTest.orOneFromBeforeAGiveUp` and `GuardTest.aVoterThatWasAwayForThatLongIsNoSecondBadDisk` are expected to fail.
