@@ -23,3 +23,4 @@ None.
 ## Test
 
 `FormerVotersTest.aNodeLearnsAnAddressThatWasChangedInTheConfigurationsOfAllVoters` is expected to fail. New seeds of that search still fail with "the heir has the seat" after a twin, for this reason.
+Where the metadata already lists the seats, as after a handover, a real node records its new address there once it has joined. The search's twins never join, so it shows this more often than real nodes would.
