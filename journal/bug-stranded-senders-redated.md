@@ -33,6 +33,7 @@ We also tried to await every punctual sender that has a gap in its numbers. In t
 
 A node whose process has died refuses connections, and holds no senders. But nobody can tell a machine without power from one that is cut off. So if punctual senders die at about the time that a node falls silent, results come up to 8 s after their windows, for about ten seconds. It was 3.5 s.
 A sender whose events are punctual but whose watermarks always lag has the same effect while a node is silent. On four real nodes with senders of all kinds, the latest result beside a deaf node took 8.1 s in both tries, and 3.6 to 6.3 s before.
+In a later run, results beside one stuttering node took up to 9.1 s, where an earlier check had seen 1.7 s. Other programs were using a third of that run's processors.
 A window whose punctual sender misses the grace is sealed one round trip between the nodes later, and each node that has such a group asks all others a few times.
 
 Nodes have one more request. Where each receipt takes over 4 s, a client changes nodes more often.

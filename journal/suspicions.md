@@ -1,3 +1,6 @@
 # Suspicions that nobody has shown
 
 Those who tried to break [the fixes](bugs.md) noted these by reading. None was reproduced, so none has a test. Each needs to be shown and fixed, or refuted.
+
+- A sender whose events always come a second late may still count as punctual. After a long outage its events then pass for a backlog, and each window waits for them, for up to four times the outage.
+  Seed 740024901 at 172362dd showed results 1.6 s late for that reason, for longer than the simulation's judge allows, though within P36 and P59. How that sender came to count as punctual was not traced, and the seed has taken another course since.
