@@ -3,14 +3,18 @@ package dev.magpie.server.otlp;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.AttributeSchedule;
+import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.runtime.SharedQuestion;
 import dev.magpie.server.shard.Groups;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -42,6 +46,9 @@ public final class AttributeDecider {
   /** Enough for a takeover of that group. */
   private static final long PATIENCE_MS = 5000;
 
+  /** Asks a node to pass the wish on to its group's owner. */
+  public record Relay(Groups.ExtendAttributes wish) implements Peers.Request<AttributeSchedule> {}
+
   private final Context context;
   private final Loop loop;
   private final SharedQuestion<Guidance> extension;
@@ -55,6 +62,7 @@ public final class AttributeDecider {
             loop,
             PAUSE_MS,
             () -> CompletableFuture.completedFuture(context).thenCompose(unused -> extend()));
+    context.peers().serve(Relay.class, relay -> askOwner(relay.wish()));
   }
 
   /**
@@ -99,9 +107,34 @@ public final class AttributeDecider {
             spanMs + LEAD_MS / 2,
             Math.max(spanMs, context.timeMs()) + LEAD_MS,
             usualKeys());
-    String log = Context.groupLog(DECIDING_GROUP);
-    return Retry.within(PATIENCE_MS, loop, () -> context.askOwner(log, wish, ASK_TIMEOUT_MS))
+    AtomicInteger tries = new AtomicInteger();
+    return Retry.within(PATIENCE_MS, loop, () -> ask(wish, tries.getAndIncrement()))
         .thenCompose(this::store);
+  }
+
+  /** Every second try goes through a third node, or one bad link would stop all groups' exports. */
+  private CompletableFuture<AttributeSchedule> ask(Groups.ExtendAttributes wish, int earlierTries) {
+    ClusterView view = context.directory().view();
+    Member owner = view.ownerOf(Context.groupLog(wish.group()));
+    List<Member> others =
+        view.members().values().stream()
+            .filter(member -> view.present().contains(member.id()))
+            .filter(member -> !member.equals(owner) && !member.id().equals(context.self()))
+            .toList();
+    if (earlierTries % 2 == 0 || others.isEmpty()) {
+      return askOwner(wish);
+    }
+    Member relay = others.get(earlierTries / 2 % others.size());
+    return context.peers().ask(relay.peerAddress(), new Relay(wish), ASK_TIMEOUT_MS);
+  }
+
+  private CompletableFuture<AttributeSchedule> askOwner(Groups.ExtendAttributes wish) {
+    return context
+        .askOwner(Context.groupLog(wish.group()), wish, ASK_TIMEOUT_MS)
+        .exceptionally(
+            failure -> {
+              throw Retry.asRefusal(failure);
+            });
   }
 
   private CompletableFuture<Guidance> store(AttributeSchedule logged) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
 import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.otlp.Encoding;
@@ -18,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +37,7 @@ class SpanAttributeScenariosTest {
       """
       {"resourceSpans": [{
         "resource": {"attributes": [
-          {"key": "service.instance.id", "value": {"stringValue": "api"}},
+          {"key": "service.instance.id", "value": {"stringValue": "%3$s"}},
           {"key": "host.name", "value": {"stringValue": "host"}},
           {"key": "merchant.id", "value": {"stringValue": "m"}},
           {"key": "cloud.region", "value": {"stringValue": "eu"}}]},
@@ -162,6 +166,33 @@ class SpanAttributeScenariosTest {
             new AttributeSchedule.Period(lost.decidedBelowMs(), SpanAttributes.DEFAULT.keys()));
   }
 
+  /** An exporter knows only one node, so it cannot go round a bad link by itself. */
+  @Test
+  void aNodeThatIsCutOffFromTheDecidingGroupAloneStillTakesExports() {
+    Simulation world = started(1);
+    Layout layout = world.plan.layout();
+    Host decider = world.ownerOf(Context.groupLog(0));
+    Function<String, Host> ownerOf =
+        name -> world.ownerOf(Context.groupLog(layout.groupOf(layout.rowStartOf(name))));
+    String source =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "api-" + i)
+            .filter(name -> !ownerOf.apply(name).equals(decider))
+            .findFirst()
+            .orElseThrow();
+    Host node = ownerOf.apply(source);
+    world.network.link(node, decider).cut.lastFor(60_000);
+    world.network.link(decider, node).cut.lastFor(60_000);
+    world.scheduler.runFor(5000);
+
+    CompletableFuture<Boolean> saved =
+        save(world, requireNonNull(node.core()), newExport(world.scheduler.timeOfDayMs(), source));
+    world.scheduler.runFor(10_000);
+
+    assertThat(world.ownerOf(Context.groupLog(0))).isEqualTo(decider);
+    assertThat(saved).isCompletedWithValue(true);
+  }
+
   private static void restart(Simulation world, AttributeSchedule stored, SpanAttributes told) {
     world.hosts.forEach(Host::crash);
     world.metadata.amend(guidance -> guidance.withSpanAttributes(stored));
@@ -184,7 +215,11 @@ class SpanAttributeScenariosTest {
   }
 
   private int newExport(long timeMs) {
-    exports.add(EXPORT.formatted(exports.size() + 1, timeMs).getBytes(UTF_8));
+    return newExport(timeMs, "api");
+  }
+
+  private int newExport(long timeMs, String source) {
+    exports.add(EXPORT.formatted(exports.size() + 1, timeMs, source).getBytes(UTF_8));
     readings.add(new HashMap<>());
     return exports.size() - 1;
   }
