@@ -227,6 +227,19 @@ class BinaryTest extends ServedApi {
     writes.forEach(CompletableFuture::join);
   }
 
+  @Test
+  void framesThatWaitLeaveRoomForAnotherSourceAtTheirAddress() throws Exception {
+    restartWith(new Limits(1000, 1, 16 << 20, LONG_MS, LONG_MS, LONG_MS));
+    backend.saver =
+        batch -> batch.id().source().equals("a") ? new CompletableFuture<>() : completedFuture(ONE);
+    byte[] heavy = withLongNames(0, 1500);
+    Reply refused = read(floodUntilAnswered(() -> say(open(), frame(heavy))));
+    assertThat(((Reply.Refused) refused).refusal().status()).isEqualTo(Refusal.OVERLOADED);
+
+    Batch light = Batch.of(new BatchId("b", "s", 0), Batch.parse(heavy).events());
+    assertThat(read(say(open(), frame(light.bytes())))).isInstanceOf(Reply.Saved.class);
+  }
+
   /** They come in one piece with the opening, so all are read before the first has to wait. */
   @Test
   void framesBehindOneThatWaitsForItsTurnAreKeptInOrder() throws Exception {

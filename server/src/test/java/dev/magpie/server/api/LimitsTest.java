@@ -173,6 +173,23 @@ class LimitsTest extends ServedApi {
   }
 
   @Test
+  void bodiesThatWaitLeaveRoomForAnotherSourceAtTheirAddress() throws Exception {
+    restartWith(new Limits(1000, 1, 16 << 20, LONG_MS, LONG_MS, LONG_MS));
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver =
+        batch ->
+            batch.id().source().equals("a") ? slow : completedFuture(new Receipt(1, List.of()));
+    String heavy = batchJson(0, 1) + " ".repeat(200_000);
+    Socket refused = floodUntilAnswered(() -> connectAndSay(rawPost(heavy)));
+    assertThat(readUntil(refused, "\r\n")).contains(" 429 ");
+
+    Socket light = connectAndSay(rawPost(heavy.replace("\"a\"", "\"b\"")));
+    String status = readUntil(light, "\r\n");
+    slow.complete(new Receipt(1, List.of()));
+    assertThat(status).contains(" 200 ");
+  }
+
+  @Test
   void sourcesThatStandDeepInTheirBodiesDoNotWaitForEachOther() throws Exception {
     restartWith(new Limits(1000, 1, 64 << 20, LONG_MS, LONG_MS, LONG_MS));
     CompletableFuture<Receipt> slow = new CompletableFuture<>();

@@ -22,6 +22,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +132,20 @@ abstract class ServedApi {
   void awaitQuietLoops() {
     for (int round = 0; round < 3; round++) {
       loops.group().forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
+    }
+  }
+
+  /** Sends one request after another, each on a new connection, until one of them is answered. */
+  Socket floodUntilAnswered(Callable<Socket> request) throws Exception {
+    List<Socket> flood = new ArrayList<>();
+    while (true) {
+      flood.add(request.call());
+      awaitQuietLoops();
+      for (Socket socket : flood) {
+        if (socket.getInputStream().available() > 0) {
+          return socket;
+        }
+      }
     }
   }
 

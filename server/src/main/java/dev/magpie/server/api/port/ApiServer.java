@@ -57,7 +57,7 @@ public final class ApiServer implements AutoCloseable {
   // Its queue has at most one job for each connection that holds a slot.
   private final ExecutorService workers;
   private final Router router;
-  private final Pacer framePacer;
+  private final Pacer pacer;
   private final ChannelGroup channels;
   private final Map<EventExecutor, OnLoop> byLoop = new HashMap<>();
   private final List<Future<?>> tickers = new ArrayList<>();
@@ -94,8 +94,8 @@ public final class ApiServer implements AutoCloseable {
             Math.min(4, Runtime.getRuntime().availableProcessors()),
             new DefaultThreadFactory("magpie-api", true));
     audit = security == null ? new AuditLog() : security.audit();
-    router = Routes.of(backend, workers, limits, audit, this::describe);
-    framePacer = Pacer.of(limits);
+    pacer = Pacer.of(limits);
+    router = Routes.of(backend, workers, limits, pacer, audit, this::describe);
     channels = new DefaultChannelGroup(loops.group().next(), true);
     List<EventExecutor> threads = new ArrayList<>();
     loops.group().forEach(threads::add);
@@ -175,7 +175,7 @@ public final class ApiServer implements AutoCloseable {
       RequestBuffer buffer = new RequestBuffer(arrivingRequests, connection.gate()::caller);
       connection.add(buffer);
       if (Frames.startsOpening(first.getByte(first.readerIndex()))) {
-        BinarySession session = new BinarySession(connection, backend, buffer, framePacer);
+        BinarySession session = new BinarySession(connection, backend, buffer, pacer);
         connection.sliceBy(session::bytesToNextFrame);
         context.pipeline().addLast(session);
       } else {

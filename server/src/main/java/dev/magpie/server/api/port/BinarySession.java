@@ -152,7 +152,7 @@ final class BinarySession extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     CompletableFuture<Pacer.Turn> begun =
-        pacer.await(connection.gate().caller(), preview.source(), frame.length);
+        pacer.await(connection.gate().caller(), preview.source(), frame.length, frame.length);
     if (begun.isDone() && !begun.isCompletedExceptionally()) {
       save(frame, preview, begun.join());
       return;

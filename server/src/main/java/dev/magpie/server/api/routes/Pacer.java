@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.FairBudget;
 import dev.magpie.server.api.FairBudget.Caller;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.runtime.Loop;
@@ -79,7 +80,7 @@ public final class Pacer {
 
   /** One body's place in its sender's window. */
   public final class Turn {
-    private final String sender;
+    private final Caller sender;
     private final Lane lane;
     private final CompletableFuture<Turn> begun = new CompletableFuture<>();
     // Ends the wait, and later the turn.
@@ -88,7 +89,7 @@ public final class Pacer {
     private long begunMs;
     private boolean ended;
 
-    private Turn(String sender, Lane lane, int bytes) {
+    private Turn(Caller sender, Lane lane, int bytes) {
       this.sender = sender;
       this.lane = lane;
       this.bytes = bytes;
@@ -179,37 +180,47 @@ public final class Pacer {
   private final Timers timers;
   private final int mostWaiting;
   private final long patienceMs;
-  private final Map<String, Lane> lanes = new HashMap<>();
+  // Waiting bodies stay in the port's buffer, which is shared out by address and not by source. So
+  // they get only half of it, or a flood would keep all others at its address from being received.
+  private final FairBudget waitingRoom;
+  private final Map<Caller, Lane> lanes = new HashMap<>();
 
   public static Pacer of(Limits limits) {
     return new Pacer(
-        new SystemTimers(), Math.max(16, limits.connections() / 8), limits.patienceMs() / 12);
+        new SystemTimers(),
+        Math.max(16, limits.connections() / 8),
+        limits.patienceMs() / 12,
+        limits.bufferBytes() / 2);
   }
 
-  /** The limits are those of one sender. */
-  Pacer(Timers timers, int mostWaiting, long patienceMs) {
+  /** The last limit is for all senders together, and the others are for each. */
+  Pacer(Timers timers, int mostWaiting, long patienceMs, long waitingBytes) {
+    this.waitingRoom = new FairBudget(waitingBytes, 7);
     this.timers = timers;
     this.mostWaiting = mostWaiting;
     this.patienceMs = patienceMs;
   }
 
-  /** Completes when the body may be parsed, or fails with a {@link Refusal}. */
-  public CompletableFuture<Turn> await(Caller caller, String source, int bytes) {
-    return await(String.join("\n", caller.token(), caller.host(), source), bytes);
-  }
-
-  CompletableFuture<Turn> await(String sender, int bytes) {
+  /**
+   * Completes when the body may be parsed, or fails with a {@link Refusal}.
+   *
+   * @param bytes its size once it is inflated, as far as that is known
+   * @param heldBytes what it takes while it waits
+   */
+  public CompletableFuture<Turn> await(Caller caller, String source, int bytes, int heldBytes) {
+    Caller sender = new Caller(caller.token(), caller.host() + "\n" + source);
     Turn turn;
     synchronized (this) {
       Lane lane = lanes.computeIfAbsent(sender, first -> new Lane());
-      if (lane.waiting.size() >= mostWaiting) {
-        return CompletableFuture.failedFuture(tooMuch());
-      }
       turn = new Turn(sender, lane, weightOf(bytes));
       if (lane.runningBytes < lane.windowBytes && lane.waiting.isEmpty()) {
         begin(turn);
         return CompletableFuture.completedFuture(turn);
       }
+      if (lane.waiting.size() >= mostWaiting || !waitingRoom.tryTake(sender, 0, heldBytes)) {
+        return CompletableFuture.failedFuture(tooMuch());
+      }
+      turn.begun.whenComplete((begun, failure) -> waitingRoom.giveBack(sender, heldBytes));
       turn.timer = timers.schedule(patienceMs, turn::giveUp);
       lane.waiting.add(turn);
     }

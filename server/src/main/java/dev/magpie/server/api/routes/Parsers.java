@@ -44,12 +44,12 @@ final class Parsers {
   private final Pacer pacer;
   private final long patienceNanos;
 
-  Parsers(Limits limits) {
+  Parsers(Limits limits, Pacer pacer) {
     int count =
         Math.min(HeapShares.ofThisProcess().parsers(), Runtime.getRuntime().availableProcessors());
     int placeCount = count + Math.max(16, limits.connections() / 8);
     places = new FairBudget(placeCount, 7);
-    pacer = Pacer.of(limits);
+    this.pacer = pacer;
     threads =
         new ThreadPoolExecutor(
             count,
@@ -105,7 +105,7 @@ final class Parsers {
       Function<byte[], CompletableFuture<T>> work) {
     Caller caller = Caller.of(request.grant().token(), request.caller());
     CompletableFuture<Pacer.Turn> begun =
-        pacer.await(caller, requireNonNullElse(source, ""), bytes);
+        pacer.await(caller, requireNonNullElse(source, ""), bytes, request.body().length);
     if (atHand != null && begun.isDone()) {
       return begun.thenCompose(turn -> during(turn, () -> work.apply(atHand)));
     }

@@ -48,9 +48,14 @@ public final class Routes {
 
   /** {@code port} adds the listener's own figures to a scrape. */
   public static Router of(
-      Backend backend, Executor workers, Limits limits, AuditLog audit, Consumer<Page> port) {
+      Backend backend,
+      Executor workers,
+      Limits limits,
+      Pacer pacer,
+      AuditLog audit,
+      Consumer<Page> port) {
     Routes routes = new Routes(backend, workers, audit);
-    routes.forSenders(new Parsers(limits));
+    routes.forSenders(new Parsers(limits, pacer));
     routes.forReaders(limits);
     routes.forOperators(new Scrapes(backend, workers, port));
     routes.forAnyone();

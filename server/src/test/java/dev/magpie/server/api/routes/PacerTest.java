@@ -2,6 +2,7 @@ package dev.magpie.server.api.routes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.server.api.FairBudget.Caller;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class PacerTest {
   private static final int MOST_WAITING = 100;
   private static final long PATIENCE_MS = 5000;
+  private static final int ROOM_BYTES = 64 << 20;
 
   private record Timer(long dueMs, FutureTask<?> task) {}
 
@@ -37,7 +39,8 @@ class PacerTest {
             }
           },
           MOST_WAITING,
-          PATIENCE_MS);
+          PATIENCE_MS,
+          ROOM_BYTES);
 
   @Test
   void theWindowDoublesWhileAnswersArePromptAndShrinksWhenTheyAreSlow() {
@@ -68,7 +71,7 @@ class PacerTest {
   void aSenderThatWaitsForEachAnswerIsNeverHeldUp() {
     offer(50);
     for (int i = 0; i < 5; i++) {
-      CompletableFuture<Pacer.Turn> turn = pacer.await("light", Pacer.FULL_BYTES);
+      CompletableFuture<Pacer.Turn> turn = await("light", Pacer.FULL_BYTES);
       assertThat(turn).isCompleted();
       pass(1000);
       turn.join().end(i % 2 == 0);
@@ -114,10 +117,32 @@ class PacerTest {
     assertThat(timers).allMatch(timer -> timer.task().isCancelled());
   }
 
+  @Test
+  void aWaitingBodyLeavesRoomForOtherSourcesAndGivesItsOwnBack() {
+    int large = ROOM_BYTES * 3 / 4;
+    CompletableFuture<Pacer.Turn> first = await("heavy", ROOM_BYTES);
+    CompletableFuture<Pacer.Turn> second = await("heavy", large);
+    assertThat(await("heavy", ROOM_BYTES / 8 + 1000)).isCompletedExceptionally();
+    assertThat(await("light", ROOM_BYTES)).as("one that need not wait").isCompleted();
+    assertThat(await("light", ROOM_BYTES / 8 + 1000)).isNotDone();
+
+    first.join().cancel();
+    assertThat(second).isCompleted();
+    assertThat(await("heavy", ROOM_BYTES / 2)).isNotDone();
+    assertThat(await("heavy", 1000)).isNotDone();
+    pass(PATIENCE_MS);
+
+    await("other", 1 << 20);
+    assertThat(await("other", ROOM_BYTES)).as("once all have left").isNotDone();
+  }
+
+  private CompletableFuture<Pacer.Turn> await(String source, int bytes) {
+    return pacer.await(new Caller("", "host"), source, bytes, bytes);
+  }
+
   private void offer(int bodies) {
     for (int i = 0; i < bodies; i++) {
-      pacer
-          .await("heavy", Pacer.FULL_BYTES)
+      await("heavy", Pacer.FULL_BYTES)
           .thenAccept(running::add)
           .whenComplete((begun, failure) -> refused += failure == null ? 0 : 1);
     }

@@ -27,8 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ParsersTest {
   private static final String REST = "\"session\":\"s\",\"sequence\":0,\"events\":[]";
+  private static final Limits LIMITS = new Limits(200, 1, 64 << 20, 600_000, 1, 1);
 
-  private final Parsers parsers = new Parsers(new Limits(200, 1, 1 << 20, 600_000, 1, 1));
+  private final Parsers parsers = new Parsers(LIMITS, Pacer.of(LIMITS));
 
   @Test
   void aFloodThatIsNotPacedLeavesRoomForASourceAtItsAddress() {
