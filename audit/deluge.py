@@ -41,7 +41,7 @@ class Deluge:
             last = self.over.is_set()
             status, answer, _ = call(self.stage.rng.choice(self.stage.urls()), "POST", path, body, headers, timeout=20)
             with self.lock:
-                if status == 200 and b"rejected" not in answer:
+                if status == 200 and not (path == "/v1/traces" and answer):  # An export's answer is empty unless spans are rejected.
                     self.saved += events
                     return
                 self.refusals[status, re.sub(rb"[^ -~]|\d+", b"", answer)[-170:].decode()] += 1
@@ -106,6 +106,7 @@ def deluge(stage, heap_mb=2048):
     for work, count in ((flood.wide_sender, 48), (flood.exporter, 12), (flood.inflater, 6), (flood.squatter, 4)):
         flood.spawn(work, count)
     stage.wait(100, 101)
+    stage.expect("P63", stage.alive("n3"), "a flood ended a node")
     stage.kill("n3")
     stage.wait(50, 51)
     stage.expect("P63", stage.alive("n1") and stage.alive("n2"), "a flood ended a node")
@@ -131,6 +132,7 @@ def deluge(stage, heap_mb=2048):
     counted, whole = sum(result["events"] for result in results), all(result["status"] == "complete" for result in results)
     stage.expect("P3", counted <= flood.saved + flood.unanswered and (counted >= flood.saved or not whole), "the results do not add up", counted, flood.saved)
     assert not any(status == 413 for status, _ in flood.refusals), "the batches were too large to press on anything"
+    assert flood.saved and any(status == 429 for status, _ in flood.refusals), "the flood did not press on anything"
     stage.expect("P67", whole, "a result is partial", [result["status"] for result in results])
 
 
