@@ -24,3 +24,8 @@ None.
 ## Test
 
 That one, and `whatANodeBringsBackAfterItWasGivenUpIsNeitherHiddenNorOverwritten`, which begins in the same way.
+
+## Review
+
+Someone who did not write the change delayed the end of the write-off by 3 s. Both tests then failed in their old form, with the message first seen, and passed in the new one, so the race was the test's.
+No assertion or limit changed. With the replacing of tombstones taken out of the product, the new form of `aTombstoneIsReplacedOnceItsEntryHasReturned` fails, as it should.
