@@ -21,6 +21,7 @@ The first case then resumed 30 s after the restore, and all its 7,360 receipts w
 ## Cost
 
 If only one node is up, and its clock disagrees with ZooKeeper's, it waits until one of them is mended or another node is up.
+Two of three clocks that are wrong alike decide the time, as they do at any start of the whole cluster.
 
 ## Test
 
@@ -32,3 +33,6 @@ The engineer who had found the bug ran the case again. The nodes start the time 
 
 The first fix took the earlier of the nodes' median and ZooKeeper's clock. Another engineer showed that one slow clock then decided the time (P58): a node that started alone began a new timeline in the past,
 and the nodes that had kept the time followed it back when they returned. That engineer changed the rule to the one above.
+
+A third engineer checked the test that was replaced with it. Two of its old cases are gone, and fail now: in each, two of the three clocks are an hour fast, and the time starts an hour ahead.
+To the nodes, each looks just like a new case in which the third clock alone is slow, so no rule can pass both. The new cases have one wrong clock where the old had two, and P58 lets a start trust the median. So the replacement is right, though it does not cover all that the old test did.

@@ -65,3 +65,4 @@ Someone else read the tails, the survey and the marks for false alarms and hangs
 The reading also found [a drill that is many runs ahead](bug-drill-ahead-by-many-runs.md) and [tails with long ids](bug-tail-with-long-id.md).
 A second reviewer tried the wait with two of five machines away. A rolling restart does not meet it, and a restart of two members together with the writer does.
 That review also took out a false claim, that some logs begin only with the first large result. So the first segment is the weakest of the three arguments: to wait there would cost little in a small cluster.
+A third engineer read the change that lets `aSegmentIsKeptThoughAllThatKnowOfItAreDown` try its takeover again. Each try must still fail, and the reason must still come to name d and e, so the test gives up nothing that a promise needs.

@@ -60,3 +60,5 @@ The old workload stays beside it in `aColdNodeGetsNoLogWhileSendersTryNodesAtRan
 
 Attacks in the simulation showed three faults that the fix had brought in: [a roll call to every node](bug-roll-call-asks-every-node.md), [late partial results](bug-roll-call-delays-partial-result.md) and [a client that starves on a slow link](bug-client-starves-on-slow-link.md).
 With watermarks that always lagged, one node with slow or flapping storage delayed results by 7.6 s at most. The batches without a watermark were only read.
+
+A third engineer found the restored test of 3.5 s unchanged, and ran both forms of the test of a cold node with 16 seeds each. All passed. [The sixth check](../audit/checks/2027-01-05-sixth.md) tells what the wait does on real nodes.
