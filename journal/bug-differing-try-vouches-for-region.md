@@ -25,3 +25,8 @@ A try that may differ, has a refused region and is saved in part asks its groups
 ## Test
 
 `RegionScenariosTest.norDoesItOnceTheGroupThatAnsweredForThatRegionHasForgottenTheSession` got 200 before the fix, and gets 409. No test lets a group forget in the moment between the question and the piece.
+
+## Review
+
+Someone else read the fix for false receipts and found none: a piece without events goes only to a group that has said, once that was durable, that it saved some try.
+They also sent such a try before each of 24 seals, and delayed its piece, while the group forgot the session. The try got a receipt, then 409, then 400. The answers were the same without the empty pieces, since a group first shrinks a session and forgets it only many seals later.

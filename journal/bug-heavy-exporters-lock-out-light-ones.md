@@ -50,3 +50,7 @@ Forty equal sources get 1,797 spans a second where they got 1,845, and 1,431 for
 ## Review
 
 Someone else only read this fix, and found nothing beyond what is left above. Only new spans are held against a share, so the retry of a saved span is never refused for it.
+
+A third engineer checked the argument, and built nothing. It passes over one choice: a group could forget the heaviest source's spans early, and answer 429 to every span of that source that is no newer, be it a retry or not.
+That counts nothing twice and refuses the heaviest first. But a retry would no longer be "recognised, and answered with success" for six minutes, as [the documents](../docs/opentelemetry.md#retries) promise, and a late span of that source would never be saved (P25).
+A token could also shut out another's source by flooding under its name (P68). So that only moves the break, and the conclusion stands. It also stands if a lighter source is owed no more than an equal share.

@@ -23,3 +23,7 @@ A flood of exports that varies its resources' attributes gets a window for each,
 ## Test
 
 `TracesTest.servicesWithoutASourceDoNotWaitForEachOthersExports` and `SourceFinderTest.itFindsASourceBehindAnyNumberOfKeys`.
+
+## Review
+
+Someone else only read this fix. They found no valid batch whose source the finder misses, and no input that costs it more than one pass.

@@ -1,0 +1,29 @@
+# A flood that waited for its turn kept out the other sources at its address
+
+Status: fixed.
+
+## How it showed
+
+It was found by reading, and the tests then showed it in both protocols. One source sent requests of 200 KB on many connections, while its answers were held up.
+Another source at the same address, as behind a proxy, then got 429 for its first such request, "this node is receiving too much at once" (P67). In the binary protocol that also ended its connection.
+
+## Cause
+
+[A paced body or frame](bug-flood-of-large-bodies.md) stays in the port's buffer while it waits. That buffer is shared out by token and address, since a source is not known while its request arrives.
+The `Pacer` limited only the number of waiting requests, to thousands, and on a heap of 2 GB twenty of the largest frames fill the buffer. Requests of up to 16 KB were not affected, so the light senders of the drills never met this.
+
+## Fix
+
+All waiting requests together get half of the buffer. The `Pacer` knows their sources, and shares that half out by token and source. A request that would have to wait and finds no room gets 429 at once.
+Both protocols now use one `Pacer`, so that they cannot take a half each.
+
+While a request is still arriving, its address goes on standing for its source, [as it always has](../docs/architecture.md#sharing-under-overload).
+
+## Cost
+
+On a heap of 2 GB, a source with more than about 18 MB waiting on one node gets 429 sooner, and sends those bytes again. A source that uses both protocols from one address has one window for both.
+
+## Test
+
+`BinaryTest.framesThatWaitLeaveRoomForAnotherSourceAtTheirAddress` and `LimitsTest.bodiesThatWaitLeaveRoomForAnotherSourceAtTheirAddress` both failed before the fix.
+`PacerTest.aWaitingBodyLeavesRoomForOtherSourcesAndGivesItsOwnBack` covers the accounts.
