@@ -1,6 +1,6 @@
 # A publisher with two bad links lost its log for detours that led nowhere
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -9,18 +9,22 @@ Seed 1 of `FailoverScenariosTest.anOwnerThatOneOfFiveNodesCanStillReachForItsSta
 ## Cause
 
 When an owner does not answer, the publisher asks by way of another node, and chose that by the window's number alone. It could be the other node that it did not reach.
-If that happened in overlapping windows, the publisher reported for over a second that no parts arrive, which is a stall.
+After that one detour the publisher reported that no parts arrive, which is a stall.
 
 ## Fix
 
-A detour passes over the nodes that were asked for this window and have not replied, unless no other is left.
+The first attempt passed over nodes that had not replied for this window. It left 2 of 300 seeds. In seed 48 the links were cut just after every node had replied, so nothing marked the bad way.
 
-**Still open:** seed 48, alone of those 60, still moves the results log once for a stall of 1.1 s. Its cause was not traced, and it has no test of its own yet.
+Now a request that gets no reply is followed by two detours, and the ways take turns, with the silent ones last. The publisher blames itself only when the owner and both ways are silent, which two cut links cannot bring about among five nodes.
 
 ## Cost
 
-None.
+A publisher to which no parts get through at all loses its log 0.8 s later than before.
 
 ## Test
 
-That scenario, unchanged.
+`FailoverScenariosTest.aPublisherWithTwoCutLinksFindsAWayToEachOwner` runs the two seeds, and fails with the first attempt. Seeds 1 to 400 of the scenario passed with the second.
+
+## Review
+
+A second engineer traced what the first attempt left, and wrote the second. Nobody else has examined that.

@@ -40,3 +40,5 @@ In the same class, `aPublisherWithoutGroupsGivesNoneUpWhileTwoOfThreeDisksHang` 
 ## Review
 
 A second reader added the trial writes, and saw the scenario of a publisher without groups fail before them and pass afterwards. That case has not been run on real nodes.
+
+A third found that the fresh wait [puts partial results off](bug-outage-puts-partial-result-off.md) beyond what is promised. It now begins only after an outage of over 2.5 s.

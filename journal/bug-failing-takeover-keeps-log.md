@@ -31,3 +31,7 @@ If shared storage keeps a log from being opened for over about 3 s, or 6.5 s on 
 
 `FailoverScenariosTest.aReplacedProcessDoesNotTakeItsLogBackFromItsSuccessor` relied on the bug: it demanded that an owner keep a log which it could not open for 4 s. It now keeps the standbys from claiming meanwhile, and asserts the same.
 `aNewOwnerThatCannotFenceSoonLosesItsLog` now allows 2.8 s instead of 4, since the new rule alone would meet the old limit.
+
+## Review
+
+A second engineer made logs slow to open on every node, and found [a fight that never ended](bug-slow-opening-starts-fight.md), which is now fixed. That engineer read the two changed scenarios, and found them as strict as before.

@@ -39,3 +39,5 @@ a stall after 4.4 s, not 1.2 s.
 ## Review
 
 A second engineer found that the longer patience let [a stuttering owner](bug-stutter-holds-window.md) delay results by up to 23 s, and mended most of that. The moved test is unchanged. Container quotas were not tried.
+
+Real nodes later showed that [the first seconds of such a load](bug-sudden-load-moves-logs.md) were not covered.

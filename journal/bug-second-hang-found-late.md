@@ -24,7 +24,7 @@ A standby whose own compute threads have been as slow in the last two minutes do
 ## Cost
 
 Each task reads the processor time of the compute threads twice. Slow work that gets less than a sixteenth of a processor is taken for a hang each time.
-Where a lawful fold takes over 6.4 s, each standby tries it once in two minutes, which makes that result later still.
+Where a lawful fold takes over 6.4 s, each standby tries it once, which makes that result later still.
 
 ## Test
 
@@ -35,3 +35,5 @@ The unit test of a hang beside working threads used to ask for the limit itself 
 ## Review
 
 A second engineer read the fix, found the moved test stricter than before, and wrote the one that shows what is left.
+
+A third made every fold take 7.5 s, and found that the logs [went round every two minutes](bug-slow-folds-go-round-again.md), which is now fixed. [The first round](bug-slow-folds-go-round-once.md) remains.

@@ -1,6 +1,6 @@
 # A node that stood still again and again held a window for as long as that went on
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -35,6 +35,7 @@ Where a second node or the storage is in trouble too, the standby is not calm, a
 
 A backlog that takes longer than that to get through a stuttering node is redated. So is a batch whose tries all miss the moments between the stalls.
 After one node's fault, events that have not arrived 10 s after their window's end are redated. An owner that stalls can lose its logs although it would have sealed a moment later. Heartbeats have one more field.
+Windows now wait for punctual senders up to that deadline. On real nodes that shared their processors with other work, one stuttering node made every result 6 to 9 s late, and an isolated or lossy node made one 10.0 s late.
 
 ## Test
 
@@ -48,3 +49,6 @@ A second engineer simulated 200 stuttering owners, most with patient standbys an
 21 of those 25 keep the promise. Three others, in which a second node stalled too, took up to 11.3 s, and the last took 15.9 s.
 
 A third engineer only read the second part. It cannot lose or double an event, but it also ends the wait where all nodes pause twice in a row, which [was a bug](bug-second-pause-ends-wait.md). So that part has been taken out.
+
+A fourth engineer attacked the deadline with 400 random runs of one faulty node, with other windows and graces, slow disks, links and folds, and stranded senders. That and directed runs found [an escape from it](bug-reopened-log-escapes-deadline.md) and [needless takeovers](bug-common-stall-moves-logs.md), both now fixed.
+Still open are [an heir that is not calm](bug-troubled-heir-seals-late.md), and [the backlog that the deadline redates](bug-deadline-cuts-backlog.md).

@@ -13,6 +13,7 @@ import dev.magpie.summary.ShardSet;
 import dev.magpie.summary.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -43,14 +44,15 @@ public final class Gathering {
    */
   private static final long RELAYED_WAIT_MS = 600;
 
-  /**
-   * This long after the wait, a request is repeated, by another way every other time. Its reply
-   * still counts.
-   */
+  /** This long after the wait, a request is repeated. Its reply still counts. */
   private static final long REPLY_MS = 500;
 
   private static final long TIMEOUT_MS = 10_000;
   private static final long RETRY_PAUSE_MS = 30;
+
+  /** While nobody replies, a request to the owner is followed by two detours. */
+  private static final int ASKS_PER_ROUND = 3;
+
   private static final int OWN_ASKS_PER_DETOUR = 4;
 
   /** The search for one missing group. */
@@ -62,6 +64,8 @@ public final class Gathering {
     int decoding;
     // Requests in a row that got no reply in time.
     int unanswered;
+    // The nodes that its detours went through, each once, and the latest last.
+    final List<String> ways = new ArrayList<>();
     // Its owner is there, but the part has to wait until this window is the next.
     boolean deferred;
     // It has had a turn among the large parts. Only the first earns it more time.
@@ -158,11 +162,11 @@ public final class Gathering {
   }
 
   /**
-   * Whether some group was asked for both directly and by a detour, and neither node replied in
-   * time. A detour replies even if the owner is dead, so the fault is likely to lie here.
+   * Whether some group was asked for directly and by two detours, and no node replied in time. A
+   * detour replies even if the owner is dead, so the fault is likely to lie here.
    */
   public boolean isUnheard() {
-    return missing.values().stream().anyMatch(search -> search.unanswered > 2);
+    return missing.values().stream().anyMatch(search -> search.unanswered > ASKS_PER_ROUND);
   }
 
   /** For the log: when the parts were first asked for, and when each came. */
@@ -193,7 +197,7 @@ public final class Gathering {
           } else if (loop.nowMs() < search.nextAskMs) {
             return;
           }
-          boolean detour = search.unanswered++ % 2 == 1;
+          boolean detour = search.unanswered++ % ASKS_PER_ROUND != 0;
           (detour ? roundabout : direct).add(group);
           if (!detour && doubtsOwnView(group, search, view)) {
             roundabout.add(group);
@@ -256,21 +260,27 @@ public final class Gathering {
         && owner.id().equals(context.self());
   }
 
-  /** The fault may lie in the link to that node, or in the node that was to relay. */
+  /**
+   * The fault may lie in the link to that node, or in the node that was to relay. So the ways take
+   * turns, and those that have not answered for this window begin last.
+   */
   private Errand detour(Errand errand, ClusterView view) {
-    List<Member> others =
-        Placement.candidates(view).stream()
-            .filter(node -> !node.id().equals(context.self()) && !node.equals(errand.node()))
-            .toList();
-    // One that has not answered for this window is probably out of reach too.
-    List<Member> likely =
-        others.stream().filter(node -> replied.getOrDefault(node.id(), true)).toList();
-    List<Member> ways = likely.isEmpty() ? others : likely;
-    Search search = missing.get(errand.groups().get(0));
-    return ways.isEmpty() || search == null
-        ? errand
-        : new Errand(
-            ways.get(Math.floorMod(window + search.asks / 2, ways.size())), errand.groups());
+    List<Member> others = new ArrayList<>(Placement.candidates(view));
+    others.removeIf(node -> node.id().equals(context.self()) || node.equals(errand.node()));
+    if (others.isEmpty()) {
+      return errand;
+    }
+    Collections.rotate(others, -Math.floorMod(window, others.size()));
+    List<String> tried = searchOf(errand.groups().get(0)).ways;
+    others.sort(
+        Comparator.<Member>comparingInt(node -> tried.indexOf(node.id()))
+            .thenComparing(node -> !replied.getOrDefault(node.id(), true)));
+    Member way = others.get(0);
+    for (int group : errand.groups()) {
+      searchOf(group).ways.remove(way.id());
+      searchOf(group).ways.add(way.id());
+    }
+    return new Errand(way, errand.groups());
   }
 
   private void send(Errand errand) {

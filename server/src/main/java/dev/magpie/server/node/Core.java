@@ -211,6 +211,11 @@ public final class Core {
     }
 
     @Override
+    public void rememberSlowCompute() {
+      compute.keepSlowest();
+    }
+
+    @Override
     public boolean hasComputeBeenSlow() {
       return compute.hasBeenSlow();
     }

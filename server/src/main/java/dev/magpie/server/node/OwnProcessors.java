@@ -22,6 +22,8 @@ final class OwnProcessors implements Processors {
   private static final long TRIAL_NANOS = 40_000_000;
 
   private static final long SAMPLE_NANOS = 2_000_000_000;
+  private static final long GLANCE_NANOS = 80_000_000;
+  private static final long MOMENT_NANOS = 250_000_000;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final String ALLOWED = "Cpus_allowed_list:";
 
@@ -74,6 +76,10 @@ final class OwnProcessors implements Processors {
   private Ticks sample = last;
   private long sampledNanos = System.nanoTime();
   private boolean full;
+  private Ticks glance = last;
+  private long glancedNanos = sampledNanos;
+  // When a glance last found idle time.
+  private long idledNanos = sampledNanos;
 
   /** With this many compute threads. */
   OwnProcessors(int threads) {
@@ -112,6 +118,19 @@ final class OwnProcessors implements Processors {
       full = sample.busySince(earlier) >= FULL;
     }
     return full;
+  }
+
+  @Override
+  public synchronized boolean areFullNow() {
+    if (System.nanoTime() - glancedNanos >= GLANCE_NANOS) {
+      Ticks earlier = glance;
+      glance = readTicks();
+      glancedNanos = System.nanoTime();
+      if (glance.busySince(earlier) < FULL) {
+        idledNanos = glancedNanos;
+      }
+    }
+    return glancedNanos - idledNanos >= MOMENT_NANOS;
   }
 
   /** The JVM's figure knows a container's quota, but not to which processors it is pinned. */

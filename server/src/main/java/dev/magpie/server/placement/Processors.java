@@ -13,6 +13,9 @@ public interface Processors {
   /** Whether they have just had next to no idle time, so that any thread may have to wait. */
   boolean areFull();
 
+  /** The same for the last moment alone. To be called often. */
+  boolean areFullNow();
+
   /** The processor time that the threads which replay and fold have used. Thread-safe. */
   long computedMs();
 

@@ -46,6 +46,12 @@ public final class Publisher {
   /** A gap this long between ticks means that the publisher was away, not the shards. */
   private static final long PAUSED_MS = 1000;
 
+  /**
+   * After an outage of the results log that is shorter than this, groups get as long to show
+   * themselves. A partial result is promised within 3 s of its deadline.
+   */
+  private static final long RETURN_MS = 2500;
+
   private static final long LATE_MS = 500;
 
   /**
@@ -75,6 +81,9 @@ public final class Publisher {
   private long gatheredMs;
   private long lastTickMs;
   private long hedgeFromMs;
+  // When the results log was last within reach, and when it was last not.
+  private long inReachMs;
+  private long outOfReachMs = Long.MIN_VALUE / 2;
   private boolean folding;
 
   private Publisher(Context context, Tenure tenure, ResultFeed feed, ResultEntry.Head last) {
@@ -115,6 +124,7 @@ public final class Publisher {
     lastTickMs = loop.nowMs();
     boolean late = context.timeMs() - layout.endOf(nextToGather) > REBUILD_MS;
     hedgeFromMs = late ? lastTickMs + REBUILD_MS : lastTickMs;
+    inReachMs = lastTickMs;
     Arrays.fill(awaitedSinceMs, lastTickMs);
     Arrays.fill(progressMs, lastTickMs);
     tenure.beginServing();
@@ -134,10 +144,16 @@ public final class Publisher {
 
   private void tick() {
     // While no result can be stored, giving a group up would show nobody anything sooner.
-    if (loop.nowMs() - lastTickMs > PAUSED_MS || !tenure.reachesQuorum()) {
-      Arrays.fill(awaitedSinceMs, loop.nowMs());
+    if (tenure.reachesQuorum()) {
+      inReachMs = loop.nowMs();
+    } else {
+      outOfReachMs = loop.nowMs();
       // Nothing else may be written that would show when the disks work again.
       tenure.tryDisks();
+    }
+    // After a long outage, groups need their time to recover from it.
+    if (loop.nowMs() - lastTickMs > PAUSED_MS || loop.nowMs() - inReachMs > RETURN_MS) {
+      Arrays.fill(awaitedSinceMs, loop.nowMs());
     }
     lastTickMs = loop.nowMs();
     long unpublished = context.firstWindow() + tenure.nextIndex();
@@ -181,7 +197,9 @@ public final class Publisher {
     Set<Integer> missing = next.missingGroups();
     boolean worrying =
         missing.stream().anyMatch(group -> isOverdue(group, next.window(), limitMs / 4));
+    boolean justBack = loop.nowMs() - outOfReachMs < Math.min(limitMs, RETURN_MS);
     return (!worrying || tenure.tryDisks())
+        && (!justBack || missing.isEmpty())
         && missing.stream().allMatch(group -> isOverdue(group, next.window(), limitMs));
   }
 

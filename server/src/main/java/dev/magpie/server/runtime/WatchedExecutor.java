@@ -69,6 +69,11 @@ public final class WatchedExecutor implements Executor {
     return isSlow() || slowestMs > LEAST_LIMIT_MS;
   }
 
+  /** The work that was slowest may still be there, so its time is kept for longer. */
+  public synchronized void keepSlowest() {
+    slowestEndedMs = nowMs.getAsLong();
+  }
+
   private long oldestAgeMs() {
     return unfinished.isEmpty()
         ? 0

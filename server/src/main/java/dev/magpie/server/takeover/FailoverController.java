@@ -30,8 +30,14 @@ import org.slf4j.LoggerFactory;
  * when its {@link Standby} gives the owner up, or when the owner offers it.
  */
 public final class FailoverController {
-  /** An owner asks another node to take a log. It is urgent if the owner is going away. */
-  public record Offer(String log, long epoch, boolean urgent, @Nullable DurableMark mark)
+  /**
+   * An owner asks another node to take a log.
+   *
+   * @param urgent whether the owner is going away
+   * @param slowToOpen whether the owner, and a node before it, have lately been slow to open a log
+   */
+  public record Offer(
+      String log, long epoch, boolean urgent, boolean slowToOpen, @Nullable DurableMark mark)
       implements Peers.Request<Considered> {}
 
   /** The owner learns the outcome from its view. */
@@ -83,6 +89,9 @@ public final class FailoverController {
     /** Whether that is so, or was within the last minutes. */
     boolean hasComputeBeenSlow();
 
+    /** Has those minutes begin again. */
+    void rememberSlowCompute();
+
     /** How long ago the grace of the next window without a result ended. Negative if it has not. */
     long resultOverdueMs();
 
@@ -94,6 +103,9 @@ public final class FailoverController {
 
   /** Nodes that start together should see each other before they share out new logs. */
   private static final long SETTLE_MS = 1000;
+
+  /** A result that is so overdue may be waiting for a fold which could pass for a hang. */
+  private static final long SLOW_RESULT_MS = 3000;
 
   private final Context context;
   private final Loop loop;
@@ -213,6 +225,10 @@ public final class FailoverController {
     if (overdueMs < 0) {
       detector.noteSettled(overdueMs + context.graceMs() + context.layout().windowMs());
     }
+    // Otherwise each node would try again and again the work that it has found slow itself.
+    if (overdueMs > SLOW_RESULT_MS) {
+      duties.rememberSlowCompute();
+    }
     owned.noteCalm(detector.isCalm());
   }
 
@@ -233,6 +249,7 @@ public final class FailoverController {
 
   private void standBy() {
     logs.forEach(log -> standbys.compute(log, this::standbyOf));
+    detector.setCrowdedNow(processors.areFullNow());
     detector.tick(
         standbys.values().stream().map(standby -> standby.owner).toList(),
         owned.stalledMs(),
@@ -244,7 +261,7 @@ public final class FailoverController {
           if (standby.tick() == Standby.State.CLAIMING) {
             LogState heard = detector.stateOf(standby.owner, log, standby.epoch);
             if (heard != null && !heard.serving()) {
-              owned.noteUnserved(log, standby.epoch);
+              owned.noteSecondTry(log, standby.epoch);
             }
             claim(log, Cause.FAILURE, ": " + detector.explain(standby.owner, log, standby.epoch));
           }
@@ -296,7 +313,9 @@ public final class FailoverController {
         .ifPresent(
             taker -> {
               owned.noteOffer(state.log(), taker.id());
-              Offer offer = new Offer(state.log(), state.epoch(), urgent, state.mark());
+              Offer offer =
+                  new Offer(
+                      state.log(), state.epoch(), urgent, owned.wasSlowToOpen(), state.mark());
               context.peers().ask(taker.peerAddress(), offer, settings.replyTimeoutMs());
             });
   }
@@ -306,6 +325,9 @@ public final class FailoverController {
     DurableMark mark = offer.mark();
     if (!stands(offer)) {
       return;
+    }
+    if (offer.slowToOpen()) {
+      owned.noteSecondTry(offer.log(), offer.epoch());
     }
     if (mark == null || mark.end() == 0) {
       claim(offer.log(), Cause.OFFER, "");

@@ -97,6 +97,7 @@ final class FailureDetector {
   private long settledMs = Long.MIN_VALUE / 2;
   // When most owners had last been free of stalls for as long as those are remembered.
   private long calmMs;
+  private boolean crowdedNow;
 
   FailureDetector(Context context, Loop loop, FailoverSettings settings) {
     this.context = context;
@@ -133,7 +134,7 @@ final class FailureDetector {
     watched.addAll(witnesses);
     peers.keySet().retainAll(watched.stream().map(Member::id).toList());
     watched.forEach(node -> peers.computeIfAbsent(node.id(), id -> new Peer()));
-    noteDelays(panel, crowded ? settings.timeoutMs() * 3 / 4 : 0);
+    noteDelays(panel, crowded ? crowdedDelayMs() : 0);
     // After a pause, this node's other threads may have caught up before it looked at them.
     long lateMs = loop.nowMs() - tickedMs - settings.heartbeatMs();
     tickedMs = loop.nowMs();
@@ -224,6 +225,11 @@ final class FailureDetector {
     return loop.nowMs() - unsteadyMs >= ms;
   }
 
+  /** A load that has only just begun starves the owner too. It is not remembered if it is brief. */
+  void setCrowdedNow(boolean crowdedNow) {
+    this.crowdedNow = crowdedNow;
+  }
+
   /** This node has met something that the fault of one other node does not explain. */
   void noteTrouble() {
     troubledMs = loop.nowMs();
@@ -234,8 +240,11 @@ final class FailureDetector {
     settledMs = loop.nowMs() - agoMs;
   }
 
+  /**
+   * Not if results have caught up since, for the nodes that stalled with it are then calm again.
+   */
   boolean hasStalledLately() {
-    return loop.nowMs() - stalledAtMs < settings.memoryMs();
+    return stalledAtMs >= settledMs && loop.nowMs() - stalledAtMs < settings.memoryMs();
   }
 
   /**
@@ -285,7 +294,12 @@ final class FailureDetector {
       return settings.timeoutMs();
     }
     long leastMs = peerOf(owner).mayBeStarting ? settings.memoryMs() : settings.timeoutMs();
-    return Math.max(leastMs, MARGIN * Math.max(ownDelay.worstMs, usualReplyMs(owner)));
+    long delayMs = Math.max(ownDelay.worstMs, crowdedNow ? crowdedDelayMs() : 0);
+    return Math.max(leastMs, MARGIN * Math.max(delayMs, usualReplyMs(owner)));
+  }
+
+  private long crowdedDelayMs() {
+    return settings.timeoutMs() * 3 / 4;
   }
 
   /** What the owner last said of the log. A deposed owner may not know it yet, and is ignored. */

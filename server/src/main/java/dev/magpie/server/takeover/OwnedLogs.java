@@ -26,7 +26,7 @@ final class OwnedLogs {
     @Nullable String lastFailure;
     // When this node last served the log, or got it.
     long servedMs;
-    // Whether the log's last owner could not open it either.
+    // Whether the log's last owner could not open it in time either.
     boolean secondTry;
     // Whether this node has been calm ever since it got the log.
     boolean calm = true;
@@ -47,8 +47,10 @@ final class OwnedLogs {
   private final FailoverController.Duties duties;
   private final Runnable onLoss;
   private final Map<String, Owned> logs = new TreeMap<>();
-  // For each log, the last epoch in which this node found that its owner did not serve it.
+  // For each log, the last epoch whose owner is known not to have opened it in time.
   private final Map<String, Long> unservedEpochs = new HashMap<>();
+  // When even a second try was last slow.
+  private long slowToOpenMs = Long.MIN_VALUE / 2;
 
   /** {@code onLoss} runs when another node has taken a log that it was not offered. */
   OwnedLogs(
@@ -77,6 +79,9 @@ final class OwnedLogs {
       }
       owned = null;
     }
+    if (owned != null && owned.secondTry && stuckMs(owned) > settings.openingMs()) {
+      slowToOpenMs = loop.nowMs();
+    }
     if (owned == null && ours) {
       boolean secondTry = Objects.equals(unservedEpochs.remove(log), ownership.epoch() - 1);
       logs.put(log, new Owned(duties.beginTenure(log, ownership.epoch()), secondTry));
@@ -87,7 +92,9 @@ final class OwnedLogs {
         LOG.warn("Stopped writing {}: {}", log, reason);
       }
       owned.lastFailure = reason;
-      owned.tenure = duties.beginTenure(log, ownership.epoch());
+      Tenure next = duties.beginTenure(log, ownership.epoch());
+      next.succeed(owned.tenure);
+      owned.tenure = next;
     } else if (owned != null && owned.tenure.isServing()) {
       owned.lastFailure = null;
       owned.servedMs = loop.nowMs();
@@ -95,9 +102,14 @@ final class OwnedLogs {
     }
   }
 
-  /** This node is about to claim a log from an owner that does not serve it. */
-  void noteUnserved(String log, long epoch) {
+  /** This node is about to claim a log from an owner that could not open it in time either. */
+  void noteSecondTry(String log, long epoch) {
     unservedEpochs.put(log, epoch);
+  }
+
+  /** It looks back beyond the longest probation, after which a log goes back to its last owner. */
+  boolean wasSlowToOpen() {
+    return loop.nowMs() - slowToOpenMs < 2 * Probation.longestMs(settings);
   }
 
   void noteOffer(String log, String node) {

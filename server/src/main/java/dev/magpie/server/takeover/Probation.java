@@ -40,6 +40,10 @@ final class Probation {
     this.firstPenaltyMs = settings.memoryMs();
   }
 
+  static long longestMs(FailoverSettings settings) {
+    return settings.memoryMs() << MAX_DOUBLINGS;
+  }
+
   /** A node that soon loses its logs again waits longer each time. */
   void begin() {
     if (over) {

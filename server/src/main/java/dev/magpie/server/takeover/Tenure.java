@@ -44,6 +44,7 @@ public final class Tenure {
   private volatile long checkedMs;
   private volatile long appendDelayMs;
   private volatile long hinderedSinceMs;
+  private volatile long ownedSinceMs;
   private volatile long dueMs = Long.MAX_VALUE;
   private volatile long calmUntilMs = Long.MIN_VALUE;
   private volatile long endedMs;
@@ -64,6 +65,7 @@ public final class Tenure {
     this.loop = loop;
     this.beganMs = loop.nowMs();
     this.checkedMs = beganMs;
+    this.ownedSinceMs = beganMs;
   }
 
   /** Fences earlier writers, then runs the task with {@link #nextIndex} at the log's end. */
@@ -155,7 +157,7 @@ public final class Tenure {
 
   /** Says when the grace ends of the oldest window that the log has yet to deliver. */
   public void setDueIn(long ms) {
-    dueMs = Math.max(beganMs, loop.nowMs() + ms);
+    dueMs = Math.max(ownedSinceMs, loop.nowMs() + ms);
   }
 
   /**
@@ -330,9 +332,15 @@ public final class Tenure {
     return loop.nowMs() - beganMs;
   }
 
-  /** Counts from the tenure's start at the earliest. */
+  /** Counts from when this node got the log at the earliest, and only once it has served it. */
   long overdueMs() {
-    return isServing() ? loop.nowMs() - Math.min(loop.nowMs(), dueMs) : 0;
+    return loop.nowMs() - Math.min(loop.nowMs(), dueMs);
+  }
+
+  /** The window that this node held in that tenure is still held. */
+  void succeed(Tenure ended) {
+    ownedSinceMs = ended.ownedSinceMs;
+    dueMs = ended.dueMs;
   }
 
   /** It runs out by itself, since a pause of the process may be over before anyone has noted it. */

@@ -86,6 +86,19 @@ class FailingRecoveryScenariosTest {
         "a third node tries", 5000, () -> world.metadata.truth().epochOf(GROUP) > epoch + 2);
   }
 
+  /** As when the voters' leader is slow. The first try at each log is then cut short. */
+  @RepeatedTest(1)
+  void logsThatAreSlowToOpenEverywhereComeToRest() {
+    Simulation world = settled(seed, Plan.onOwnMachines(3, 10_000));
+    world.hosts.forEach(host -> host.takeoverDelayMs = 4000);
+    world.ownerOf(GROUP).paused.lastFor(2000);
+    world.scheduler.runFor(60_000);
+    long claims = world.metadata.claims();
+    assertCompleteFor(world, 60_000, PROMISED_MS);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+    assertThat(world.isBalanced()).isTrue();
+  }
+
   @RepeatedTest(1)
   void aSecondTryWithoutASessionIsGivenUpWhenThatExpires() {
     Simulation world = settled(seed, Plan.onOwnMachines(5, 1000));

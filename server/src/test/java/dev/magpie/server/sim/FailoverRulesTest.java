@@ -141,6 +141,12 @@ class FailoverRulesTest {
             "owned.secondTry ?",
             "false ?"),
         new Rule(
+            "so does one that is offered a log by a node that was slow to open one",
+            "FailingRecovery.logsThatAreSlowToOpen",
+            CONTROLLER,
+            "offer.slowToOpen()",
+            "false"),
+        new Rule(
             "a standby that can open none of its own logs is stalled itself",
             "FailingRecovery.afterACrashOfAll",
             OWNED,
@@ -158,6 +164,12 @@ class FailoverRulesTest {
             STANDBY,
             ", holdLagMs())",
             ", 0)"),
+        new Rule(
+            "that time goes on while it opens the log again",
+            "Stutter.aLateFailureOfItsWriter",
+            OWNED,
+            "next.succeed(owned.tenure);",
+            ""),
         new Rule(
             "only a calm standby holds that against it",
             "Stutter.aWindowThatAllHold",
@@ -183,6 +195,18 @@ class FailoverRulesTest {
             "overdueMs < 0",
             "false"),
         new Rule(
+            "so is an owner's stall",
+            "Stutter.aCommonStallThatResults",
+            DETECTOR,
+            "stalledAtMs >= settledMs",
+            "true"),
+        new Rule(
+            "and so is a hold that it reported before",
+            "FailingRecovery.afterACrashOfAll",
+            STANDBY,
+            "Math.min(overdueMs, duties.resultOverdueMs())",
+            "overdueMs"),
+        new Rule(
             "slow compute threads may hold a window only for so long",
             "SlowCompute.aSecondHang",
             OWNED,
@@ -193,6 +217,12 @@ class FailoverRulesTest {
             "SlowCompute.workThatIsSlow",
             STANDBY,
             "duties.hasComputeBeenSlow()",
+            "false"),
+        new Rule(
+            "it remembers that for as long as results are slow",
+            "SlowCompute.foldsThatStaySlow",
+            CONTROLLER,
+            "overdueMs > SLOW_RESULT_MS",
             "false"),
         new Rule(
             "the deadline moves no log once results are far beyond it",
@@ -246,8 +276,14 @@ class FailoverRulesTest {
             "a standby on full processors bears a longer silence",
             "Overload.onFullProcessorsAnOwnerKeeps",
             DETECTOR,
-            "crowded ? settings.timeoutMs()",
-            "false ? settings.timeoutMs()"),
+            "crowded ? crowdedDelayMs()",
+            "false ? crowdedDelayMs()"),
+        new Rule(
+            "so does one whose processors have only just become full",
+            "Overload.onProcessorsThatHaveJustFilled",
+            DETECTOR,
+            "crowdedNow ?",
+            "false ?"),
         new Rule(
             "a standby on full processors excuses a longer stall",
             "Overload.onFullProcessorsAnOwnerWhoseGroups",

@@ -538,6 +538,16 @@ class FailoverScenariosTest {
 
   @RepeatedTest(SEEDS)
   void anOwnerThatOneOfFiveNodesCanStillReachForItsStandbyKeepsItsLogs() {
+    assertThatThreeCutLinksMoveNoLog(seed);
+  }
+
+  /** With these seeds, the publisher's first detours lead nowhere. */
+  @RepeatedTest(2)
+  void aPublisherWithTwoCutLinksFindsAWayToEachOwner() {
+    assertThatThreeCutLinksMoveNoLog(seed == 1 ? 48 : 278);
+  }
+
+  private static void assertThatThreeCutLinksMoveNoLog(int seed) {
     Simulation world = settled(seed, Plan.onOwnMachines(5, 1000), StoragePlan.ON_EVERY_NODE);
     long claims = world.metadata.claims();
     IntFunction<Host> node = i -> world.hosts.get((seed + i) % 5);

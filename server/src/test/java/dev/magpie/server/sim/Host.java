@@ -38,6 +38,9 @@ final class Host {
   /** The same, but without an error. */
   boolean takeoversHang;
 
+  /** How much longer each takes, as when the voters are slow. */
+  long takeoverDelayMs;
+
   /** Of its next life. */
   HeapShares heap = new HeapShares(2L << 30);
 
@@ -52,6 +55,8 @@ final class Host {
 
   // The share of its processors that it reports in use for each of its logs.
   double busyPerLog;
+  // They are full at this very moment, whatever the longer measure shows.
+  boolean justFull;
   // The processor time that each thread of its groups reports to have used.
   long groupsWorkedMs;
   // If positive, the threads of its groups get so little processor that they log only this much.

@@ -238,6 +238,11 @@ final class Simulation {
       }
 
       @Override
+      public boolean areFullNow() {
+        return host.justFull;
+      }
+
+      @Override
       public long computedMs() {
         return host.computedMs();
       }

@@ -5,9 +5,13 @@ import static dev.magpie.server.sim.Scenario.settled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.Context;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task has used a processor for long, so that the node expects the next to be as slow. */
 @Tag("slow")
@@ -40,6 +44,41 @@ class SlowComputeScenariosTest {
     spinOnce(world.hosts, 9000);
     world.scheduler.runFor(10_000);
     assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @RepeatedTest(1)
+  void foldsThatStaySlowDoNotGoRoundAgain() {
+    makeEachFoldOfAResultTake(7500);
+    world.scheduler.runFor(80_000);
+    long claims = world.metadata.claims();
+    assertCompleteFor(world, 130_000, 11_000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each node learns only by its own try that a slow fold is no hang",
+      withExceptions = AssertionError.class)
+  void foldsThatBecomeSlowOnEveryNodeStartNoFight() {
+    long epoch = world.metadata.truth().epochOf(Context.RESULTS_LOG);
+    makeEachFoldOfAResultTake(7500);
+    assertCompleteFor(world, 35_000, 11_000);
+    assertThat(world.metadata.truth().epochOf(Context.RESULTS_LOG)).isLessThanOrEqualTo(epoch + 2);
+  }
+
+  /** Whichever node is the publisher. */
+  private void makeEachFoldOfAResultTake(long ms) {
+    Set<List<Long>> begun = new HashSet<>();
+    world.scheduler.every(
+        100,
+        () -> {
+          long window = world.model.latest() + 1;
+          long epoch = world.metadata.truth().epochOf(Context.RESULTS_LOG);
+          if (world.scheduler.timeOfDayMs() > world.plan.layout().endOf(window) + 100
+              && begun.add(List.of(window, epoch))) {
+            world.ownerOf(Context.RESULTS_LOG).spin(ms);
+          }
+        });
   }
 
   /** From just after the next window's end. */

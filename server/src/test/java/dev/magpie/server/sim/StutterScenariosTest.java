@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.server.Context;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One owner stalls again and again, while the processors of all nodes are full, so that its
@@ -50,6 +52,25 @@ class StutterScenariosTest {
     assertCompleteFor(world, 15_000, PROMISED_MS);
   }
 
+  /** Its writer fails at that moment instead, and it cannot open the log again. */
+  @RepeatedTest(1)
+  void aLateFailureOfItsWriterHoldsNoWindowForLong() {
+    addSenderThatIsNeverDone();
+    Host owner = ownerJustBeforeAWindowEnds();
+    world.scheduler.after(1400, () -> owner.groupsHang.lastFor(4300));
+    world.scheduler.runFor(6200);
+    owner.takeoversHang = true;
+    Host other = world.hosts.get((owner.index + 1) % 5);
+    for (String log : Context.logsOf(world.plan.layout())) {
+      long epoch = world.metadata.truth().epochOf(log);
+      if (world.ownerOf(log).equals(owner)) {
+        world.calls.ask(
+            other, core -> core.context().logs().takeOver(log, epoch), writer -> {}, refusal -> {});
+      }
+    }
+    assertCompleteFor(world, 10_000, PROMISED_MS);
+  }
+
   @RepeatedTest(1)
   void troubleThatResultsHaveGotOverDoesNotLiftTheBound() {
     Simulation brisk = settled(1, Plan.onOwnMachines(5, 1000));
@@ -69,6 +90,61 @@ class StutterScenariosTest {
     world.hosts.forEach(host -> host.groupsHang.lastFor(8000));
     assertCompleteFor(world, 15_000, 13_000);
     assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  /**
+   * The window waits for a sender that the silent node has stranded, as it would with any owner.
+   */
+  @RepeatedTest(1)
+  void aCommonStallThatResultsHaveGotOverCostsNoOwnerItsLogs() {
+    Simulation brisk = withPunctualSenders(1000);
+    Source sender = brisk.sources.get(0);
+    brisk.hosts.forEach(host -> host.groupsHang.lastFor(1100));
+    brisk.scheduler.runFor(3000);
+    Host silent = brisk.hosts.get((brisk.ownerOf(Context.RESULTS_LOG).index + 1) % 5);
+    long claims = brisk.metadata.claims() + brisk.logsServedBy(silent);
+    silent.paused.lastFor(20_000);
+    sender.strandAt(silent, 12_000);
+    assertCompleteFor(brisk, 12_000, PROMISED_MS);
+    assertThat(brisk.metadata.claims()).isEqualTo(claims);
+  }
+
+  /** One node at a time is at fault, and the first fault has long ceased to matter. */
+  @Test
+  @ExpectedToFail(
+      value = "A node that has stalled since the last window's end does not apply the deadline",
+      withExceptions = AssertionError.class)
+  void anHeirThatStalledEarlierInTheWindowSealsInTimeToo() {
+    Simulation steady = withPunctualSenders(10_000);
+    steady.hosts.forEach(host -> host.busyPerLog = 0.33);
+    steady.scheduler.runFor(1000 + Math.floorMod(3000 - steady.scheduler.timeOfDayMs(), 10_000));
+    String log = Context.groupLog(15);
+    Host owner = steady.ownerOf(log);
+    FailoverScenariosTest.standby(steady, log, 0).groupsHang.lastFor(1100);
+    steady.scheduler.runFor(5000);
+    steady.sources.forEach(sender -> sender.strandAt(owner, 15_000));
+    steady.scheduler.after(1400, () -> owner.groupsHang.lastFor(4300));
+    steady.scheduler.after(6700, owner::crash);
+    assertCompleteFor(steady, 16_000, PROMISED_MS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After one node's fault, the promised time of a result ends the wait for a backlog",
+      withExceptions = AssertionError.class)
+  void aWindowWaitsForSendersThatNeedFourSecondsAfterALateTakeover() {
+    Simulation brisk = withPunctualSenders(1000);
+    brisk.hosts.forEach(host -> host.busyPerLog = 0.33);
+    brisk.scheduler.runFor(1000 + Math.floorMod(-1200 - brisk.scheduler.timeOfDayMs(), 1000));
+    Host owner = brisk.ownerOf(Context.groupLog(0));
+    brisk.sources.forEach(sender -> sender.strandAt(owner, 11_000));
+    owner.groupsHang.lastFor(3500);
+    brisk.scheduler.after(3800, () -> owner.groupsHang.lastFor(60_000));
+    assertThat(
+            Scenario.resultsWithin(brisk, 20_000).stream()
+                .flatMap(one -> brisk.model.savedIn(one.result().window()).stream()))
+        .filteredOn(saved -> brisk.plan.layout().groupOf(saved.shard()) == 0)
+        .noneMatch(Model.Saved::redated);
   }
 
   /** Without the voters no log moves, and after so long an outage the senders need their time. */
@@ -95,6 +171,19 @@ class StutterScenariosTest {
     long minuteAgo = world.plan.layout().windowOf(world.scheduler.timeOfDayMs() - 60_000);
     assertThat(world.model.latest()).as("the backlog lasts").isLessThan(minuteAgo);
     assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
+  private static Simulation withPunctualSenders(long windowMs) {
+    Plan plan = Plan.onOwnMachines(5, windowMs);
+    Simulation cluster = new Simulation(new Scheduler(1, line -> {}), plan);
+    cluster.hosts.forEach(cluster::start);
+    cluster.demandRecovery();
+    Fleet fleet = new Fleet(cluster);
+    for (int i = 0; i < 4; i++) {
+      fleet.add(20, true);
+    }
+    cluster.scheduler.runFor(Math.max(8000, 2 * windowMs));
+    return cluster;
   }
 
   private void addSenderThatIsNeverDone() {

@@ -55,6 +55,16 @@ final class WatchedLogStore implements LogStore {
     if (life.host.takeoversHang) {
       return new CompletableFuture<>();
     }
+    if (life.host.takeoverDelayMs > 0) {
+      CompletableFuture<Boolean> delay = new CompletableFuture<>();
+      life.later(life.host.takeoverDelayMs, () -> delay.complete(true));
+      return delay.thenCompose(over -> watchNow(log, epoch, takeover));
+    }
+    return watchNow(log, epoch, takeover);
+  }
+
+  private CompletableFuture<LogWriter> watchNow(
+      String log, long epoch, Supplier<CompletableFuture<LogWriter>> takeover) {
     Manifest before = checker.manifestOf(log);
     long committedBefore = checker.committedIn(log);
     if (epoch < before.epoch()) {

@@ -1,0 +1,23 @@
+# An owner that had to open its log again escaped the deadline of a result
+
+Status: fixed.
+
+## How it showed
+
+In one of 400 random simulations with one faulty node, a result took 11.06 s (P60). The node's way to storage was slow, the processors were full, and one of its writers gave up while the window was held.
+
+## Cause
+
+The time for which an owner has held a window belonged to the tenure. It was 0 while the log was being opened again, and began afresh afterwards.
+
+## Fix
+
+A tenure takes that time over from the one before it on the same node and in the same epoch. That result now takes 7.2 s.
+
+## Cost
+
+An owner that has lately stalled can lose its log in the middle of replaying it again.
+
+## Test
+
+`StutterScenariosTest.aLateFailureOfItsWriterHoldsNoWindowForLong`.

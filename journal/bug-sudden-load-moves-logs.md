@@ -1,0 +1,24 @@
+# A live node lost logs in the first seconds of a load that filled all processors
+
+Status: fixed.
+
+## How it showed
+
+Three real nodes were put on one processor beside busy loops. In two of six runs a live node lost three logs, for a silence of 430 to 630 ms. In the run whose logs we read, that was one second after the load began.
+Results stayed complete, but a node that is as overloaded must take no log (P61).
+
+## Cause
+
+A standby learnt that [its processors are full](bug-full-processors.md) from samples of two seconds, and so up to four seconds late.
+
+## Fix
+
+It also looks at each heartbeat. While they have been full for a quarter of a second, it bears 1.2 s of silence. That is not remembered, so the burst at a window's end does not slow later takeovers.
+
+## Cost
+
+A node reads `/proc/stat` ten times a second. An owner that fails during such a burst is replaced when that ends, or after 1.2 s.
+
+## Test
+
+`OverloadScenariosTest.onProcessorsThatHaveJustFilledAnOwnerKeepsItsLogsThroughAStall`.
