@@ -68,3 +68,8 @@ Someone else found no turn that leaks and no waiting body that is not charged, b
 That led to the pacing of frames and to the steps, above.
 
 A third engineer only read the pacing of hidden sources and of exports, and found no way to lose or double an event, since a body waits before any of it is saved. That exports without a source shared one window was [a bug of its own](bug-unnamed-senders-share-a-window.md).
+
+A fourth attacked the pacing of frames, and found that [waiting requests filled the port's buffer](bug-waiting-flood-fills-the-port.md). After that fix the drill kept P67 in one run with JSON, and in one with frames and eight busy loops.
+Twelve connections of one source sent frames in random pieces, with slow answers, refusals and hang-ups, and none was lost, doubled or reordered. A clean stop ends a connection whose frame waits with 503, and does not save that frame.
+Two Java clients with 60,000 events a second between them had none redated after all nodes had paused for 20 s, in one run on free cores and in one on a full core. By reading, the pause after a slow answer could still look like the end of a longer backlog.
+In the simulation, a steady flood of spans never kept a window from being sealed, though on the slowest processors its result came up to 7.1 s after its end, and the owner lost its log in most runs, in the one that was traced while it wrote its checkpoint. A crash between two steps lost and doubled no span.

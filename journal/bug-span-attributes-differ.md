@@ -48,3 +48,6 @@ Leaving the attributes out of a span's fingerprint would not have helped, since 
 
 Someone who did not write the fix found that [a sender could move the schedule's end without limit](bug-sender-freezes-span-attributes.md), mended that, and showed the double count after a restore, which led to the decision in the log.
 Stale views, lost answers and an outage of the voters were only read: they give 503, and no second reading of a saved span.
+
+A third engineer restored an external ZooKeeper under real nodes from before a change. The retry got 503 and then 200, and the span was in the replay once. They found that [one bad link stopped all of a node's exports](bug-bad-link-stops-all-exports.md), and mended that.
+Trimming and `give-up` were only read. A decision is lost only if group 0's entries are given up and the metadata is restored too.
