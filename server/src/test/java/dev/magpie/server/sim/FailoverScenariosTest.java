@@ -345,7 +345,7 @@ class FailoverScenariosTest {
   }
 
   /** They lose tries at the dead nodes, for which a window waits up to 3 s beyond its grace. */
-  @RepeatedTest(2)
+  @RepeatedTest(SEEDS)
   void aColdNodeGetsNoLogWhileSendersTryNodesAtRandom() {
     assertThatAColdNodeGetsNoLog(cluster(5, 1000), 3000 + Scenario.PROMPT_MS);
   }
