@@ -23,7 +23,7 @@ A publisher to which no parts get through at all loses its log 0.8 s later than 
 
 ## Test
 
-`FailoverScenariosTest.aPublisherWithTwoCutLinksFindsAWayToEachOwner` runs the two seeds, and fails with the first attempt. Seeds 1 to 400 of the scenario passed with the second.
+`FailoverScenariosTest.aPublisherWithTwoCutLinksFindsAWayToEachOwner` runs seed 153, which fails with the first attempt since other changes shifted the seeds. A further shift can make it pass either way. Seeds 1 to 400 of the scenario passed with the second.
 
 ## Review
 

@@ -541,10 +541,10 @@ class FailoverScenariosTest {
     assertThatThreeCutLinksMoveNoLog(seed);
   }
 
-  /** With these seeds, the publisher's first detours lead nowhere. */
-  @RepeatedTest(2)
+  /** With this seed, one detour for each request was not enough. */
+  @RepeatedTest(1)
   void aPublisherWithTwoCutLinksFindsAWayToEachOwner() {
-    assertThatThreeCutLinksMoveNoLog(seed == 1 ? 48 : 278);
+    assertThatThreeCutLinksMoveNoLog(153);
   }
 
   private static void assertThatThreeCutLinksMoveNoLog(int seed) {
