@@ -39,3 +39,21 @@ The same commands ran again in the same way, for d1b29dd and 220471f. The machin
 
 Every median lies within the earlier range. The servers' CPU is 6% higher, which these runs cannot tell from noise. They use the Java client, and so do not show
 [what it costs to count each span once](bug-spans-in-other-company.md#cost), which is by far the largest cost.
+
+## After the fixes of format 6
+
+The same commands ran in the same way for d1b29dd and 7f28c0b. Again only these two columns can be compared. Every result was complete and true.
+
+| | d1b29dd | 7f28c0b |
+|---|---|---|
+| Steady: the servers' CPU-seconds for a million events | 1.46 (1.38 to 1.54) | 1.45 (1.38 to 1.55) |
+| Steady: the senders' CPU-seconds for a million events | 0.65 (0.60 to 0.68) | 0.61 (0.57 to 0.64) |
+| Steady: receipts, p99, in ms | 65 (65 to 70) | 65 (65 to 65) |
+| Steady: the slower of two results, in ms after its window's end | 124 (121 to 144) | 137 (130 to 138) |
+| With kills: the slowest result, in ms | 642 (616 to 716) | 740 (739 to 769) |
+| With kills: receipts, p99, in ms | 482 (477 to 483) | 527 (516 to 530) |
+
+A steady cluster costs what it did. Through a kill, the slowest result comes about 100 ms later and receipts about 45 ms later, and both lie outside the earlier range. Which fix causes that was not traced.
+
+These runs have no node that is silent or stutters. Windows now [wait for such a node's senders](bug-stranded-senders-redated.md), and [the sixth check](../audit/checks/2027-01-05-sixth.md) saw results 6 to 10 s late beside one,
+where the check before it had seen 2 to 7 s. Those were single runs on a busy machine.
