@@ -7,29 +7,32 @@ The README lists what is still broken, worst first, among its [known issues](../
 ## Open
 
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
-- [A new owner whose takeover keeps failing holds its log for 12 s](bug-failing-takeover-keeps-log.md)
+- [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
+- [A handover in a drill can unseat a real voter](bug-drill-unseats-real-voter.md)
+- [A segment that stayed empty can be reported as lost](bug-empty-segment-reported-lost.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
-- [After all disks have hung, the senders' backlog is redated](bug-hung-disks-redate-backlog.md)
-- [A segment that the metadata has lost is deleted without a sign](bug-lost-segment-deleted-silently.md)
+- [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
+- [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
+- [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
+- [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
+- [A pause of one voter just as another is lost needs an operator](bug-pause-beside-lost-voter.md)
+- [When folds become slow on every node, the logs go round once](bug-slow-folds-go-round-once.md)
+- [An heir that stalled earlier in the window does not keep its deadline](bug-troubled-heir-seals-late.md)
+- [A node never learns a voter's address that was changed in all voters' configurations](bug-unseen-move.md)
 
 ## Partly fixed
 
-- [A drill's metadata was believed once it was 64 runs ahead](bug-drill-ahead-by-many-runs.md)
-- [One disk from a drill won, if the cluster had stood still meanwhile](bug-drill-beside-stopped-cluster.md)
+- [A copy of the cluster took over the real logs in an external BookKeeper](bug-copy-writes-to-external-bookkeeper.md)
 - [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
-- [One source's large bodies starved light senders and results](bug-flood-of-large-bodies.md)
-- [A crash of all in the middle of a handover stopped the metadata for good](bug-handover-known-only-to-leaver.md)
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
+- [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
 - [Seals and results could use up the reserve](bug-reserve-used-up.md)
 - [Retired founders that all return from backups revive the past](bug-restored-founders-revive-past.md)
 - [A writer that was resumed from a snapshot wrote over its own entries](bug-resumed-writer.md)
 - [A bookie that was put back with its memory denied entries that it had taken](bug-reverted-bookie.md)
 - [A machine that is resumed from a snapshot stays trusted](bug-reverted-machine-stays-proven.md)
-- [A second hang of the compute threads is found late](bug-second-hang-found-late.md)
 - [Storage believed metadata that had gone back in time](bug-second-line.md)
-- [An export counted twice through nodes with different `[otlp]` settings](bug-span-attributes-differ.md)
-- [Senders that were slow to leave an isolated node missed their window](bug-stranded-senders-redated.md)
 - [A node that stood still again and again held a window for as long as that went on](bug-stutter-holds-window.md)
 - [The time went back after the voters were suspended](bug-time-leaps-back.md)
 - [Two disks that go back together lose events without a sign](bug-two-bad-disks.md)
@@ -43,6 +46,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [The audit broke its table, and blamed the cluster for a suspended machine](bug-audit-report.md)
 - [A long backlog of results could fail to shrink](bug-backlog-does-not-shrink.md)
 - [The backlog of a window that was published as partial was redated](bug-backlog-of-partial-window-redated.md)
+- [One bad link stopped all of a node's exports](bug-bad-link-stops-all-exports.md)
 - [A large disk that another program had filled was rationed at once](bug-ballast-counts-as-spent.md)
 - [After a gap of 15 minutes the Kafka bridge stopped, and the way on lost or doubled records](bug-bridge-doubt.md)
 - [A 502 or 504 from a proxy ended the Kafka bridge](bug-bridge-ends-on-502.md)
@@ -53,18 +57,26 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A voter that stopped as it caught up counted as damaged](bug-catch-up-counts-as-damage.md)
 - [Overdue results took the last room on the disks](bug-catch-up-takes-last-room.md)
 - [A storage node that stopped cleanly reported a disk error](bug-clean-stop-reports-disk-error.md)
+- [Behind a very slow link, the Java client got no receipt any more](bug-client-starves-on-slow-link.md)
 - [The client's README gave its timeout as 600 ms](bug-client-timeout-in-readme.md)
 - [One valid batch of colliding merchant names stopped a group's thread](bug-colliding-merchants-stall.md)
 - [A limited token could freeze a group's thread with colliding names](bug-colliding-names-stall-groups.md)
+- [After a stall of all nodes, a window that waited for a sender cost healthy owners their logs](bug-common-stall-moves-logs.md)
 - [--json printed control characters as they were](bug-control-characters-in-json.md)
 - [A disk from a restore drill overwrote the good voters](bug-copied-cluster-disk-wins.md)
 - [All copies of a segment could come to lie on one machine](bug-copies-on-one-machine.md)
+- [A copy of the cluster sent its clients to a real node](bug-copy-names-real-node.md)
 - [A copy of the cluster saved its events in the real one](bug-copy-sends-to-real-nodes.md)
+- [The dashboard called a result lost that had only expired](bug-dashboard-calls-expired-lost.md)
 - [The dashboard called the counts of a partial result exact](bug-dashboard-calls-partial-exact.md)
+- [A publisher with two bad links lost its log for detours that led nowhere](bug-detour-through-silent-node.md)
+- [A try that may differ could vouch for a retired region](bug-differing-try-vouches-for-region.md)
 - [Different batches had the same digest, and the second got a false receipt](bug-digest-shared-by-construction.md)
 - [Three sentences in the documents were wrong](bug-documents-slips-api.md)
 - [A storage node that was down passed the publisher's trial write](bug-down-member-passes-trial.md)
 - [Draining several nodes at once could move one log more than it had to](bug-drain-moves-a-log-too-many.md)
+- [A drill's metadata was believed once it was 64 runs ahead](bug-drill-ahead-by-many-runs.md)
+- [One disk from a drill won, if the cluster had stood still meanwhile](bug-drill-beside-stopped-cluster.md)
 - [A drill's disk served its own entries under the cluster's ledger id](bug-drill-ledger-has-same-id.md)
 - [Any node could pass the seats of a restore drill to the real voters](bug-drill-seats-from-another-node.md)
 - [A drill at other addresses took the seats of the running cluster](bug-drill-takes-running-seats.md)
@@ -76,12 +88,16 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A replaced process could prove that it owned a log](bug-epoch-of-a-replaced-process.md)
 - [Equal entries of a trace export counted once if their spans had no ids](bug-equal-entries-without-ids.md)
 - [Erased founders founded a second cluster, whose nodes then entered the first](bug-erased-founders-refound.md)
+- [Two writers were both let past a log's anchor](bug-external-anchor-race.md)
 - [A new ledger in an external BookKeeper inherited a forgotten one's entries](bug-external-ledger-id-reused.md)
 - [Ledgers that an external BookKeeper had moved were reported lost](bug-external-moved-ledgers.md)
 - [An old disk in an external BookKeeper lost acknowledged entries](bug-external-old-disk.md)
+- [A silent bookie turned entries that could be found into a gap](bug-external-search-gives-up.md)
+- [A new owner whose takeover kept failing held its log for 12 s](bug-failing-takeover-keeps-log.md)
 - [A fast clock source expired data early](bug-fast-clock-expires-early.md)
 - [A voter that listed five voters in a cluster of three exited](bug-five-voters-listed-exits.md)
 - [A node on a flapping link was given logs back](bug-flapping-link.md)
+- [One source's large bodies starved light senders and results](bug-flood-of-large-bodies.md)
 - [After one failed allocation, flush() said that all was saved](bug-flush-says-saved.md)
 - [A voter with another cluster's disk replaced the metadata](bug-foreign-disk-replaces-metadata.md)
 - [A node served the result of another cluster as its own](bug-foreign-node-answers.md)
@@ -91,14 +107,18 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Giving up a voter could not revive two whose clocks disagreed](bug-give-up-with-clocks-apart.md)
 - [A gzip body with very many members got 503](bug-gzip-many-members.md)
 - [`replace-voter` took a lagging voter for one that had caught up](bug-handover-drops-needed-copy.md)
+- [A crash of all in the middle of a handover stopped the metadata for good](bug-handover-known-only-to-leaver.md)
 - [A hole in a voter's log went unnoticed after 255 elections](bug-hole-after-many-elections.md)
 - [A host name with _ was accepted by the node, and by no caller](bug-host-with-underscore.md)
 - [A node whose compute threads hung kept its logs, and took more](bug-hung-compute-keeps-logs.md)
+- [After all disks had hung, the senders' backlog was redated](bug-hung-disks-redate-backlog.md)
+- [An idle bookie refused appends while the voters had no quorum](bug-idle-bookie-needs-voters.md)
 - [The simulation's judge let only a new owner wait after a takeover](bug-judge-forgets-other-groups.md)
 - [A lagging voter passed on the seats of a drill](bug-lagging-voter-passes-drill-seats.md)
 - [A large trace export got 429 at every try](bug-large-export-never-saved.md)
 - [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
 - [A large result could not be read from a node with a small heap](bug-large-result-unreadable.md)
+- [With an external ZooKeeper, the last node that was up could expire data early](bug-last-node-expires-early.md)
 - [After a pause of all machines, the last to wake could lose a log](bug-last-to-wake-loses-log.md)
 - [A sender with a slow clock counted as punctual after an outage](bug-late-seeds.md)
 - [`latest` could take over three seconds behind a relay that was cut off](bug-latest-behind-a-cut-relay.md)
@@ -107,6 +127,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A light sender got 429 while another source flooded its group](bug-light-sender-refused-under-flood.md)
 - [One lost entry stopped its group for good](bug-lost-entry-no-way-out.md)
 - [After the loss of a node's folder, cluster start turned TLS off and reset the retention](bug-lost-folder-resets-config.md)
+- [A segment that the metadata has lost was deleted without a sign](bug-lost-segment-deleted-silently.md)
 - [Many tokens, or one source, could use up the room for what is dated far ahead](bug-many-tokens-fill-room-ahead.md)
 - [A member at a voter's address counted as that voter's clock](bug-member-counts-as-a-voters-clock.md)
 - [A session with a missing batch counted as done](bug-missing-batch-counts-as-done.md)
@@ -115,6 +136,8 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A voter with a new epoch and an old log overwrote the good voters](bug-new-epoch-old-log.md)
 - [Spans were refused before the alert that should warn of it](bug-no-alert-before-spans-are-refused.md)
 - [A store that was out of inodes kept what had expired](bug-no-inodes-keeps-garbage.md)
+- [With an external ZooKeeper, a cluster never started once most of its first members were gone](bug-no-time-without-first-members.md)
+- [A running node held on to manifests that the metadata had lost](bug-node-remembers-lost-manifest.md)
 - [With an external ZooKeeper, nothing expired while the first members were down](bug-nothing-expires-without-first-members.md)
 - [A retired founder's old disk revived the past under the cluster's id](bug-old-founder-revives-past.md)
 - [A node with one copy could join a cluster that keeps three](bug-one-copy-node-joins.md)
@@ -129,6 +152,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A slow machine made `fold` report progress on three events](bug-progress-on-a-short-file.md)
 - [After give-up, a window could be published a second time](bug-published-again-after-give-up.md)
 - [`latest` gave 503 everywhere although the voters had a quorum](bug-publisher-without-session.md)
+- [A voter's purge could delete the log that it was writing](bug-purge-deletes-open-log.md)
 - [Questions piled up at an owner that could not write](bug-questions-pile-up-at-owner.md)
 - [status said "ready" while the cluster refused every event](bug-ready-while-full.md)
 - [record(null) threw](bug-record-null.md)
@@ -137,35 +161,52 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Each batch with a refused region cost the voters a vote](bug-refused-region-floods-voters.md)
 - [A retry could save events in any region](bug-region-limit-bypass.md)
 - [A voter whose host got another name was taken for a copy](bug-renamed-voter-taken-for-copy.md)
+- [An owner that had to open its log again escaped the deadline of a result](bug-reopened-log-escapes-deadline.md)
 - [A replaced process took its logs back from its successor](bug-replaced-process-takes-log-back.md)
+- [A voter's replacement could stay unreachable for good](bug-replacement-loses-its-address.md)
 - [A replay that was cut short looked whole over HTTP/1.0](bug-replay-cut-silently.md)
 - [A restore of the metadata can lack the newest segment](bug-restore-lacks-last-segment.md)
 - [The documented restore could replace the true manifests](bug-restore-replaces-true-manifests.md)
 - [A restored founder that started last never found the cluster](bug-restored-founder-left-behind.md)
 - [With a short retention, results and summaries were trimmed late](bug-results-trimmed-late.md)
+- [A resumed bookie dropped the last copy of entries](bug-resumed-bookie-drops-last-copy.md)
+- [A resumed writer added to a segment that it had closed](bug-resumed-writer-forgets-roll-over.md)
 - [More regions could be retired in a window's life than a result has room for](bug-retiring-limit-by-own-file.md)
 - [A sender that tried the failed node again missed its window](bug-retry-after-failover-redated.md)
 - [A very old retry in the other protocol counted twice](bug-retry-in-other-protocol-counts-twice.md)
 - [A revoked token still saved batches on an open connection](bug-revoked-token-still-saves.md)
+- [In a large cluster, the roll call made a node talk to all others](bug-roll-call-asks-every-node.md)
+- [Healthy groups that waited for senders made a partial result late](bug-roll-call-delays-partial-result.md)
 - [A rollup got 410 if its window expired while it was read](bug-rollup-refused-as-it-expires.md)
 - [A page on another port of the same host could administer a cluster](bug-same-site-page-administers.md)
+- [A second hang of the compute threads was found late](bug-second-hang-found-late.md)
+- [A second pause of all nodes used up the wait for the senders](bug-second-pause-ends-wait.md)
 - [A sender could put off a change of the span attributes for ever](bug-sender-freezes-span-attributes.md)
 - [An entry with a damaged slot could pass its check](bug-short-read-passes.md)
 - [A short struggle of most machines moved all their logs](bug-short-struggle-moves-logs.md)
+- [A log waited for ever for a signpost that could not be written](bug-signpost-never-written.md)
+- [Results stayed late for a long time after full disks had been given room](bug-slow-catch-up-with-room.md)
+- [Folds that stayed slow sent the logs round every two minutes](bug-slow-folds-go-round-again.md)
+- [Logs that were slow to open on every node never came to rest](bug-slow-opening-starts-fight.md)
 - [One window with many regions ended small publishers](bug-small-publisher-out-of-memory.md)
 - [One flipped bit in a voter's snapshot lost committed metadata](bug-snapshot-fallback-hole.md)
 - [Some checks had been loosened since 0.2.0](bug-softened-checks.md)
 - [The number of sources that were behind was wrong](bug-sources-behind-miscounted.md)
 - [Two sources could count as one](bug-sources-reporting-not-exact.md)
+- [An export counted twice through nodes with different `[otlp]` settings](bug-span-attributes-differ.md)
 - [Spans that were dated ahead could stall a seal](bug-spans-dated-ahead-stall-a-seal.md)
 - [Spans that come again in other company count again](bug-spans-in-other-company.md)
 - [Bad links made standbys take logs from healthy owners](bug-split-fight.md)
+- [After a publisher had hung, standbys slowed the new owners down](bug-standbys-compete-with-heirs.md)
 - [magpie status always exited with 0](bug-status-exit-code.md)
 - [`status` showed no short segments while nodes gave up the role storage](bug-status-hides-dropped-storage.md)
 - [A store that stopped on a full disk never deleted what had expired](bug-stopped-store-keeps-garbage.md)
+- [A node that was stopping sealed windows that its senders could no longer reach](bug-stopping-node-seals.md)
+- [Senders that were slow to leave an isolated node missed their window](bug-stranded-senders-redated.md)
 - [Clients moved to another cluster, and counted their events as saved](bug-strays-to-other-cluster.md)
 - [A stream never got past a result that was given up](bug-stream-stops-at-lost-result.md)
 - [A replaced process marked its successor as leaving](bug-successor-marked-as-leaving.md)
+- [A live node lost logs in the first seconds of a load that filled all processors](bug-sudden-load-moves-logs.md)
 - [A summary was dropped because its result was large too](bug-summary-crowded-out.md)
 - [A tail's file was overlooked after very many starts](bug-tail-with-long-id.md)
 - [A step of the machine's clock failed the end-to-end tests](bug-tests-need-a-steady-clock.md)
@@ -178,6 +219,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [One token could use up the room for batches that are dated ahead](bug-token-fills-room-for-batches-ahead.md)
 - [A token could run far ahead of its rate](bug-token-runs-ahead-of-rate.md)
 - [Tombstones hid the entries of a node that returned](bug-tombstone-hides-entry.md)
+- [A test of tombstones waited for a repair that needed a writer](bug-tombstone-test-races-write-off.md)
 - [The torture failed by its own fault for about half of all seeds](bug-torture-regions-stay-full.md)
 - [A publisher did not notice that hung disks worked again](bug-trials-stop-after-hang.md)
 - [A twin's objection left the real node written off](bug-twins-objection-stays.md)
@@ -185,7 +227,13 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A storage node copied another branch's manifests over its own](bug-unchecked-manifest-copy.md)
 - [Five routes gave a status that their description lacked](bug-undocumented-400.md)
 - [A node that older metadata did not know was told to empty its folder](bug-unknown-node-told-to-erase.md)
+- [Senders without a visible source waited for each other](bug-unnamed-senders-share-a-window.md)
 - [One unreadable block kept a node's store down for good](bug-unreadable-index.md)
+- [A node that the metadata had forgotten could still be told to empty its folder](bug-unregistered-node-told-to-erase.md)
 - [verify --rollup passed windows that it did not check](bug-verify-rollup-passes-unchecked.md)
+- [One bad block kept a voter from serving](bug-voter-file-unreadable.md)
+- [The voters' own log took the last room of full disks](bug-voter-log-takes-last-room.md)
 - [On busy processors the voters kept deposing their leader](bug-voters-churn-under-load.md)
+- [A new node was refused if it listed the voters under other names](bug-voters-listed-under-other-names.md)
 - [`give-up` could make another cluster's voter trust its disk](bug-vouch-reaches-other-cluster.md)
+- [A flood that waited for its turn kept out the other sources at its address](bug-waiting-flood-fills-the-port.md)
