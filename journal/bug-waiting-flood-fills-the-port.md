@@ -27,3 +27,8 @@ On a heap of 2 GB, a source with more than about 18 MB waiting on one node gets 
 
 `BinaryTest.framesThatWaitLeaveRoomForAnotherSourceAtTheirAddress` and `LimitsTest.bodiesThatWaitLeaveRoomForAnotherSourceAtTheirAddress` both failed before the fix.
 `PacerTest.aWaitingBodyLeavesRoomForOtherSourcesAndGivesItsOwnBack` covers the accounts.
+
+## Review
+
+Another engineer checked only the change to `ParsersTest`, whose port's buffer grew from 1 to 64 MB. With the old size, `soIsOneThatCutsItsBodiesSmall` fails, since its source is now refused.
+But that test holds 1.5 MB of bodies at once, which such a port could not, so the old size was wrong. Its assertions are unchanged.
