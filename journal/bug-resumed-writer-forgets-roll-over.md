@@ -1,6 +1,6 @@
 # A resumed writer added to a segment that it had closed
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -24,3 +24,8 @@ A member that is far behind at a roll-over fetches the rest of the old segment b
 ## Test
 
 `ResumedWriterTest.itAddsNothingToASegmentThatItHasClosedSinceTheSnapshot`. It makes the forgotten roll-over by hand.
+
+## Review
+
+Someone else read whether the fence can stall or stop an honest writer. It cannot, since a tail is sent only after the manifest has closed those ledgers, and the writer then ignores their answers.
+Two tests showed that [a resumed writer can still get round it](bug-resumed-writer-escapes-tail.md), although no member has missed all since the snapshot.

@@ -1,6 +1,7 @@
 package dev.magpie.server.storage;
 
 import static dev.magpie.server.storage.StorageCluster.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -60,6 +61,44 @@ class ResumedWriterTest extends OldMetadataFixture {
     forgotten.fleet().deliverTail(LOG, rolled, null).join();
 
     assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("taken over");
+  }
+
+  /** Its machine went down once the manifest had the new segment, and before it sent the tail. */
+  @Test
+  @ExpectedToFail(
+      value = "only a tail fences the old ledger, and none was sent",
+      withExceptions = AssertionError.class)
+  void norToOneThatItClosedJustBeforeItWentDown() throws Exception {
+    LogWriter writer = writeTen(cluster.client());
+    rollOverAtTen(cluster.client().store, ALL);
+
+    assertTheNextEntryIsRefusedOrKept(writer);
+  }
+
+  /**
+   * Member c had none of the old ledger. The tail skips a, which stands for the resumed machine.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "a tail fences only the ledgers that the bookie has seen",
+      withExceptions = AssertionError.class)
+  void norThroughAMemberThatHasTheTailButNothingOfTheOldLedger() throws Exception {
+    // Or its repair might fetch the old ledger before the tail comes.
+    cluster.node("c").documents().out = true;
+    Client client = cluster.client();
+    client.to("c").reset(1);
+    LogWriter writer = client.takeOver(LOG, 1);
+    client.documents.out = true;
+    written.append(writer, 10);
+    Client forgotten = cluster.client();
+    forgotten.to("a").reset(1);
+    Manifest rolled = rollOverAtTen(forgotten.store, "b", "c");
+    forgotten.store.fleet().deliverTail(LOG, rolled, null).join();
+    cluster.node("c").documents().out = false;
+    client.to("b").reset(1);
+    client.to("c").reset(cluster.node("c").port);
+
+    assertTheNextEntryIsRefusedOrKept(writer);
   }
 
   @Test
@@ -224,6 +263,25 @@ class ResumedWriterTest extends OldMetadataFixture {
           return System.nanoTime() + MILLISECONDS.toNanos(gainedMs.addAndGet(keeper ? 400 : 0));
         };
     await(() -> gainedMs.get() > 31_000);
+  }
+
+  /** All of a roll-over but its tail. These nodes are sent the new ledger's marker. */
+  private static Manifest rollOverAtTen(LedgerLogStore store, String... reached) {
+    long ledger = store.fleet().create(LOG, List.of(ALL), true).join();
+    LedgerEntry marker = LedgerEntry.of(ledger, 0, -1, LOG.length(), LOG.getBytes(UTF_8));
+    for (String node : reached) {
+      assertThat(store.fleet().bookies().append(node, marker).join()).isEqualTo(Added.SYNCED);
+    }
+    Segment next = new Segment(ledger, 10, List.of(ALL));
+    return store.manifests().update(LOG, old -> old.continuedBy(next, 1)).join();
+  }
+
+  private void assertTheNextEntryIsRefusedOrKept(LogWriter writer) throws Exception {
+    if (writer.append(AFTER_THE_RESUME).handle((done, failure) -> failure == null).join()) {
+      assertThat(cluster.client().takeOver(LOG, 2).start())
+          .as("the log's end, after 11 entries were acknowledged")
+          .isEqualTo(11);
+    }
   }
 
   private void awaitTenOnAll() throws Exception {
