@@ -27,3 +27,7 @@ None.
 ## Test
 
 `BranchTest.aHandoverInADrillUnseatsNoRealVoter` is expected to fail.
+
+## Review
+
+Someone else only read this. It shows that the real voter cannot decide, but not that no fix is possible. Since data may be lost, the fix on the copy's side should be tried.

@@ -18,3 +18,7 @@ None was built. A log that is never written rolls over at each restart of a memb
 ## Test
 
 `ManifestTest.aSegmentThatWasDroppedAsEmptyIsNeverTakenForLost` is expected to fail.
+
+## Review
+
+Someone else only read this, and agrees that a false report is better than a hidden loss. That is a reason for the choice, and no proof that it cannot be fixed.

@@ -42,3 +42,5 @@ Someone else read the last fix, and cut the power of real nodes during two hando
 
 A fourth engineer found that the overrule was also passed on, any time later, to the heir of the very voter that had been given up, if that heir answered before it asked. Both other voters could do that in turn, and one bad disk could then lose the writes in between.
 The test shows the passing on; the loss was only argued. The rule now counts the heir's seat, and all seats that have been active since the overrule. By reading, a leaver that votes again is unproven, and so cannot count beside its heir.
+
+A fifth engineer only read that rule, and found no fault. A silence in which the others may have gone on counts all known seats as active, so doubt ends the overrule and does not pass it on.

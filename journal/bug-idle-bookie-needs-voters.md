@@ -22,3 +22,7 @@ A bookie that reaches half of the machines, but neither the voters nor a writer,
 ## Test
 
 `ResumedWriterTest.anIdleMemberThatLacksOnlyTheVotersWasNotAway`. `norDoesOneThatWasCutOffForLong` shows that the guard still works.
+
+## Review
+
+Someone else only read the fix. A bookie that was paused still finds that out before it counts any probe, but one on the smaller side of a split in a crowd [may not notice](suspicions.md). The test cluster's new clock is the old one unless a test replaces it, so no existing test is weaker.

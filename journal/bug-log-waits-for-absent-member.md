@@ -18,3 +18,7 @@ Now a and c hold the same bytes in both runs, their voters' included. To go on p
 ## Test
 
 `BadDiskTest.afterACrashOfAllALogGoesOnWithoutAMemberThatStaysAway` is expected to fail. `WaitingIT` shows that `give-up` ends the wait.
+
+## Review
+
+Someone else only read the argument, and agrees. The second run needs just one old disk, which P2 allows.

@@ -19,3 +19,7 @@ We keep the wait, since `magpie give-up` or the removal of a dead node ends it, 
 ## Test
 
 `ManifestTailTest.aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines` is expected to fail. `itDoesNotAfterARollingRestart` passes.
+
+## Review
+
+Someone else only read the argument. The two runs do look alike, but the second needs the metadata itself to go back, which takes more than the one bad disk that P2 allows. So the wait is a choice for safety, and no promise forces it.

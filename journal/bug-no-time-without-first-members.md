@@ -36,3 +36,5 @@ and the nodes that had kept the time followed it back when they returned. That e
 
 A third engineer checked the test that was replaced with it. Two of its old cases are gone, and fail now: in each, two of the three clocks are an hour fast, and the time starts an hour ahead.
 To the nodes, each looks just like a new case in which the third clock alone is slow, so no rule can pass both. The new cases have one wrong clock where the old had two, and P58 lets a start trust the median. So the replacement is right, though it does not cover all that the old test did.
+
+A fourth engineer only read the rule, with two, three and four clocks and with ZooKeeper silent, and found no way for one wrong clock to decide it.

@@ -31,3 +31,6 @@ In `OldMetadataTest`, `aNodeThatHadSeenTheLostSegmentListsItAgainToo` and `aNode
 
 The engineer who had found the bug ran both cases again, and read the fix for false alarms. A node forgets or stops only after a vote has confirmed the older state, so a lagging server cannot set either off.
 A second reviewer put a voter's disk back under a node that only watched. That node never noticed, which is mended.
+
+A third reviewer only read `Store.checkStillHas` for false alarms from absent entries, late answers and new sessions, and found none. Nothing deletes the entries that it checks, and the version is taken before the vote.
+That reviewer also read the change to `putManifestBack`. It puts back the same manifest, and only no longer undoes other writes by accident, so its tests are as strict.

@@ -36,3 +36,7 @@ Until the operator has decided, the metadata has no quorum. [The table of confli
 ## Test
 
 `BranchTest.orOneFromBeforeAGiveUp` and `GuardTest.aVoterThatWasAwayForThatLongIsNoSecondBadDisk` are expected to fail.
+
+## Review
+
+Someone else only read the argument, and agrees that nothing tells the two runs apart. It does not cover the second case, for which a fix is left to try.

@@ -22,3 +22,7 @@ None.
 ## Test
 
 `DatabaseTest.aLogThatBeginsDuringAPurgeStaysThoughTheSnapshotsAreAheadOfIt`. It runs the race 200 times, and failed in each of three runs without the fix.
+
+## Review
+
+Someone else only read the fix, and found no fault. A log that begins after the listing is never deleted, and the one before it goes only if the oldest snapshot that is kept covers it.

@@ -23,3 +23,7 @@ None.
 ## Test
 
 `FormerVotersTest.aVoterThatIsElectingTakesItsAddressBack`.
+
+## Review
+
+Someone else only read the fix for an endless fight over the seat, and found none. The old process stops claiming once it hears of the new run, while the replacement now claims in every round.

@@ -25,3 +25,7 @@ None that was seen. A ledger with two lost bookies stays open in BookKeeper's me
 ## Test
 
 `ExternalStepBackTest.aLogGoesOnOnceTwoLostBookiesAreDecommissioned` and `aLogGoesOnAfterBookKeeperAloneHasGoneBackPastATrim`.
+
+## Review
+
+Someone else only read the fix, and found no new wait. If a close fails only for the moment, the later tidying of that log closes the ledger.

@@ -23,3 +23,7 @@ None. A backlog of many days still takes as long as it would after any outage of
 ## Test
 
 `SmallDiskScenariosTest.resultsAreSoonOnTimeOnceTheDisksHaveAmpleRoomAgain`.
+
+## Review
+
+Someone else only read the fix, and found no fault. Each new spell starts the 30 s again, and the publisher's own pace holds for as long as the disks are below their reserve.

@@ -24,3 +24,7 @@ None.
 
 `FormerVotersTest.aNodeLearnsAnAddressThatWasChangedInTheConfigurationsOfAllVoters` is expected to fail. New seeds of that search still fail with "the heir has the seat" after a twin, for this reason.
 Where the metadata already lists the seats, as after a handover, a real node records its new address there once it has joined. The search's twins never join, so it shows this more often than real nodes would.
+
+## Review
+
+Someone else only read this. It makes no claim that a fix is impossible, and the one that it describes is left to try.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `FormerVotersTest.aNewNodeMayListTheHeirsUnderOtherNames`.
+
+## Review
+
+Someone else only read whether a copy can get a real voter's address listed in this way, and found no case. A name is added only from an answer at a listed address that has passed the checks against copies.
