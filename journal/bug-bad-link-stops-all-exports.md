@@ -22,3 +22,7 @@ The nodes have a new request, `Relay`. Over a silent link, the first export afte
 ## Test
 
 `SpanAttributeScenariosTest.aNodeThatIsCutOffFromTheDecidingGroupAloneStillTakesExports` got 503 before the fix. The link was cut only in the simulation.
+
+## Review
+
+Someone else cut a second link in the simulation, and found that [only the first relay is ever asked](bug-two-bad-links-stop-exports.md). The older tests of `SpanAttributeScenariosTest` send the same exports as before and assert the same, by reading.

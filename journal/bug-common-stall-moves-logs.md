@@ -23,3 +23,7 @@ A group that results have already left out, as with a short `partial_after`, no 
 ## Test
 
 `StutterScenariosTest.aCommonStallThatResultsHaveGotOverCostsNoOwnerItsLogs`. `FailingRecoveryScenariosTest.afterACrashOfAllStorageThatIsSlowToOpenMovesNoLog` fails without the second part.
+
+## Review
+
+Someone else only read the fix, and found no fault beyond its stated cost. Both parts can only put a takeover off, and the hold is capped by the results' own lateness.

@@ -28,3 +28,5 @@ A publisher to which no parts get through at all loses its log 0.8 s later than 
 ## Review
 
 A second engineer traced what the first attempt left, and wrote the second. Nobody else has examined that.
+
+A third has since read the second attempt, without running it, and found no fault. The old test's body moved into a helper, with the same seeds and assertions.

@@ -24,3 +24,7 @@ After a short outage, a group that has been silent for the whole wait has 2.5 s 
 ## Test
 
 `ResultsLogOutageScenariosTest.aShortOutageOfTheResultsLogPutsNoPartialResultOffForLong`. Beside it, `norDoesALongOneThatEndsBeforeTheDeadline` is expected to fail.
+
+## Review
+
+Someone else repeated the short outage in the simulation. Outages of 0.2 and 0.6 s did no harm, but [those of 1.2 s put the result off for as long as they kept coming](bug-short-outages-put-partial-result-off.md).

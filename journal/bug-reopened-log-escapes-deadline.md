@@ -21,3 +21,7 @@ An owner that has lately stalled can lose its log in the middle of replaying it 
 ## Test
 
 `StutterScenariosTest.aLateFailureOfItsWriterHoldsNoWindowForLong`.
+
+## Review
+
+Someone else only read the fix, and found no fault. The time is handed on only within one epoch on one node, so a new owner still begins at nothing.

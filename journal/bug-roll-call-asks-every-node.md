@@ -22,3 +22,7 @@ A roll call in a cluster of 256 nodes takes four round trips.
 ## Test
 
 `CrowdScenariosTest.theBusiestNodeIsHardlyBusierInAClusterOfFourTimesTheSize`.
+
+## Review
+
+Someone else let a node die among nine in the simulation, and found that [a dead relay can count as silent](bug-dead-relay-counts-as-silent.md). By reading, the simulated network still refuses the same requests as before, and only words the refusal differently.

@@ -24,3 +24,7 @@ Senders that another group's stall holds up for longer are redated. That is part
 ## Test
 
 In `HeldUpSendersScenariosTest`, `sendersThatWaitForAGroupWhichCannotWriteDelayNoPartialResult` and `sendersThatASilentNodeMayHoldDelayNoPartialResultThatIsDueSooner`.
+
+## Review
+
+Someone else only read the fix, and found no fault at the default grace. The shorter wait of 3 s beyond the grace is not under the new limit, which may matter where a long grace meets a short `partial_after`. `SealPolicyTest` passes one more argument, which leaves the new wait off, and asserts the same.

@@ -21,3 +21,7 @@ While results keep being that late, a node whose work once was slow keeps its hi
 ## Test
 
 `SlowComputeScenariosTest.foldsThatStaySlowDoNotGoRoundAgain`.
+
+## Review
+
+Someone else only read the fix, and found no fault beyond its stated cost. Any late result renews the memory, whatever made it late, so one such result every two minutes is enough to keep it.

@@ -21,3 +21,7 @@ Offers have one more field. For those three minutes, a taker that cannot open th
 ## Test
 
 `FailingRecoveryScenariosTest.logsThatAreSlowToOpenEverywhereComeToRest`. In the runs above, the logs now come to rest within a minute.
+
+## Review
+
+Someone else only read the fix, and found no fault. The simulation's new delay of a takeover is off in all older tests.

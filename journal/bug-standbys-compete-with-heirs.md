@@ -24,3 +24,7 @@ If an owner is slow just then for another reason, its part may come 3 s later.
 ## Test
 
 `FailoverScenariosTest.standbysDoNotCompeteWithTheHeirsOfAPublisherThatHung`.
+
+## Review
+
+Someone else only read the fix. Its 3 s count from the window's end and not from the grace, so with a grace of over 3 s even a punctual new publisher may ask no standby at first, at the stated cost. The old test's limit of 8 s is unchanged, and a shift of the seeds can still fail it.

@@ -62,3 +62,5 @@ Attacks in the simulation showed three faults that the fix had brought in: [a ro
 With watermarks that always lagged, one node with slow or flapping storage delayed results by 7.6 s at most. The batches without a watermark were only read.
 
 A third engineer found the restored test of 3.5 s unchanged, and ran both forms of the test of a cold node with 16 seeds each. All passed. [The sixth check](../audit/checks/2027-01-05-sixth.md) tells what the wait does on real nodes.
+
+A fourth compared the forms by reading, and agrees. `aColdNodeGetsNoLogWhileSendersTryNodesAtRandom` now runs all of the old seeds, and both forms still demand complete results and no log on the cold node. Only the form with prompt senders keeps the limit of 1.5 s.

@@ -22,3 +22,7 @@ A node reads `/proc/stat` ten times a second. An owner that fails during such a 
 ## Test
 
 `OverloadScenariosTest.onProcessorsThatHaveJustFilledAnOwnerKeepsItsLogsThroughAStall`.
+
+## Review
+
+Someone else only read the fix, and found no fault; the test sets the answer of `areFullNow` itself, so no test covers the real measurement. The rule of `FailoverRulesTest` whose text changed still turns off the same condition, and the six new rules only add to the old ones.

@@ -32,3 +32,6 @@ On a heap of 2 GB, a source with more than about 18 MB waiting on one node gets 
 
 Another engineer checked only the change to `ParsersTest`, whose port's buffer grew from 1 to 64 MB. With the old size, `soIsOneThatCutsItsBodiesSmall` fails, since its source is now refused.
 But that test holds 1.5 MB of bodies at once, which such a port could not, so the old size was wrong. Its assertions are unchanged.
+
+Another reader ran `ParsersTest` with its old buffer of 1 MB: `soIsOneThatCutsItsBodiesSmall` then gets the new 429, which is the stated cost. That number was unused before and is below any real node's, and with 64 MB no refusal can stand in for the pacing, so the test is as strict; so are `PacerTest` and `OpenApiTest`, by reading.
+The `Pacer` itself was only read, which left one [suspicion](suspicions.md) about several floods at once.

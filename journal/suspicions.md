@@ -1,6 +1,6 @@
 # Suspicions that nobody has shown
 
-Those who tried to break [the fixes](bugs.md) noted these by reading. None was reproduced, so none has a test. Each needs to be shown and fixed, or refuted.
+Those who tried to break [the fixes](bugs.md) noted these by reading, or saw them in runs that nobody traced. None was reproduced, so none has a test. Each needs to be shown and fixed, or refuted.
 
 - A sender whose events always come a second late may still count as punctual. After a long outage its events then pass for a backlog, and each window waits for them, for up to four times the outage.
   Seed 740024901 at 172362dd showed results 1.6 s late for that reason, for longer than the simulation's judge allows, though within P36 and P59. How that sender came to count as punctual was not traced, and the seed has taken another course since.
@@ -8,3 +8,15 @@ Those who tried to break [the fixes](bugs.md) noted these by reading. None was r
   could have the rest redated (P36). Two runs on real nodes, after a pause of 20 s, redated nothing.
 - In a crowd, `Health.reachesHalfOfTheMachines` counts bookies that are only presumed to be up, by a view that stands still without the voters, and asks for a real answer from just one other. So two bookies on the smaller side of a split
   may not find in 30 s that they were out of touch, and could take [a resumed writer's](bug-resumed-writer.md) entries (P2). In an even split of any size, both halves count as in touch.
+- The `Pacer` refuses the request that finds no room to wait, and takes no room back from others. So while several sources flood a node, a lighter one whose large request has to wait could get 429 too (P67).
+- The Java client allows itself the timeout of 10 s after any two timeouts in a row, even at one node. It might then stay with a silent node for longer than a window waits for it (P36).
+- The roll call knows a dead node by the words "Connection refused" in an error. Where the system words that in another language, a dead node would count as silent, and windows would wait up to 8 s instead of 3.5 s.
+
+## Seen, but not traced
+
+- In one of 400 random simulations with one faulty node, a result took 12.57 s, with a grace of 2 s. P60 promises 11 s. Those runs came before most of the last fixes to the failover, and were not repeated.
+- In twelve of the same runs a log changed hands three or four times. P61 allows two takeovers for each group, but that count included the planned moves back, so it may have been kept.
+- On real nodes at 172362dd, with seed 8102, different nodes were paused in turn, ten times and each for under 2 s. A result took 13.3 s, and one group was taken over three times; at 72bdd788 it was 7.2 s and twice.
+  Other work took a fifth of the processors. That is more than one node at fault, so the checker did not judge it by P60. It may be [the heir that stalled earlier](bug-troubled-heir-seals-late.md). [The sixth check](../audit/checks/2027-01-05-sixth.md) has more.
+- Of 60 seeds of `VoterSearchTest` from 91060, five failed in the same moment, with a voter "out of touch" beside one that was stopped. They passed when they were run again.
+  Other work shared the processors, so a stall of the whole test may have looked like a paused voter, which is a known issue. That is only inferred. If it is so, a stall can fail that test in CI too.

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.node.Core;
+import dev.magpie.server.otlp.AttributeDecider;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
 import dev.magpie.server.otlp.SpanAttributes;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator changes the attribute that names a span's source, and with it the span's group. */
 @Tag("slow")
@@ -193,6 +195,31 @@ class SpanAttributeScenariosTest {
     assertThat(saved).isCompletedWithValue(true);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Over silent links, each extension has time for only the same first relay",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatIsCutOffFromItsFirstRelayToo() {
+    Simulation world = started(1, 5);
+    Host decider = world.ownerOf(Context.groupLog(0));
+    List<Host> others = world.hosts.stream().filter(host -> !host.equals(decider)).toList();
+    Host node = others.get(3);
+    for (Host unreached : List.of(decider, others.get(0))) {
+      world.network.link(node, unreached).cut.lastFor(60_000);
+      world.network.link(unreached, node).cut.lastFor(60_000);
+    }
+    world.scheduler.runFor(5000);
+
+    AttributeDecider attributes = requireNonNull(node.core()).spanAttributes();
+    List<CompletableFuture<Void>> tries = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      tries.add(attributes.confirm(attributes.proposal(), world.scheduler.timeOfDayMs()));
+      world.scheduler.runFor(8000);
+    }
+
+    assertThat(tries).anyMatch(one -> one.isDone() && !one.isCompletedExceptionally());
+  }
+
   private static void restart(Simulation world, AttributeSchedule stored, SpanAttributes told) {
     world.hosts.forEach(Host::crash);
     world.metadata.amend(guidance -> guidance.withSpanAttributes(stored));
@@ -202,8 +229,13 @@ class SpanAttributeScenariosTest {
   }
 
   private static Simulation started(long seed) {
+    return started(seed, 3);
+  }
+
+  private static Simulation started(long seed, int nodes) {
     Seeds.silenceNodes();
-    Simulation world = new Simulation(new Scheduler(seed, line -> {}), Plan.of(3, 10_000, 8000));
+    Simulation world =
+        new Simulation(new Scheduler(seed, line -> {}), Plan.of(nodes, 10_000, 8000));
     world.hosts.forEach(host -> host.tell(world.plan, SpanAttributes.DEFAULT));
     world.hosts.forEach(world::start);
     world.demandRecovery();

@@ -1,0 +1,25 @@
+# In a large cluster, the roll call can take a dead node for a silent one
+
+Status: open.
+
+## How it showed
+
+In a simulation of nine nodes, one crashed together with four punctual senders. Results came 5.0 s after their windows, where the documents give 3.5 s for a dead node. With five nodes they took 3.5 s.
+They were complete and within the 11 s of P60. The wait for a silent node is bounded by 8 s.
+
+## Cause
+
+A question can be lost with the connection to a dead process, so the roll call repeats it every 100 ms. [The tree](bug-roll-call-asks-every-node.md) does that only for a node that is asked about itself alone.
+A relay is asked once, and if that question is lost, it counts as silent. When the simulation was made to refuse every question to a dead node, the nine took 3.5 s too. It loses half of them, which is probably far more than a real network does.
+
+## Fix
+
+None has been tried. The question to a relay could be repeated too.
+
+## Cost
+
+None.
+
+## Test
+
+`RollCallScenariosTest.sendersThatDiedWithARelayHoldAWindowForThreeSecondsAtMost`, which is expected to fail.

@@ -1,0 +1,43 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.Scenario.resultsWithin;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Clusters that are so large that nodes pass the roll call's question on. */
+class RollCallScenariosTest {
+  private static final long GRACE_MS = 500;
+  private static final long EARLY_MS = 150;
+
+  @Test
+  @ExpectedToFail(
+      value = "A question to a relay is not repeated, so a dead relay can count as silent",
+      withExceptions = AssertionError.class)
+  void sendersThatDiedWithARelayHoldAWindowForThreeSecondsAtMost() {
+    Seeds.silenceNodes();
+    ClusterSettings settings =
+        new ClusterSettings(new Layout(2000, 8, 2, 4), "auto", "auto", GRACE_MS, 3000, 60_000);
+    Simulation world =
+        new Simulation(new Scheduler(1, line -> {}), new Plan(9, 9, settings, 600_000));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    Fleet fleet = new Fleet(world);
+    for (int i = 0; i < 12; i++) {
+      fleet.add(10 + 7L * i, true);
+    }
+    world.scheduler.runFor(6000);
+
+    Scenario.crashPauseOrCutOff(world, world.ownerOf(Context.RESULTS_LOG), 0);
+    fleet.senders.subList(0, 4).forEach(sender -> sender.dead = true);
+
+    assertThat(resultsWithin(world, 8000))
+        .extracting(Model.Published::lateMs)
+        .isNotEmpty()
+        .allMatch(lateMs -> lateMs <= GRACE_MS + 3000 + EARLY_MS);
+  }
+}
