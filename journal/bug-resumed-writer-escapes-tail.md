@@ -1,6 +1,6 @@
 # A resumed writer can still add to a segment that it has closed
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
@@ -15,15 +15,15 @@ As with [any resumed writer](bug-resumed-writer.md), this lasts until its node r
 ## Cause
 
 1. The manifest closes the old segment, but only the tail tells the members, and it comes later.
-2. `BookieGuard.fenceBefore` fences only the ledgers that this run has seen.
+2. `BookieGuard.fenceBefore` fenced only the ledgers that this run had seen.
 
 ## Fix
 
-None was tried, and the argument that no fix is possible for the resumed writer covers neither case.
+The second case is fixed. No fix was tried for the first, and the argument that none is possible for the resumed writer does not cover it.
 
 1. The members have the new ledger's marker before the manifest changes, unless the log moves to other nodes. But the marker cannot simply fence the old ledger, since an honest writer uses both while it waits for the metadata.
    The writer could announce the roll-over to the old members first, and name it in each later append. They could then refuse an append that does not name it.
-2. The bookie could keep, for each log, the newest ledger of which it has been sent a tail, and refuse appends to any before it.
+2. The bookie keeps, for each log, the newest ledger of which it has been sent a tail, and refuses appends to any before it.
 
 ## Cost
 
@@ -31,4 +31,4 @@ None.
 
 ## Test
 
-In `ResumedWriterTest`, `norToOneThatItClosedJustBeforeItWentDown` and `norThroughAMemberThatHasTheTailButNothingOfTheOldLedger` are expected to fail.
+In `ResumedWriterTest`, `norThroughAMemberThatHasTheTailButNothingOfTheOldLedger` shows the fix, and `norToOneThatItClosedJustBeforeItWentDown` is expected to fail.

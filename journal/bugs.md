@@ -7,6 +7,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 ## Open
 
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
+- [In a large cluster, the roll call can take a dead node for a silent one](bug-dead-relay-counts-as-silent.md)
 - [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
 - [A handover in a drill can unseat a real voter](bug-drill-unseats-real-voter.md)
 - [A segment that stayed empty can be reported as lost](bug-empty-segment-reported-lost.md)
@@ -16,8 +17,10 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
 - [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
 - [A pause of one voter just as another is lost needs an operator](bug-pause-beside-lost-voter.md)
+- [Short outages of the results log that keep coming put a partial result off for as long](bug-short-outages-put-partial-result-off.md)
 - [When folds become slow on every node, the logs go round once](bug-slow-folds-go-round-once.md)
 - [An heir that stalled earlier in the window does not keep its deadline](bug-troubled-heir-seals-late.md)
+- [Two bad links can stop all of a node's exports](bug-two-bad-links-stop-exports.md)
 - [A node never learns a voter's address that was changed in all voters' configurations](bug-unseen-move.md)
 
 ## Partly fixed
@@ -29,6 +32,8 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
 - [Seals and results could use up the reserve](bug-reserve-used-up.md)
 - [Retired founders that all return from backups revive the past](bug-restored-founders-revive-past.md)
+- [A resumed writer can still add to a segment that it has closed](bug-resumed-writer-escapes-tail.md)
+- [A resumed writer added to a segment that it had closed](bug-resumed-writer-forgets-roll-over.md)
 - [A writer that was resumed from a snapshot wrote over its own entries](bug-resumed-writer.md)
 - [A bookie that was put back with its memory denied entries that it had taken](bug-reverted-bookie.md)
 - [A machine that is resumed from a snapshot stays trusted](bug-reverted-machine-stays-proven.md)
@@ -59,6 +64,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A storage node that stopped cleanly reported a disk error](bug-clean-stop-reports-disk-error.md)
 - [Behind a very slow link, the Java client got no receipt any more](bug-client-starves-on-slow-link.md)
 - [The client's README gave its timeout as 600 ms](bug-client-timeout-in-readme.md)
+- [Repeated jumps of a clock source added up](bug-clock-jumps-add-up.md)
 - [One valid batch of colliding merchant names stopped a group's thread](bug-colliding-merchants-stall.md)
 - [A limited token could freeze a group's thread with colliding names](bug-colliding-names-stall-groups.md)
 - [After a stall of all nodes, a window that waited for a sender cost healthy owners their logs](bug-common-stall-moves-logs.md)
@@ -170,7 +176,6 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A restored founder that started last never found the cluster](bug-restored-founder-left-behind.md)
 - [With a short retention, results and summaries were trimmed late](bug-results-trimmed-late.md)
 - [A resumed bookie dropped the last copy of entries](bug-resumed-bookie-drops-last-copy.md)
-- [A resumed writer added to a segment that it had closed](bug-resumed-writer-forgets-roll-over.md)
 - [More regions could be retired in a window's life than a result has room for](bug-retiring-limit-by-own-file.md)
 - [A sender that tried the failed node again missed its window](bug-retry-after-failover-redated.md)
 - [A very old retry in the other protocol counted twice](bug-retry-in-other-protocol-counts-twice.md)

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * </ol>
  *
  * <p>A gap in the elapsed time, as {@link Stopwatch} finds it, does not count until a poll has set
- * the time again. A jump of one machine's clock source thus moves the time by a second at most.
+ * the time again. Jumps of one machine's clock source thus move the time by a second at most.
  *
  * <p>A sealed window never opens again, so going back would stop all results until the lost time
  * had passed. Instead of leaping back, the time runs at half speed until the clocks catch up.
@@ -88,8 +88,10 @@ public final class ClusterClock implements TimeOfDay {
       return now.gapsMs() - polled.gapsMs();
     }
 
+    /** Only the first gap's second is taken on trust, or a series of jumps would add up. */
     long timeAt(Reading now) {
-      return timeline.timeAt(now.elapsedMs() - gapMs(now));
+      long leftOutMs = Math.max(0, now.doubtfulMsSince(polled) - Stopwatch.SMOOTH_MS);
+      return timeline.timeAt(now.elapsedMs() - leftOutMs);
     }
   }
 

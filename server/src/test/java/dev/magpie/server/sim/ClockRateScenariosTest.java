@@ -62,6 +62,19 @@ class ClockRateScenariosTest {
     assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 1200);
   }
 
+  @Test
+  void norDoJumpsAddUpWhileNoPollCanCorrectThem() {
+    Host host = world.hosts.get(1);
+    Life life = requireNonNull(host.life);
+    world.model.allowLead(1200);
+    world.cutFromPeers(host, 5000);
+    world.scheduler.every(300, () -> life.jump(60_000));
+
+    world.scheduler.runFor(2000);
+
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> ms < 1200);
+  }
+
   /** To both voters this is the same as if the other's clock source ran slow. */
   @Test
   @ExpectedToFail(

@@ -79,9 +79,6 @@ class ResumedWriterTest extends OldMetadataFixture {
    * Member c had none of the old ledger. The tail skips a, which stands for the resumed machine.
    */
   @Test
-  @ExpectedToFail(
-      value = "a tail fences only the ledgers that the bookie has seen",
-      withExceptions = AssertionError.class)
   void norThroughAMemberThatHasTheTailButNothingOfTheOldLedger() throws Exception {
     // Or its repair might fetch the old ledger before the tail comes.
     cluster.node("c").documents().out = true;

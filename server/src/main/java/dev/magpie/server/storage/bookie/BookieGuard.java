@@ -43,6 +43,8 @@ public final class BookieGuard {
   private final Map<Long, Witness> witnessed = new ConcurrentHashMap<>();
   // By log number, the newest ledger that was deleted. Its fence has gone with it.
   private final Map<Integer, Long> deletedUpTo = new ConcurrentHashMap<>();
+  // By log number, the newest ledger that a manifest is known to list.
+  private final Map<Integer, Long> closedBelow = new ConcurrentHashMap<>();
   private final Map<Long, Long> foundWanting = new ConcurrentHashMap<>();
   private volatile long trustedFrom = Long.MAX_VALUE;
   private volatile long run;
@@ -78,7 +80,7 @@ public final class BookieGuard {
       if (!isTrusted(ledger)) {
         return Verdict.UNTRUSTED;
       }
-      if (witness.fenced) {
+      if (witness.fenced || ledger < closedBelow.getOrDefault(LedgerIds.logNumberOf(ledger), 0L)) {
         return Verdict.FENCED;
       }
       restore(ledger, entryId, write);
@@ -107,13 +109,9 @@ public final class BookieGuard {
     }
   }
 
-  /** Fences the earlier ledgers of this one's log, as far as this run has seen them. */
+  /** Fences the earlier ledgers of this one's log, whether this run has seen them or not. */
   void fenceBefore(long ledger) {
-    for (long other : ledgers()) {
-      if (other < ledger && LedgerIds.logNumberOf(other) == LedgerIds.logNumberOf(ledger)) {
-        fence(other);
-      }
-    }
+    closedBelow.merge(LedgerIds.logNumberOf(ledger), ledger, Math::max);
   }
 
   /** Whether this node is sure that it has never taken the entry, in any run. */
