@@ -81,6 +81,9 @@ final class BridgeCommand {
         description = "Where a field lies in a record, as in merchant=/payment/account.")
     private Map<String, String> fields = new HashMap<>();
 
+    // Keeps bad records so that they can be mended and sent again; its cost was not measured. Off,
+    // since it needs a topic that the bridge may write. Turn it on if a count and a line in the log
+    // are not enough. journal/kafka-bridge.md has the design, but does not weigh this.
     @Option(
         names = "--dead-letter-topic",
         paramLabel = "T",
@@ -88,6 +91,10 @@ final class BridgeCommand {
             "Gets a copy of each bad record. Without it, they are only counted and logged.")
     private @Nullable String deadLetterTopic;
 
+    // With skip or resend the bridge goes on where it would stop; how often that happens was not
+    // measured. Off, since skip may lose up to 5,000 records a batch and resend may count them
+    // twice. Turn one on for a partition whose replay you have examined, or for all if you prefer a
+    // small error to a stop. See journal/bug-bridge-doubt.md.
     @Option(
         names = "--in-doubt",
         paramLabel = "[P=]ACTION",
@@ -105,6 +112,8 @@ final class BridgeCommand {
     @Option(names = "--property", paramLabel = "KEY=VALUE", description = "One such property.")
     private Map<String, String> properties = new HashMap<>();
 
+    // For a look at a group without joining it. Off, since nothing is then fed in. It only chooses
+    // what the command does, so it has no figures and no journal entry.
     @Option(names = "--counts", description = "Only prints the group's counts.")
     private boolean onlyCounts;
 

@@ -235,6 +235,9 @@ public final class MagpieClient implements AutoCloseable {
     private BatchListener listener = (batch, outcome) -> {};
     private Credentials credentials = Credentials.fromEnvironment();
     private InstantSource clock = InstantSource.system();
+    // Shared threads spare each client a thread of its own. That gain was not measured, and no
+    // journal entry weighs it. Off, since a slow listener would hold up the other clients, and the
+    // caller must close the threads. Share them in a process with many sources.
     private @Nullable ClientThreads threads;
 
     private Builder(String source, List<String> urls) {

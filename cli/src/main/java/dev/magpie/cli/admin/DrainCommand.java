@@ -36,9 +36,14 @@ public final class DrainCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NODE", arity = "1..*", description = "The nodes' ids.")
   private List<String> nodes;
 
+  // For a drain that was a mistake. Off, since it undoes what the command is for. It only chooses
+  // what the command does, so it has no figures and no journal entry.
   @Option(names = "--cancel", description = "Lets the nodes take their share again.")
   private boolean cancel;
 
+  // Frees the caller while the drain goes on; it makes no drain faster, and nothing was measured.
+  // Off, since the command's end is otherwise the sign that the nodes may be stopped. Turn it on if
+  // you watch the progress yourself. journal/draining.md has the design, but does not weigh this.
   @Option(names = "--no-wait", description = "Begins, shows the progress once, and returns.")
   private boolean noWait;
 

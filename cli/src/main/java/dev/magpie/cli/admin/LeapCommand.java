@@ -36,6 +36,9 @@ public final class LeapCommand implements Callable<Integer> {
       description = "Refuses to skip more windows than this (${DEFAULT-VALUE}).")
   private long maxWindows = ClusterClock.MAX_LEAP_WINDOWS;
 
+  // Ends at once the five minutes for which the cluster distrusts clocks that have stepped. Off,
+  // since a leap to a wrong time publishes empty windows for good. Give it once you know that the
+  // clocks are right, as after a suspension. See journal/bug-all-machines-suspended.md.
   @Option(names = "--yes", description = "Accepts the risk.")
   private boolean yes;
 

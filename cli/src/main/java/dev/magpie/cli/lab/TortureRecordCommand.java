@@ -58,11 +58,17 @@ final class TortureRecordCommand implements Callable<Integer> {
               + " all their records to 'torture check'. Part 0 sends no load and replays every window.")
   private String part = "1/1";
 
+  // Keeps the replay's traffic off the senders' link. On a link that was too full, receipts took 3
+  // s at p99; this switch's own gain was not measured. Off, since the check needs some part to
+  // replay. Turn it on for the senders of a run on several machines. See journal/baseline.md.
   @Option(
       names = "--no-replay",
       description = "Leaves the replay to part 0, so that its traffic cannot slow these senders.")
   private boolean noReplay;
 
+  // Keeps the replay from competing with the load. That gain was not measured. Off, since events
+  // would expire unread in a run that outlasts the retention. Turn it on for short runs on many
+  // machines. journal/baseline.md tells how a replay slowed the senders.
   @Option(
       names = "--replay-afterwards",
       description = "Replays only when the load has ended. The retention must outlast the run.")

@@ -13,6 +13,8 @@ public final class JsonOption {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec spec;
 
+  // For scripts. Off, since a person reads text more easily. It only chooses what the command does,
+  // so it has no figures and no journal entry.
   @Option(names = "--json", description = "Prints JSON, one value a line, in place of text.")
   private boolean wanted;
 

@@ -40,6 +40,9 @@ public final class LayoutOptions {
       description = "The tree for latencies, with the same choices.")
   private String latencyTree = FoldSettings.AUTO;
 
+  // Folding takes 17 to 27% less CPU. Off, since ranks lose their bound, and intervals were 170
+  // times wider on bunched latencies. Turn it on for very many regions or slow links. See
+  // journal/gk-or-histogram.md.
   @Option(
       names = "--histogram-only",
       description = "Summarises latencies without GK: cheaper, but with no bound on their ranks.")

@@ -54,12 +54,17 @@ public final class RollupCommand implements Callable<Integer> {
       description = "With --merchant: the least windows in a row; rounded up to a power of 8.")
   private long step = 1;
 
+  // Spares a script the search for gaps; nothing was measured. Off, since an answer that lists its
+  // gaps is of more use during an outage than none. Turn it on where nobody reads that list.
+  // journal/rollup.md has the design of ranges, but does not weigh this.
   @Option(names = "--complete-only", description = "Fails instead of answering in part.")
   private boolean completeOnly;
 
   @Option(names = "--rows", paramLabel = "N", description = "Merchants and regions to show (16).")
   private int rows = 16;
 
+  // For scripts. Off, since a person reads text more easily. It only chooses what the command does,
+  // so it has no figures and no journal entry.
   @Option(names = "--json", description = "Prints the node's whole answer.")
   private boolean json;
 

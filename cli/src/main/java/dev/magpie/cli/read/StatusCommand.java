@@ -42,6 +42,8 @@ public final class StatusCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private UrlOption url;
 
+  // For scripts. Off, since a person reads text more easily. It only chooses what the command does,
+  // so it has no figures and no journal entry.
   @Option(names = "--json", description = "Prints what /v1/status gives.")
   private boolean json;
 

@@ -32,6 +32,8 @@ public final class TopCommand implements Callable<Integer> {
   @Option(names = "--rows", paramLabel = "N", description = "Merchants and regions to show (16).")
   private int rows = 16;
 
+  // For scripts and quick looks. Off, since an operator usually keeps watching. It only chooses
+  // what the command does, so it has no figures and no journal entry.
   @Option(names = "--once", description = "Shows the newest result and ends.")
   private boolean once;
 

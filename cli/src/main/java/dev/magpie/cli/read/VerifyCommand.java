@@ -66,9 +66,14 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "The last window (the newest; with --follow, none).")
   private @Nullable Long to;
 
+  // For a standing check. Off, since it never ends and replays every event. It only chooses what
+  // the command does, so it has no figures and no journal entry.
   @Option(names = "--follow", description = "Checks each new result as it is published.")
   private boolean follow;
 
+  // Checks the bounds of the merged range, which the check of each result does not; there is no
+  // gain to measure. Off, since it holds 120 MB a window at the reference load. Turn it on for a
+  // short range whose rollup you doubt. See journal/rollup.md.
   @Option(
       names = "--rollup",
       description = "Checks the range's rollup, in place of each result. Needs 4 bytes an event.")

@@ -45,10 +45,18 @@ final class ConfigReader {
     return new NodeConfig(
         self,
         file.has("machine") ? file.text("machine") : hostName(),
+        // Spreads copies and standbys over zones, so that the cluster outlives the loss of one.
+        // That gain was not measured, and no journal entry weighs it; docs/deploying.md describes
+        // it. Off, since a node cannot find out its zone. Set it where machines share racks or
+        // availability zones.
         file.textOrNull("zone"),
         file.has("roles")
             ? Set.copyOf(file.list("roles", ConfigReader::role))
             : NodeConfig.possibleRoles(self, voters, bookkeeper),
+        // Fits a shard node into 235 to 243 MiB instead of 886 to 1,239 (one run each). Off, since
+        // it leaves the node one core and no optimising compiler, without which the code for each
+        // event takes 1.9 times the CPU. Turn it on for many nodes that each do little, and neither
+        // store nor vote. See journal/deployment.md and journal/cold-starts.md.
         file.flag("small"),
         new FailoverSettings(
             file.parsed(
@@ -56,11 +64,22 @@ final class ConfigReader {
             file.parsed("standby", ConfigReader::readiness, FailoverSettings.DEFAULT.readiness())),
         folder.resolve(file.text("data_dir")),
         file.text("listen", self.host()),
+        // Lets a node without TLS and tokens listen beyond loopback, which spares the certificates
+        // and the 17% that TLS added to the nodes' CPU. Off, since whoever reaches a port could
+        // then read and change everything. Turn it on only in a test network that nobody else
+        // reaches. See journal/security.md.
         file.flag("insecure"),
         voters,
+        // An external ZooKeeper, and below an external BookKeeper, let you use servers that you
+        // already run. No gain was measured. Off, since Magpie cannot guard their disks against
+        // going back in time as it does its own. Set them only if you must use those servers. See
+        // journal/old-disk-voters.md and journal/bug-external-old-metadata.md.
         file.textOrNull("zookeeper"),
         bookkeeper,
         storage.number("copies", 3),
+        // A cap keeps room for others on a shared disk. Nothing was measured, and no journal entry
+        // weighs it. Off, since a node at its cap refuses writes although its disk has room. Set it
+        // where the node does not have the disk to itself.
         storage.parsed("max_bytes", ConfigReader::bytes, NodeConfig.NO_CAP),
         storage.parsed(
             "replace_after", Durations::parseLimitMs, NodeConfig.DEFAULT_REPLACE_AFTER_MS),
@@ -69,6 +88,10 @@ final class ConfigReader {
         cluster.parsed(
             "results_retention", Durations::parseLimitMs, NodeConfig.DEFAULT_RESULTS_RETENTION_MS),
         cluster.number("region_limit", NodeConfig.DEFAULT_REGION_LIMIT),
+        // Turns strangers away at every port. Off, since it needs certificates and tokens that a
+        // node cannot make up, and it added 17% to the nodes' CPU. Turn it on whenever other
+        // machines or users can reach a port; magpie setup does so by itself. See
+        // journal/security.md.
         file.has("security") ? security(file.table("security"), folder) : null);
   }
 
@@ -127,6 +150,10 @@ final class ConfigReader {
             cluster.number("groups", usual.groups())),
         cluster.text("counter_tree", "auto"),
         cluster.text("latency_tree", "auto"),
+        // Without GK, folding took 17 to 27% less CPU and the root was sent 379 KB instead of 702.
+        // Off, since percentiles lose their bound on ranks, and their intervals were 170 times
+        // wider on bunched latencies. Turn it on for a new cluster with very many regions or slow
+        // links. See journal/gk-or-histogram.md.
         cluster.flag("histogram_only"),
         !cluster.has("second_round") || cluster.flag("second_round"),
         cluster.parsed("grace", Durations::parseMs, 500L),

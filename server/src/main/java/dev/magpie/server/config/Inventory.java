@@ -79,6 +79,9 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
     Map<String, Object> keys = new HashMap<>(endpointOf(place));
     keys.put("machine", place.host());
     keys.put("roles", place.roles());
+    // Off by default. It fits a shard node into about a quarter of the memory, but leaves it one
+    // core and no optimising compiler. Turn it on for many nodes that each do little. See
+    // journal/deployment.md.
     keys.put("small", place.group().flag("small"));
     keys.put("voters", voters.stream().map(Inventory::endpointOf).toList());
     keys.put(
@@ -88,6 +91,9 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
     if (place.group().has("zone")) {
       keys.put("zone", place.group().text("zone"));
     }
+    // The key insecure spares the certificates, and the 17% that TLS added to the nodes' CPU. Off,
+    // since it opens every port to whoever reaches it. Turn it on only in a test network that
+    // nobody else reaches. See journal/deployment.md and journal/security.md.
     if (!file.flag("insecure")) {
       SecurityFiles files = SecurityFiles.in(Path.of(""), place.id());
       keys.put(

@@ -64,6 +64,9 @@ final class Send implements Callable<Integer> {
   @Option(names = "--settings", description = "The folder with producer.properties.")
   Path settings = Path.of(".");
 
+  // With six producers in place of 6,000, the peer took 2.37 CPU seconds a million events instead
+  // of 6.83. Off, since 6,000 separate servers cannot share a producer. Turn it on to compare with
+  // the peer at its cheapest. See journal/peer.md, and docs/peer.md for those figures.
   @Option(names = "--shared", description = "A producer for each thread, not for each source.")
   boolean shared;
 

@@ -94,6 +94,10 @@ final class RangeReads {
   }
 
   private static boolean isCompleteOnly(Request request) {
+    // It gives an error in place of an answer that lacks shards or windows, so the caller need not
+    // look for gaps. Nothing was measured. Off, since an answer that lists its gaps is of more use
+    // during an outage than none. Turn it on in programs that would not read that list.
+    // journal/rollup.md has the design of ranges, but does not weigh this.
     String value = request.parameter(COMPLETE_ONLY);
     if (value != null && !value.equals("true") && !value.equals("false")) {
       throw Refusal.invalid(COMPLETE_ONLY, "must be true or false");
