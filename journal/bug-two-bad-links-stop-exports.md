@@ -1,24 +1,25 @@
 # Two bad links can stop all of a node's exports
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
-In a simulation of five nodes, one lost its links to the owner of group 0 and to the first of the other members. Four tries in 32 s to have the spans' attributes confirmed all failed, although two nodes could have relayed them. Each such failure is a 503 for an export.
+Found by a reviewer of the fix for one bad link. In a simulation of five nodes, one lost its links to the owner of group 0 and to the first of the other members. Four tries in 32 s to have the spans' attributes confirmed all failed, although two nodes could have relayed them. Each such failure is a 503 for an export.
 With the second member cut off instead of the first, all four succeeded. P60 covers this only if two bad links of one node count as one node at fault.
 
 ## Cause
 
-[Every second try goes through a third node](bug-bad-link-stops-all-exports.md), but each extension begins its count anew. Over silent links its 5 s hold only three tries, so the one relay that it asks is always the same.
+[Every second try goes through a third node](bug-bad-link-stops-all-exports.md), but each extension began its count anew. Over silent links its 5 s hold only three tries, so the one relay that it asked was always the same.
 
 ## Fix
 
-None has been tried. The turn of the relays could go on from one extension to the next.
+Such a try asks three nodes at once, and takes the first answer. If all three fail, the next try asks the three after them, also in a later extension.
+To carry the turn on from one extension to the next would have been enough to recover, but each unreachable relay would then have cost an export a 503.
 
 ## Cost
 
-None.
+The owner of group 0 gets up to three equal requests where it got one, and only after a direct try has failed. It already had to cope with repeats. A node that reaches neither the owner nor any of three relays still answers 503 once for each three that it tries.
 
 ## Test
 
-`SpanAttributeScenariosTest.soDoesOneThatIsCutOffFromItsFirstRelayToo`, which is expected to fail.
+In `SpanAttributeScenariosTest`, `soDoesOneThatIsCutOffFromItsFirstRelayToo`, `itsFirstExportIsNotRefusedForThat` and `aNodeThatReachesOnlyItsLastRelayFindsIt` all failed before the fix. The links were cut only in the simulation.

@@ -7,11 +7,13 @@ import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.SharedSettings;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.runtime.SharedQuestion;
 import dev.magpie.server.shard.Groups;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,6 +48,8 @@ public final class AttributeDecider {
   /** Enough for a takeover of that group. */
   private static final long PATIENCE_MS = 5000;
 
+  private static final int RELAYS_AT_ONCE = 3;
+
   /** Asks a node to pass the wish on to its group's owner. */
   public record Relay(Groups.ExtendAttributes wish) implements Peers.Request<AttributeSchedule> {}
 
@@ -53,6 +57,7 @@ public final class AttributeDecider {
   private final Loop loop;
   private final SharedQuestion<Guidance> extension;
   private final AtomicLong latestSpanMs = new AtomicLong();
+  private final AtomicInteger firstRelay = new AtomicInteger();
 
   public AttributeDecider(Context context, Loop loop) {
     this.context = context;
@@ -112,7 +117,7 @@ public final class AttributeDecider {
         .thenCompose(this::store);
   }
 
-  /** Every second try goes through a third node, or one bad link would stop all groups' exports. */
+  /** Every second try goes through third nodes, or one bad link would stop all groups' exports. */
   private CompletableFuture<AttributeSchedule> ask(Groups.ExtendAttributes wish, int earlierTries) {
     ClusterView view = context.directory().view();
     Member owner = view.ownerOf(Context.groupLog(wish.group()));
@@ -124,8 +129,23 @@ public final class AttributeDecider {
     if (earlierTries % 2 == 0 || others.isEmpty()) {
       return askOwner(wish);
     }
-    Member relay = others.get(earlierTries / 2 % others.size());
-    return context.peers().ask(relay.peerAddress(), new Relay(wish), ASK_TIMEOUT_MS);
+    return askThrough(others, wish);
+  }
+
+  /**
+   * Over silent links an extension has time for only one such try. So it asks several nodes at
+   * once, and if all of them fail, the next try asks others, also in a later extension.
+   */
+  private CompletableFuture<AttributeSchedule> askThrough(
+      List<Member> others, Groups.ExtendAttributes wish) {
+    List<CompletableFuture<AttributeSchedule>> answers = new ArrayList<>();
+    for (int i = 0; i < Math.min(RELAYS_AT_ONCE, others.size()); i++) {
+      Member relay = others.get(Math.floorMod(firstRelay.get() + i, others.size()));
+      answers.add(context.peers().ask(relay.peerAddress(), new Relay(wish), ASK_TIMEOUT_MS));
+    }
+    return Futures.firstValueOf(answers)
+        .whenComplete(
+            (schedule, failure) -> firstRelay.addAndGet(failure == null ? 0 : answers.size()));
   }
 
   private CompletableFuture<AttributeSchedule> askOwner(Groups.ExtendAttributes wish) {

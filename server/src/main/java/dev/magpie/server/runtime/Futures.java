@@ -46,6 +46,19 @@ public final class Futures {
     return all(futures).thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
   }
 
+  /** The first value that any of them gives. It fails once all have failed. Needs at least one. */
+  public static <T> CompletableFuture<T> firstValueOf(List<CompletableFuture<T>> futures) {
+    CompletableFuture<T> first = new CompletableFuture<>();
+    all(futures.stream().map(future -> future.thenAccept(first::complete)).toList())
+        .whenComplete(
+            (done, failure) -> {
+              if (failure != null) {
+                first.completeExceptionally(failure);
+              }
+            });
+    return first;
+  }
+
   public static String messageOf(Throwable failure) {
     Throwable cause = failure.getCause();
     if (cause != null

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator changes the attribute that names a span's source, and with it the span's group. */
 @Tag("slow")
@@ -196,9 +195,6 @@ class SpanAttributeScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Over silent links, each extension has time for only the same first relay",
-      withExceptions = AssertionError.class)
   void soDoesOneThatIsCutOffFromItsFirstRelayToo() {
     Simulation world = started(1, 5);
     Host decider = world.ownerOf(Context.groupLog(0));
@@ -218,6 +214,40 @@ class SpanAttributeScenariosTest {
     }
 
     assertThat(tries).anyMatch(one -> one.isDone() && !one.isCompletedExceptionally());
+  }
+
+  @Test
+  void itsFirstExportIsNotRefusedForThat() {
+    assertThat(triesUntilConfirmed(5, 1)).isEqualTo(1);
+  }
+
+  @Test
+  void aNodeThatReachesOnlyItsLastRelayFindsIt() {
+    assertThat(triesUntilConfirmed(7, 4)).isLessThanOrEqualTo(2);
+  }
+
+  /** A node is cut off from the deciding group, and from the first so many others. */
+  private static int triesUntilConfirmed(int nodes, int unreachedRelays) {
+    Simulation world = started(1, nodes);
+    Host decider = world.ownerOf(Context.groupLog(0));
+    List<Host> others = world.hosts.stream().filter(host -> !host.equals(decider)).toList();
+    Host node = others.get(others.size() - 1);
+    List<Host> unreached = new ArrayList<>(others.subList(0, unreachedRelays));
+    unreached.add(decider);
+    for (Host host : unreached) {
+      world.network.link(node, host).cut.lastFor(60_000);
+      world.network.link(host, node).cut.lastFor(60_000);
+    }
+    world.scheduler.runFor(5000);
+
+    AttributeDecider attributes = requireNonNull(node.core()).spanAttributes();
+    int tries = 0;
+    CompletableFuture<Void> confirmed;
+    do {
+      confirmed = attributes.confirm(attributes.proposal(), world.scheduler.timeOfDayMs());
+      world.scheduler.runFor(8000);
+    } while (++tries < 5 && (!confirmed.isDone() || confirmed.isCompletedExceptionally()));
+    return tries;
   }
 
   private static void restart(Simulation world, AttributeSchedule stored, SpanAttributes told) {
