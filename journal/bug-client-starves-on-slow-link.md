@@ -24,4 +24,4 @@ A client that meets three nodes in a row which greet and then fall silent may wa
 
 ## Review
 
-Someone else only read the fix. It counts two timeouts in a row, whether or not they were at different nodes, so the longer limit can begin sooner than is said above; that is among the [suspicions](suspicions.md).
+Someone else only read the fix. It counts two timeouts in a row, whether or not they were at different nodes, so the longer limit can begin sooner than is said above; that was [shown later, and this fix replaced](bug-client-waits-ten-seconds.md).

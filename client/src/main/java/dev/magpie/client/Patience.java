@@ -7,9 +7,6 @@ final class Patience {
   /** Above the 3 s for which a node holds a batch, and below the 4.5 s that a window waits. */
   private static final long MAX_TIMEOUT_MS = 4_000;
 
-  /** Once two nodes in a row have greeted and then said nothing, the link may just be slow. */
-  private static final long MAX_SLOW_LINK_TIMEOUT_MS = 10_000;
-
   private static final int MAX_DOUBLINGS = 3;
   private static final long MIN_PAUSE_MS = 40;
   private static final long MAX_PAUSE_MS = 2_000;
@@ -23,7 +20,6 @@ final class Patience {
   private double meanMs;
   private double deviationMs;
   private int doublings;
-  private int stallsWithoutReply;
   private long troubleSinceMs = NO_TROUBLE;
 
   Patience(long minTimeoutMs, RandomGenerator random) {
@@ -34,19 +30,7 @@ final class Patience {
   /** As TCP's (RFC 6298), with room for a steady delay to grow by half. */
   long timeoutMs() {
     long usualMs = Math.max(minTimeoutMs, (long) (1.5 * meanMs + 4 * deviationMs));
-    long mostMs = stallsWithoutReply < 2 ? MAX_TIMEOUT_MS : MAX_SLOW_LINK_TIMEOUT_MS;
-    return Math.min(usualMs << doublings, Math.max(minTimeoutMs, mostMs));
-  }
-
-  /** A node that had greeted has given no receipt in time. */
-  void stalled() {
-    stallsWithoutReply++;
-    timedOut();
-  }
-
-  /** A refusal too shows that batches get through. */
-  void refused() {
-    stallsWithoutReply = 0;
+    return Math.min(usualMs << doublings, Math.max(minTimeoutMs, MAX_TIMEOUT_MS));
   }
 
   void answeredAfter(long delayMs) {
@@ -66,7 +50,6 @@ final class Patience {
 
   void calm() {
     doublings = 0;
-    stallsWithoutReply = 0;
     troubleSinceMs = NO_TROUBLE;
   }
 

@@ -13,7 +13,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides which node gets the batches. A link starts as a candidate, becomes current once its node
  * has greeted, and then lingers as the previous one until its successor gives a receipt. So trying
- * a dead node costs nothing, and leaving one that was merely slow wastes none of its work.
+ * a dead node costs nothing, and leaving one that was merely slow wastes none of its work. If the
+ * successors give none either, one older link stays open for long. So receipts get through a very
+ * slow network, and yet the client never waits long before it tries another node.
  *
  * <p>Any node will do after a failure, since it holds the batches until their group has a new owner
  * and then passes them on.
@@ -22,6 +24,7 @@ final class Route {
   private static final Logger LOG = LoggerFactory.getLogger(Route.class);
   private static final long HINT_GAP_MS = 2_000;
   private static final int MAX_CANDIDATES = 3;
+  private static final long KEEP_OLDEST_MS = 20_000;
 
   private final Function<String, Link> connect;
   private final NodeBook nodes;
@@ -34,6 +37,8 @@ final class Route {
   private final Deque<Link> candidates = new ArrayDeque<>();
   private volatile @Nullable Link current;
   private @Nullable Link previous;
+  private @Nullable Link oldest;
+  private long keepOldestUntilMs;
   // That of the first greeting, which comes from a given URL. Any address can later pass to a node
   // of another cluster, whose receipts would be for events that our results never count.
   private @Nullable String clusterId;
@@ -105,8 +110,7 @@ final class Route {
       nodes.learn(greeting.nodes());
     }
     if (current != null) {
-      closePrevious();
-      previous = current;
+      leave(current, nowMs);
     }
     if (searching) {
       // A failed node's clients all come at once. Their next handshakes can wait, and spread out.
@@ -120,7 +124,7 @@ final class Route {
 
   /** The current node has given a receipt, so it works, even if it had stalled. */
   void confirmed() {
-    closePrevious();
+    closeEarlierLinks();
     if (searching) {
       endSearch();
     }
@@ -144,7 +148,7 @@ final class Route {
     if (current != null) {
       LOG.debug("{} saves nothing; looking for another node", current.url());
       nodes.failed(current.url(), nowMs);
-      patience.stalled();
+      patience.timedOut();
       searching = true;
       connectAtMs = candidates.isEmpty() ? nowMs : connectAtMs;
     }
@@ -165,10 +169,27 @@ final class Route {
     }
   }
 
-  private void closePrevious() {
-    if (previous != null) {
-      previous.close();
-      previous = null;
+  private void leave(Link link, long nowMs) {
+    if (oldest == null || nowMs >= keepOldestUntilMs) {
+      hangUp(oldest);
+      oldest = previous;
+      keepOldestUntilMs = nowMs + KEEP_OLDEST_MS;
+    } else {
+      hangUp(previous);
+    }
+    previous = link;
+  }
+
+  private void closeEarlierLinks() {
+    hangUp(oldest);
+    oldest = null;
+    hangUp(previous);
+    previous = null;
+  }
+
+  private static void hangUp(@Nullable Link link) {
+    if (link != null) {
+      link.close();
     }
   }
 
@@ -176,11 +197,9 @@ final class Route {
   void close() {
     searching = true;
     connectAtMs = 0;
-    closePrevious();
-    if (current != null) {
-      current.close();
-      current = null;
-    }
+    closeEarlierLinks();
+    hangUp(current);
+    current = null;
     closeCandidates();
   }
 

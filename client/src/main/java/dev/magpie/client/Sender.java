@@ -298,7 +298,6 @@ final class Sender implements Host.Guest, EventLoop.Client {
 
   private void refused(Link link, Reply.Refused reply, long nowMs) {
     Refusal refusal = reply.refusal();
-    patience.refused();
     if (reply.sequence() == Frames.NO_SEQUENCE) {
       broke(link, refusal.detail());
       return;

@@ -327,6 +327,35 @@ class SenderTest {
   }
 
   @Test
+  void soDoesOneWhoseReceiptsBecomeThatSlowAtOnce() {
+    World world = new World();
+    world.load(1_000);
+    world.host.nodes.values().forEach(node -> node.saveMs = 12_000);
+    world.load(30_000);
+    assertThat(world.sender.stats().saved()).isGreaterThan(world.recorded / 4);
+  }
+
+  /** A window waits 4.5 s for a sender, so no node may have more of that, however many failed. */
+  @Test
+  void aClientThatHasTimedOutAgainAndAgainStillLooksElsewhereWhileItsWindowWaits() {
+    for (State others : List.of(State.DEAD, State.UP)) {
+      World world = new World();
+      world.host.nodes.values().forEach(node -> node.saveMs = 1_000);
+      world.load(18_000);
+      world.host.nodes.values().forEach(node -> node.saveMs = 3_600_000);
+      world.b.state = others;
+      world.c.state = others;
+      for (int waits = 0; waits < 10; waits++) {
+        int before = world.a.connections + world.b.connections + world.c.connections;
+        world.load(waits == 0 ? 5_500 : 4_500);
+        assertThat(world.a.connections + world.b.connections + world.c.connections)
+            .isGreaterThan(before);
+        assertThat(world.host.openLinks()).isLessThanOrEqualTo(4);
+      }
+    }
+  }
+
+  @Test
   void noNewWatermarkOvertakesTheBatchesThatAreSentAgain() {
     for (long pausedMs = 4_000; pausedMs < 7_000; pausedMs += 200) {
       World world = new World();
