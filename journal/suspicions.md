@@ -8,7 +8,6 @@ Those who tried to break [the fixes](bugs.md) noted these by reading, or saw the
   could have the rest redated (P36). Two runs on real nodes, after a pause of 20 s, redated nothing.
 - In a crowd, `Health.reachesHalfOfTheMachines` counts bookies that are only presumed to be up, by a view that stands still without the voters, and asks for a real answer from just one other. So two bookies on the smaller side of a split
   may not find in 30 s that they were out of touch, and could take [a resumed writer's](bug-resumed-writer.md) entries (P2). In an even split of any size, both halves count as in touch.
-- The `Pacer` refuses the request that finds no room to wait, and takes no room back from others. So while several sources flood a node, a lighter one whose large request has to wait could get 429 too (P67).
 - The roll call knows a dead node by the words "Connection refused" in an error. Where the system words that in another language, a dead node would count as silent, and windows would wait up to 8 s instead of 3.5 s.
 
 ## Seen, but not traced

@@ -3,6 +3,7 @@ package dev.magpie.server.api;
 import dev.magpie.server.runtime.FairShare;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.Optional;
 
 /**
  * An amount of which each caller gets a {@link FairShare}. Until a request is parsed its source is
@@ -43,6 +44,13 @@ public final class FairBudget {
 
   public synchronized void giveBack(Caller caller, long amount) {
     share.add(caller.token, caller.host, -amount);
+  }
+
+  /** See {@link FairShare#heavierThan}. */
+  public synchronized Optional<Caller> heavierThan(Caller caller, long more) {
+    return share
+        .heavierThan(caller.token, caller.host, more)
+        .map(sender -> new Caller(sender.token(), sender.source()));
   }
 
   /** See {@link FairShare#turnOf}. */

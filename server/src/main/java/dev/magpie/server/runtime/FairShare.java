@@ -1,8 +1,12 @@
 package dev.magpie.server.runtime;
 
 import dev.magpie.protocol.BatchLabel;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /**
  * Divides a budget among senders, so that whoever holds the most is refused first. Not thread-safe.
@@ -13,6 +17,8 @@ import java.util.Map;
  * to know how many there are. Without tokens there are only the sources' thresholds.
  */
 public final class FairShare {
+  public record Sender(String token, String source) {}
+
   private static final class Token {
     long held;
     // Invariant: no value is 0, and they add up to held.
@@ -41,6 +47,26 @@ public final class FairShare {
       left -= (holder.held + amount) / tokenPerFree;
     }
     return (holder.sources.getOrDefault(source, 0L) + amount) / sourcePerFree <= left;
+  }
+
+  /**
+   * The source that should make room for this sender, because it would still hold more. That is the
+   * largest source of the largest token, or else of the sender's own.
+   */
+  public Optional<Sender> heavierThan(String token, String source, long amount) {
+    Optional<String> heavierToken = largest(tokens.keySet(), this::heldBy, heldBy(token) + amount);
+    String giver = heavierToken.orElse(token);
+    Map<String, Long> held = tokens.getOrDefault(giver, NOBODY).sources;
+    long floor = heavierToken.isPresent() ? 0 : heldBy(token, source) + amount;
+    return largest(held.keySet(), name -> held.getOrDefault(name, 0L), floor)
+        .map(name -> new Sender(giver, name));
+  }
+
+  private static Optional<String> largest(
+      Set<String> names, ToLongFunction<String> held, long above) {
+    return names.stream()
+        .max(Comparator.comparingLong(held))
+        .filter(name -> held.applyAsLong(name) > above);
   }
 
   /** A negative amount is given back. */

@@ -1,5 +1,6 @@
 package dev.magpie.server.api.routes;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,10 +13,11 @@ import dev.magpie.server.runtime.Loop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -73,7 +75,7 @@ public final class Pacer {
 
   /** It exists only while its sender has a turn, or waits for one. */
   private static final class Lane {
-    final Queue<Turn> waiting = new ArrayDeque<>();
+    final Deque<Turn> waiting = new ArrayDeque<>();
     long windowBytes = FULL_BYTES;
     long runningBytes;
   }
@@ -82,6 +84,7 @@ public final class Pacer {
   public final class Turn {
     private final Caller sender;
     private final Lane lane;
+    private final int heldBytes;
     private final CompletableFuture<Turn> begun = new CompletableFuture<>();
     // Ends the wait, and later the turn.
     private Future<?> timer = CompletableFuture.completedFuture(null);
@@ -89,7 +92,8 @@ public final class Pacer {
     private long begunMs;
     private boolean ended;
 
-    private Turn(Caller sender, Lane lane, int bytes) {
+    private Turn(Caller sender, Lane lane, int bytes, int heldBytes) {
+      this.heldBytes = heldBytes;
       this.sender = sender;
       this.lane = lane;
       this.bytes = bytes;
@@ -157,9 +161,7 @@ public final class Pacer {
     private void free() {
       synchronized (Pacer.this) {
         lane.runningBytes -= bytes;
-        if (lane.runningBytes == 0 && lane.waiting.isEmpty()) {
-          lanes.remove(sender);
-        }
+        dropLaneIfIdle();
       }
       advance(lane);
     }
@@ -169,11 +171,21 @@ public final class Pacer {
         if (!lane.waiting.remove(this)) {
           return;
         }
-        if (lane.runningBytes == 0 && lane.waiting.isEmpty()) {
-          lanes.remove(sender);
-        }
+        stopWaiting();
+        dropLaneIfIdle();
       }
       begun.completeExceptionally(tooMuch());
+    }
+
+    private void stopWaiting() {
+      timer.cancel(false);
+      waitingRoom.giveBack(sender, heldBytes);
+    }
+
+    private void dropLaneIfIdle() {
+      if (lane.runningBytes == 0 && lane.waiting.isEmpty()) {
+        lanes.remove(sender);
+      }
     }
   }
 
@@ -210,21 +222,41 @@ public final class Pacer {
   public CompletableFuture<Turn> await(Caller caller, String source, int bytes, int heldBytes) {
     Caller sender = new Caller(caller.token(), caller.host() + "\n" + source);
     Turn turn;
+    List<Turn> refused = new ArrayList<>();
     synchronized (this) {
       Lane lane = lanes.computeIfAbsent(sender, first -> new Lane());
-      turn = new Turn(sender, lane, weightOf(bytes));
+      turn = new Turn(sender, lane, weightOf(bytes), heldBytes);
       if (lane.runningBytes < lane.windowBytes && lane.waiting.isEmpty()) {
         begin(turn);
         return CompletableFuture.completedFuture(turn);
       }
-      if (lane.waiting.size() >= mostWaiting || !waitingRoom.tryTake(sender, 0, heldBytes)) {
-        return CompletableFuture.failedFuture(tooMuch());
+      if (lane.waiting.size() < mostWaiting && takeRoom(turn, refused)) {
+        turn.timer = timers.schedule(patienceMs, turn::giveUp);
+        lane.waiting.add(turn);
+      } else {
+        refused.add(turn);
       }
-      turn.begun.whenComplete((begun, failure) -> waitingRoom.giveBack(sender, heldBytes));
-      turn.timer = timers.schedule(patienceMs, turn::giveUp);
-      lane.waiting.add(turn);
     }
+    refused.forEach(each -> each.begun.completeExceptionally(tooMuch()));
     return turn.begun;
+  }
+
+  /**
+   * Several floods leave less room than one large body needs. So the newest bodies of heavier
+   * senders make way for it, and are added to those that are to be refused.
+   */
+  private boolean takeRoom(Turn turn, List<Turn> refused) {
+    while (!waitingRoom.tryTake(turn.sender, 0, turn.heldBytes)) {
+      Optional<Caller> heavier = waitingRoom.heavierThan(turn.sender, turn.heldBytes);
+      if (heavier.isEmpty()) {
+        return false;
+      }
+      Turn newest = requireNonNull(lanes.get(heavier.get())).waiting.removeLast();
+      newest.stopWaiting();
+      newest.dropLaneIfIdle();
+      refused.add(newest);
+    }
+    return true;
   }
 
   private void advance(Lane lane) {
@@ -232,6 +264,7 @@ public final class Pacer {
     synchronized (this) {
       while (lane.runningBytes < lane.windowBytes && !lane.waiting.isEmpty()) {
         Turn turn = lane.waiting.remove();
+        turn.stopWaiting();
         begin(turn);
         due.add(turn);
       }
@@ -241,7 +274,6 @@ public final class Pacer {
 
   private void begin(Turn turn) {
     turn.begunMs = timers.nowMs();
-    turn.timer.cancel(false);
     turn.timer = timers.schedule(LONGEST_TURN_MS, () -> turn.end(true));
     turn.lane.runningBytes += turn.bytes;
   }

@@ -16,6 +16,7 @@ class PacerTest {
   private static final int MOST_WAITING = 100;
   private static final long PATIENCE_MS = 5000;
   private static final int ROOM_BYTES = 64 << 20;
+  private static final int LARGE_BYTES = 2 << 20;
 
   private record Timer(long dueMs, FutureTask<?> task) {}
 
@@ -136,8 +137,59 @@ class PacerTest {
     assertThat(await("other", ROOM_BYTES)).as("once all have left").isNotDone();
   }
 
+  @Test
+  void floodsThatFillTheWaitingRoomGiveWayToALighterSource() {
+    List<CompletableFuture<Pacer.Turn>> floods = new ArrayList<>();
+    for (String flood : List.of("first", "second", "third")) {
+      floods.addAll(fillRoom("", flood));
+    }
+    floods.removeIf(CompletableFuture::isDone);
+    await("light", LARGE_BYTES);
+
+    assertThat(await("light", LARGE_BYTES)).isNotDone();
+    assertThat(await("light", LARGE_BYTES)).isNotDone();
+    assertThat(floods).filteredOn(CompletableFuture::isDone).hasSizeBetween(1, 2);
+    assertThat(floods.get(0)).as("the oldest keeps its place").isNotDone();
+    floods.removeIf(CompletableFuture::isDone);
+    assertThat(fillRoom("", "first")).as("a flood takes nothing back").isEmpty();
+    assertThat(floods).noneMatch(CompletableFuture::isDone);
+
+    pass(3 * PATIENCE_MS);
+    await("other", 1 << 20);
+    assertThat(await("other", ROOM_BYTES)).as("once all have left").isNotDone();
+  }
+
+  @Test
+  void aTokenThatFloodsUnderManyNamesGivesWayToALighterOneAndTakesNothingFromIt() {
+    for (int i = 0; i < 100; i++) {
+      for (String token : List.of("fleet", "second fleet")) {
+        await(token, "name-" + i, Pacer.FULL_BYTES);
+        await(token, "name-" + i, Pacer.FULL_BYTES);
+      }
+    }
+    await("small", "light", LARGE_BYTES);
+    List<CompletableFuture<Pacer.Turn>> light =
+        List.of(await("small", "light", LARGE_BYTES), await("small", "light", LARGE_BYTES));
+
+    fillRoom("fleet", "one more");
+    assertThat(light).noneMatch(CompletableFuture::isDone);
+  }
+
+  /** Sends large bodies until one is refused, and returns those that wait. */
+  private List<CompletableFuture<Pacer.Turn>> fillRoom(String token, String source) {
+    List<CompletableFuture<Pacer.Turn>> sent = new ArrayList<>();
+    do {
+      sent.add(await(token, source, LARGE_BYTES));
+    } while (!sent.get(sent.size() - 1).isCompletedExceptionally());
+    return sent.stream().filter(turn -> !turn.isDone()).toList();
+  }
+
   private CompletableFuture<Pacer.Turn> await(String source, int bytes) {
-    return pacer.await(new Caller("", "host"), source, bytes, bytes);
+    return await("", source, bytes);
+  }
+
+  private CompletableFuture<Pacer.Turn> await(String token, String source, int bytes) {
+    return pacer.await(new Caller(token, "host"), source, bytes, bytes);
   }
 
   private void offer(int bodies) {
