@@ -68,9 +68,11 @@ public final class Sessions {
   private static final double EXPORTER_PER_FREE = 2;
   private static final double TOKEN_PER_FREE = 4;
 
-  // Parts of the room for spans: from where on a source's share shrinks faster, and how far.
+  // Parts of the room for spans: what any source may hold, what is kept for such sources alone,
+  // and from how far above that reserve the shares of the others shrink faster.
+  private static final double LEAST_SHARE = 1.0 / 2048;
+  private static final double RESERVE = 128 * LEAST_SHARE;
   private static final double LITTLE_FREE = 1.0 / 8;
-  private static final double LEAST_SHARE = 1.0 / 4096;
 
   private static final long UNCOUNTED = -1;
   static final long NOT_LIVE = Long.MIN_VALUE;
@@ -382,7 +384,7 @@ public final class Sessions {
   /**
    * Nothing is forgotten to make room, so heavy sources that come in turn must leave some to light
    * ones. A share that is a fixed multiple of what is free would leave them a third at each turn.
-   * So when little is free, that multiple shrinks with it.
+   * So when little is free, that multiple shrinks with it, and is 0 where the reserve begins.
    */
   private void checkRoomForSpans(Batch batch) {
     String token = batch.label().token();
@@ -391,7 +393,8 @@ public final class Sessions {
     Account.Exporter exporter = account.exporters.get(ForgottenTimes.hashOf(batch.id().source()));
     double room = SHARE_OF_EACH * budgetBytes;
     double free = freeForSpansOf(account);
-    double share = EXPORTER_PER_FREE * free * Math.min(1, free / (LITTLE_FREE * room));
+    double spare = Math.max(0, free - RESERVE * room);
+    double share = EXPORTER_PER_FREE * free * Math.min(1, spare / (LITTLE_FREE * room));
     // However small the room is, an empty one takes any batch.
     double added = Math.min(FingerprintSet.BYTES_EACH * batch.size(), LITTLE_FREE * room);
     if ((exporter == null ? 0 : exporter.bytes) + added > Math.max(share, LEAST_SHARE * room)) {

@@ -904,9 +904,6 @@ class SessionsTest {
 
   /** Each takes all of its share, where a large batch would leave some over. */
   @Test
-  @ExpectedToFail(
-      value = "A few dozen sources in turn can use up all of a group's room for spans",
-      withExceptions = AssertionError.class)
   void fortySourcesThatSendSingleSpansLeaveRoomForOneMore() {
     budgetBytes = 1 << 20;
     reload();
@@ -923,6 +920,29 @@ class SessionsTest {
 
     Batch light = spans("light", 0, 10);
     assertThatCode(() -> offer(light)).doesNotThrowAnyException();
+  }
+
+  /** With the room of a default heap. Each source ends with ever smaller batches, to take all. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "fleet"})
+  void aHundredHeavySourcesInTurnLeaveOneMoreRoomForHundredsOfSpans(String token) {
+    budgetBytes = 21 << 20;
+    reload();
+    Event event = new Event(10 * WINDOW_MS, "m", "r", 1);
+    for (int heavy = 0; heavy < 100; heavy++) {
+      String source = "heavy-" + heavy;
+      for (int size : List.of(1000, 30, 1)) {
+        fill(
+            i ->
+                Spans.batchOf(
+                        source, 1000L * i + (1L << 32) * size, Collections.nCopies(size, event))
+                    .sentWith(token, TokenLimits.NONE),
+            Reason.SOURCE_LIMIT);
+      }
+    }
+
+    Batch light = Spans.batchOf("light", 0, Collections.nCopies(300, event));
+    assertThatCode(() -> offer(light.sentWith(token, TokenLimits.NONE))).doesNotThrowAnyException();
   }
 
   /** In a small table, each source sends until it is refused. */
