@@ -1,33 +1,41 @@
-# A handover in a drill can unseat a real voter
+# A handover in a drill could unseat a real voter
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
-A cluster is stopped and copied. In the copy, the seat of a voter whose node has not joined there is passed on. The real node of that voter is up, but has not served since the copy was made, because the other real voters are down.
-Once the copy has had two leaders, the real voter gives up its seat and takes the copy's voters for today's. The real cluster then lacks a voter (P59).
-By reading, that node would also join the copy's metadata, and its storage could delete what the copy has trimmed. That was not run.
+A cluster was stopped and copied. In the copy, the seat of a voter whose node had not joined there was passed on. The real node of that voter was up, but had not served since the copy was made, because the other real voters were down.
+Once the copy had had two leaders, the real voter gave up its seat and took the copy's voters for today's. The real cluster then lacked a voter (P59).
+By reading, that node would also have joined the copy's metadata, and its storage could have deleted what the copy had trimmed. That was not run.
+
+The author of the fix found two more cases by reading, and showed both on real voters. A founder that had retired before the copy was made, and had run ever since, took the copy's seats.
+So did a real heir that a drill of five voters had left out, when the drill passed another seat on.
 
 ## Cause
 
-A leader tells former voters who votes now, at their addresses in the metadata, which in a copy are the real ones. A voter answers a stranger that has a later handover, since it [may have missed it](bug-old-founder-revives-past.md).
-The copy's history goes on from the real voter's, so the two do not conflict.
+A voter answers a stranger that has a later handover, since it [may have missed it](bug-old-founder-revives-past.md). The copy's history goes on from the real voter's, so the two do not conflict.
+And the copy had the real addresses in two places. A leader tells former voters who votes now, at their addresses among the members. And voters ask the holders of all seats, at the addresses in the seats.
 
 ## Fix
 
-None. We looked at answering such a stranger only if all seats have passed on. That leaves the drill that passes on all of them, and would shut out a wiped voter that has moved, so it was not built.
+The real voter cannot decide it, since it gets the same messages if the copy is the cluster, which has moved and replaced it. We looked at answering such a stranger only if all seats have passed on.
+That leaves the drill that passes on all of them, and would shut out a wiped voter that has moved, so it was not built.
 
-The real voter cannot decide it. It gets the same messages if the copy is the cluster, which has moved and replaced it.
-The copy could leave members alone that have not been present since it began, but nothing records where a copy began. That was not tried. Until then, keep a drill from reaching the real machines.
+The copy can decide it. A voter that joins now compares its configuration with the members' entries, before it registers. If it has moved, and so has every voter that it lists, then the metadata came from elsewhere.
+A voter that merely moves never finds that, because it must list another that has stayed. `ClusterCopy` then takes the original's voters out of the metadata:
+
+- Members at addresses that the configuration does not list lose the role of a voter, so no leader reminds them. A node registers its roles again when it joins.
+- The seat of a voter that is left out moves to an address in the copy's configuration.
+
+We first thought of recording where a copy began, and of comparing each member's last start with that. The two edits need no new record, and no code that reads the metadata had to change.
+
+A copy whose configurations list a real voter still [looks like nodes that have moved](../docs/metadata.md#a-copy-of-the-cluster).
 
 ## Cost
 
-None.
+A voter reads one more entry as it joins, and a few more if it has moved. No format has changed.
+A cluster whose voters all get new addresses or names at once looks like a copy. Its leader then no longer reminds a former voter until that has joined again, so the voter's note of its retirement must do alone.
 
 ## Test
 
-`BranchTest.aHandoverInADrillUnseatsNoRealVoter` is expected to fail.
-
-## Review
-
-Someone else only read this. It shows that the real voter cannot decide, but not that no fix is possible. Since data may be lost, the fix on the copy's side should be tried.
+In `BranchTest`, `aHandoverInADrillUnseatsNoRealVoter`, `norDoesItMisleadARetiredFounder` and `norARealHeirThatADrillOfFiveVotersLeavesOut`. All three fail without the fix.

@@ -1,5 +1,6 @@
 package dev.magpie.server.cluster;
 
+import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,13 @@ public record Member(
 
   public boolean leaving() {
     return availability == Availability.LEAVING;
+  }
+
+  public Member without(Role role) {
+    Set<Role> fewer = new HashSet<>(roles);
+    fewer.remove(role);
+    return new Member(
+        id, machine, zone, fewer, url, peerAddress, storageAddress, availability, settings);
   }
 
   public Member with(Availability news) {

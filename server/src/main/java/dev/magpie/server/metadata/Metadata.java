@@ -102,7 +102,7 @@ public final class Metadata implements AutoCloseable {
       Metadata metadata = new Metadata(config, peers, store, charter);
       metadata.stamped = identity.isPresent();
       store.admitSessionsBy(CHARTER, metadata::isOurCharter);
-      metadata.enter();
+      metadata.enter(voters);
       return metadata;
     } catch (JoinRefused | InterruptedException | RuntimeException e) {
       store.session().close();
@@ -211,7 +211,7 @@ public final class Metadata implements AutoCloseable {
     }
   }
 
-  private void enter() throws JoinRefused, InterruptedException {
+  private void enter(Supplier<List<Endpoint>> voters) throws JoinRefused, InterruptedException {
     int firstStart = FirstStart.of(config.dataDir());
     if (stamped) {
       persist(this::ownEntry);
@@ -219,6 +219,7 @@ public final class Metadata implements AutoCloseable {
     persist(presence::hold);
     // On older metadata the starts are counted anew.
     stamped &= presence.start() >= firstStart;
+    persist(() -> new ClusterCopy(store, directory, config, voters.get()).detachFromOriginal());
     persist(() -> directory.register(config.member()).get());
     stamp();
     tender.start();

@@ -225,9 +225,6 @@ class BranchTest {
 
   /** The drill leaves v0 out, and passes its seat on. Of the real voters, only v0 is up. */
   @Test
-  @ExpectedToFail(
-      value = "To v0, the cluster may have moved and replaced it while it was down",
-      withExceptions = AssertionError.class)
   void aHandoverInADrillUnseatsNoRealVoter() throws Exception {
     cluster.found().write("v0", 5);
     cluster.stopAll();
@@ -256,6 +253,47 @@ class BranchTest {
         Thread.sleep(SEARCH_MS);
       }
       assertThat(real.hasSeat()).isTrue();
+    }
+  }
+
+  /** The real v0 had passed its seat on before the copy was made, and has run ever since. */
+  @Test
+  void norDoesItMisleadARetiredFounder() throws Exception {
+    String[] seated = {"v1", "v2", "x"};
+    cluster.found().handOver("v0", "x");
+    for (String voter : seated) {
+      cluster.awaitNoted(voter, "x");
+    }
+    cluster.stop(seated);
+    long stopNanos = System.nanoTime();
+    try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
+      startCopies(drill, seated);
+      drill.handOver("x", "y");
+      await("v0 has long heard no real voter", () -> System.nanoTime() - stopNanos > CUT_NANOS);
+
+      assertKnowsOnlyRealVoters("v0");
+    }
+  }
+
+  /** The copy's disks have the real address of x, whose seat stays its own in the drill. */
+  @Test
+  void norARealHeirThatADrillOfFiveVotersLeavesOut() throws Exception {
+    String[] copied = {"z", "v2", "v3", "v4"};
+    cluster = new VoterCluster(dir.resolve("real"), 5);
+    cluster.found().handOver("v0", "x");
+    cluster.handOver("v1", "z");
+    for (String node : List.of("x", "z", "v2", "v3", "v4")) {
+      cluster.awaitNoted(node, "z");
+    }
+    cluster.stopAll();
+    try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 5)) {
+      startCopies(drill, copied);
+      drill.handOver("v2", "y");
+      cluster.start("x");
+      await(
+          "x is up", () -> Voter.hasDatabase(cluster.endpoint("x"), cluster.node("x").peers).get());
+
+      assertKnowsOnlyRealVoters("x");
     }
   }
 
@@ -639,6 +677,23 @@ class BranchTest {
     resumeV1FromASnapshotBesideTheLaggingV0();
 
     cluster.assertNothingLost("v0", "v1");
+  }
+
+  private void startCopies(VoterCluster drill, String... voters) throws Exception {
+    for (String voter : voters) {
+      Rig.copy(cluster.dataDir(voter), drill.dataDir(voter));
+    }
+    drill.start(voters);
+    drill.awaitServing(voters);
+    for (String voter : voters) {
+      drill.node(voter).join();
+    }
+  }
+
+  private void assertKnowsOnlyRealVoters(String node) throws InterruptedException {
+    Thread.sleep(SEARCH_MS);
+    assertThat(cluster.node(node).seatKeeper.seating().holders())
+        .allMatch(holder -> holder.equals(cluster.endpoint(holder.id())));
   }
 
   private void giveV2TheDiskOfADrillInWhichXReplacedV0() throws Throwable {

@@ -316,7 +316,8 @@ public final class SeatKeeper implements AutoCloseable {
   /**
    * A member whose configuration makes it a voter takes its first seat again if it returns with an
    * empty or old disk. It would ask only the other founders, so we tell it who votes now. That it
-   * seems present proves nothing, since the entry outlasts a crash.
+   * seems present proves nothing, since the entry outlasts a crash. A copy of the cluster takes
+   * that role from the original's members as it begins.
    */
   private void remindFormerVoters(ClusterView view) {
     if (leads()) {
