@@ -1,6 +1,6 @@
-# A node never learns a voter's address that was changed in all voters' configurations
+# A node never learnt a voter's address that was changed in all voters' configurations
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -9,22 +9,20 @@ Another node still listed the old address, and kept it. It could use the other t
 
 ## Cause
 
-A voter records a move only if another voter has it at the wrong address. Until a seat has moved or passed on, each node goes by its own configuration, since two may have different names for one host.
+A voter recorded a move only if another voter had it at the wrong address. Until a seat has moved or passed on, each node goes by its own configuration, since two may have different names for one host.
 
 ## Fix
 
-None. Enter the new address in that node's configuration too, or start the moved voter before the others' configurations are changed.
-A voter could record a move whenever its address differs from that of its entry among the members. But every voter of a drill would do so too, and its disks would then carry newer seats than the real ones. That was not tried.
+If a voter is silent, and a proven voter has it at another address, a node now asks there too. The question tells where the node had it. The voter then records its move, as it does when another voter has it wrong, and all learn of it in the usual way.
+A node does this while it searches for the voters, when a voter's entry among the members has an address that it does not know, and when it is asked to take a seat.
+A node that only has another name for the host gets its answer under that name, so nothing changes for it.
+
+A voter could instead record a move whenever its address differs from that of its entry among the members. But every voter of a drill would do so too, and its disks would then carry newer seats than the real ones. So that was not built.
 
 ## Cost
 
-None.
+A node asks each voter once a second for as long as a voter's entry has an address that it does not know. No format has changed.
 
 ## Test
 
-`FormerVotersTest.aNodeLearnsAnAddressThatWasChangedInTheConfigurationsOfAllVoters` is expected to fail. New seeds of that search still fail with "the heir has the seat" after a twin, for this reason.
-Where the metadata already lists the seats, as after a handover, a real node records its new address there once it has joined. The search's twins never join, so it shows this more often than real nodes would.
-
-## Review
-
-Someone else only read this. It makes no claim that a fix is impossible, and the one that it describes is left to try.
+In `FormerVotersTest`, `aNodeLearnsAnAddressThatWasChangedInTheConfigurationsOfAllVoters` fails without the fix. `soDoesOneThatHasJoined` has a node that uses the other two voters, and `aNodeThatHasAnotherNameForAVoterKeepsIt` shows what must not change.

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Seat;
+import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.metadata.voter.StoredNotes;
 import dev.magpie.server.metadata.voter.Voter;
 import java.io.IOException;
@@ -176,9 +177,6 @@ class FormerVotersTest {
 
   /** Until it does, no seat can pass to x. */
   @Test
-  @ExpectedToFail(
-      value = "No voter saw a move, so the address in the configuration of x stands",
-      withExceptions = AssertionError.class)
   void aNodeLearnsAnAddressThatWasChangedInTheConfigurationsOfAllVoters() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       cluster.start("x");
@@ -190,6 +188,47 @@ class FormerVotersTest {
       // Each node searches for the voters once a second.
       Thread.sleep(2000);
       assertThat(cluster.node("x").seatKeeper.servers()).contains(cluster.endpoint("v1"));
+    }
+  }
+
+  /** It uses the other two voters, so it has no cause to search. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatHasJoined(boolean movedVoterJoins) throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.start("x");
+      Metadata member = cluster.node("x").join();
+      cluster.stop(FOUNDERS);
+      cluster.moveTo("v1", Rig.endpoint("v1"));
+      cluster.start(FOUNDERS);
+      cluster.awaitServing(FOUNDERS);
+      await("x is in touch again", member::connected);
+
+      if (movedVoterJoins) {
+        cluster.node("v1").join();
+        await(
+            "x knows",
+            () -> cluster.node("x").seatKeeper.servers().contains(cluster.endpoint("v1")));
+      }
+      cluster.handOver("v0", "x");
+      cluster.assertNothingLost("x", "v1", "v2");
+    }
+  }
+
+  @Test
+  void aNodeThatHasAnotherNameForAVoterKeepsIt() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      List<Endpoint> own = cluster.rig.voters;
+      Stream.of(FOUNDERS).forEach(cluster::rename);
+      cluster.start("x");
+      cluster.node("x").join();
+      cluster.stop("v2");
+
+      // Each node searches for the voters once a second.
+      Thread.sleep(2000);
+      assertThat(cluster.node("x").seatKeeper.servers())
+          .isEqualTo(Stream.of(FOUNDERS).map(cluster::endpoint).toList());
+      assertThat(cluster.node("v0").seatKeeper.servers()).isEqualTo(own);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
@@ -162,6 +163,9 @@ public final class SeatKeeper implements AutoCloseable {
         if (member != null && member.connected()) {
           exchangeWith(member.directory());
           remindFormerVoters(member.directory().view());
+          if (tick % TICKS_BETWEEN_SEARCHES == 0 && mayHaveMissedAMove(member.directory().view())) {
+            locate(seating.holders());
+          }
         } else if (tick % TICKS_BETWEEN_SEARCHES == 0) {
           search();
         }
@@ -196,15 +200,34 @@ public final class SeatKeeper implements AutoCloseable {
    * node has no history by which to know a wrong disk, so it compares the answers with each other.
    */
   private void search() {
-    List<CompletableFuture<Optional<Standing>>> answers =
-        Stream.concat(seating.holders().stream(), config.voters().stream())
-            .map(Endpoint::peerAddress)
-            .distinct()
-            .map(this::ask)
-            .toList();
-    Futures.all(answers)
-        .thenRun(
-            () -> learnUndisputed(answers.stream().flatMap(its -> its.join().stream()).toList()));
+    locate(Stream.concat(seating.holders().stream(), config.voters().stream()).toList())
+        .thenAccept(this::learnUndisputed);
+  }
+
+  /**
+   * Asks these voters, and gives their answers. One that is silent is also tried where the others
+   * have it. If it is there, it finds that we had it elsewhere, and records its move.
+   */
+  private CompletableFuture<List<Standing>> locate(List<Endpoint> voters) {
+    return Futures.valuesOf(
+            voters.stream().map(Endpoint::peerAddress).distinct().map(this::ask).toList())
+        .thenApply(
+            answers -> {
+              List<Standing> heard = answers.stream().flatMap(Optional::stream).toList();
+              seating.otherAddressesOfTheSilent(heard).forEach(this::ask);
+              return heard;
+            });
+  }
+
+  private boolean mayHaveMissedAMove(ClusterView view) {
+    return seating.holders().stream()
+        .anyMatch(
+            holder -> {
+              Member member = view.members().get(holder.id());
+              return member != null
+                  && !member.peerAddress().equals(holder.peerAddress())
+                  && !seating.isListed(member.peerAddress());
+            });
   }
 
   private void learnUndisputed(List<Standing> voters) {
@@ -413,6 +436,8 @@ public final class SeatKeeper implements AutoCloseable {
           Refusal.unavailable(config.id() + " has not joined yet"));
     }
     Directory directory = member.directory();
+    // A voter that has moved, but has not joined since, would seem to be down at every try.
+    locate(seating.holders());
     return currentSeats(member)
         .thenCompose(
             current ->

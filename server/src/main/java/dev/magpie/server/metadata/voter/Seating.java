@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -213,6 +214,19 @@ public final class Seating {
         && theirs.handover() == ours.handover()
         && theirs.moves() >= ours.moves()
         && !Endpoint.of(theirs).peerAddress().equals(Endpoint.of(ours).peerAddress());
+  }
+
+  /** Where the proven ones among these voters have the rest, if that is not where we have them. */
+  List<String> otherAddressesOfTheSilent(List<Standing> heard) {
+    List<String> addresses = new ArrayList<>();
+    for (Standing its : heard) {
+      LongStream.rangeClosed(1, its.seats().size())
+          .filter(seat -> heard.stream().noneMatch(answer -> answer.number() == seat))
+          .filter(seat -> its.proven() && isClaimedElsewhere(seat, its.seats()))
+          .forEach(
+              seat -> addresses.add(Endpoint.of(its.seats().get((int) seat - 1)).peerAddress()));
+    }
+    return addresses.stream().distinct().toList();
   }
 
   /** Takes a leader's seats if it has refused a handover of ours, and says whether it has. */

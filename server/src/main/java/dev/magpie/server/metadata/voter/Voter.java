@@ -312,7 +312,25 @@ public final class Voter implements AutoCloseable {
                 Refusal.FORBIDDEN,
                 null,
                 config.id() + " knows neither this node nor any voter in its configuration"))
-        : otherVoters.learn(ask).thenApply(done -> standing());
+        : otherVoters
+            .learn(ask)
+            .thenApply(
+                sameSeats -> {
+                  if (sameSeats) {
+                    recordUnseenMove(ask);
+                  }
+                  return standing();
+                });
+  }
+
+  /**
+   * If the other voters were told our new address by their configurations, none has seen us move. A
+   * node that only has another name for our host reaches us as it lists us, without introduction.
+   */
+  private void recordUnseenMove(Standing.Ask ask) {
+    if (ask.number() == 0 && ask.introduction() != null && waitingFor().isEmpty()) {
+      otherVoters.seating().claimAddress(ask.seats());
+    }
   }
 
   /**
