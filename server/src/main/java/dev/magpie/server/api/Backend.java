@@ -41,6 +41,9 @@ public interface Backend {
   /** The time of day that the cluster agrees on. */
   long timeMs();
 
+  /** For how long a window waits for late senders. */
+  long graceMs();
+
   /** In plain words, if most voters' clocks disagree with that time. From memory. */
   @Nullable String timeDisagreement();
 

@@ -15,14 +15,14 @@ public final class LatestAnswer {
   /**
    * Writes no more than the largest {@code merchants}, each of which makes four series.
    *
-   * @param lagMs how long ago the window after this one ended
+   * @param overdueMs how long ago the grace of the window after this one ended
    */
-  public static void write(Page page, WindowResult result, int merchants, long lagMs) {
+  public static void write(Page page, WindowResult result, int merchants, long overdueMs) {
     page.gauge(
         "window_end_timestamp_seconds",
         "When the window ended that these figures speak of.",
         result.endMs() / 1e3);
-    if (lagMs > STALE_MS) {
+    if (overdueMs > STALE_MS) {
       return;
     }
     page.gauge(

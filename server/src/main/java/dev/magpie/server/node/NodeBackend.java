@@ -107,6 +107,11 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public long graceMs() {
+    return parts().core().context().graceMs();
+  }
+
+  @Override
   public @Nullable String timeDisagreement() {
     return parts().clock().disagreement();
   }

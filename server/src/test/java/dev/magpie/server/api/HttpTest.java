@@ -10,8 +10,10 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Headers;
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.runtime.NoAnswer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -48,6 +50,49 @@ class HttpTest extends ServedApi {
     assertThat(get("/v1/regions").headers().firstValue(Headers.CLUSTER))
         .hasValue(MemoryBackend.CLUSTER);
     assertThat(get("/-/healthy").headers().firstValue(Headers.CLUSTER)).isEmpty();
+  }
+
+  /** As on a node that has just woken from a pause, and whose time is behind. */
+  @Test
+  void aReplayGets404OnlyIfThePublisherConfirmsThatItsWindowIsNotPublished() throws Exception {
+    backend.publish(0, 3);
+    backend.replays =
+        group -> CompletableFuture.failedFuture(new Refusal(Refusal.NOT_FOUND, "to", "not ended"));
+    backend.truth = completedFuture(new Backend.Published(0, 7));
+    problem(503, get("/v1/replay?from=6&to=7"));
+    problem(404, get("/v1/replay?from=6&to=8"));
+
+    backend.truth = CompletableFuture.failedFuture(Refusal.unavailable("cut off"));
+    problem(503, get("/v1/replay?from=6&to=8&group=0"));
+  }
+
+  @Test
+  void aScrapeHasTheAnswerUntilTheNextIsThirtySecondsBeyondItsGrace() throws Exception {
+    WindowResult.Tree tree = new WindowResult.Tree("flat", 1);
+    WindowResult.Fold fold = new WindowResult.Fold(tree, tree);
+    backend.results =
+        window ->
+            Json.toBytes(
+                new WindowResult(
+                    0,
+                    0,
+                    10_000,
+                    "complete",
+                    List.of(),
+                    0,
+                    0,
+                    null,
+                    List.of(),
+                    0,
+                    List.of(),
+                    fold));
+    backend.publish(0, 0);
+    backend.graceMs = 60_000;
+
+    backend.timeMs = 20_000 + 60_000 + 30_000;
+    assertThat(get("/metrics?only=answer").body()).contains("magpie_window_events ");
+    backend.timeMs = 20_000 + 60_000 + 30_001;
+    assertThat(get("/metrics?only=answer").body()).doesNotContain("magpie_window_events ");
   }
 
   @Test

@@ -61,6 +61,8 @@ final class MemoryBackend implements Backend, RegionRegistry {
   volatile LongFunction<byte[]> results = window -> resultOf(window).getBytes(UTF_8);
   volatile CompletableFuture<Void> confirmation = completedFuture(null);
   volatile boolean ready = true;
+  volatile long timeMs;
+  volatile long graceMs;
   private volatile long firstWindow = Long.MAX_VALUE;
   private volatile Published known = new Published(0, -1);
   private volatile Listing listing = new Listing(List.of(), 1024, false);
@@ -104,7 +106,12 @@ final class MemoryBackend implements Backend, RegionRegistry {
 
   @Override
   public long timeMs() {
-    return 0;
+    return timeMs;
+  }
+
+  @Override
+  public long graceMs() {
+    return graceMs;
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.StreamedBody;
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -57,11 +58,32 @@ final class ReplayBody implements StreamedBody {
             all ->
                 body.readFrom(
                     all.stream().map(g -> backend.replay(g, range.from(), range.to())).toList()))
+        .exceptionallyCompose(failure -> confirmed(failure, backend, range.to()))
         .whenComplete(
             (response, failure) -> {
               if (failure != null) {
                 body.close();
               }
+            });
+  }
+
+  /**
+   * That a window has not ended rests on this node's time and on a group's owner. After a pause
+   * both can be behind, so the publisher must confirm it.
+   */
+  private static CompletableFuture<Response> confirmed(
+      Throwable failure, Backend backend, long window) {
+    if (!(Loop.cause(failure) instanceof Refusal refusal
+        && refusal.status() == Refusal.NOT_FOUND)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return backend
+        .published()
+        .thenApply(
+            published -> {
+              throw window > published.latest()
+                  ? refusal
+                  : Refusal.unavailable("this node is behind: window " + window + " has ended");
             });
   }
 

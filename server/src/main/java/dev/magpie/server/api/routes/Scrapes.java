@@ -55,8 +55,8 @@ final class Scrapes {
               }
               WindowResult latest = tally.latest();
               if (!"node".equals(only) && latest != null) {
-                long nextEndMs = backend.layout().endOf(latest.window() + 1);
-                LatestAnswer.write(page, latest, merchants, backend.timeMs() - nextEndMs);
+                long nextDueMs = backend.layout().endOf(latest.window() + 1) + backend.graceMs();
+                LatestAnswer.write(page, latest, merchants, backend.timeMs() - nextDueMs);
               }
               return Response.of(200, Page.CONTENT_TYPE, page.toBytes());
             },
