@@ -2,6 +2,7 @@ package dev.magpie.lab.verify;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.WindowResult;
@@ -39,7 +40,8 @@ final class GroupReplay implements Consumer<SavedBatch> {
   @Override
   public void accept(SavedBatch saved) {
     Batch batch = saved.batch();
-    if (!seen.add(batch.id())) {
+    // Spans are known one by one, and batches of different spans can have one name.
+    if (!Fingerprint.namesSpans(batch.id()) && !seen.add(batch.id())) {
       violation("holds " + batch.id() + " twice");
     }
     int rowStart = layout.rowStartOf(batch.id().source());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.SavedBatch;
@@ -47,6 +48,17 @@ class GroupReplayTest {
         .satisfiesExactly(
             first -> assertThat(first).contains("an event of shard 2"),
             second -> assertThat(second).endsWith("twice"));
+  }
+
+  /** The new spans of a regrouped retry are saved under the name of its first span. */
+  @Test
+  void batchesOfSpansMayShareAName() {
+    GroupReplay replay = replayOfGroupZero();
+    BatchId name = Fingerprint.toId("api", new byte[Fingerprint.BYTES]);
+    replay.accept(new SavedBatch(OpenWindows.ALL, Batch.of(name, List.of(in(0, 7000)))));
+    replay.accept(new SavedBatch(OpenWindows.ALL, Batch.of(name, List.of(in(0, 7001)))));
+    assertThat(replay.violations()).isEmpty();
+    assertThat(replay.tally().events()).isEqualTo(2);
   }
 
   private static GroupReplay replayOfGroupZero(Integer... missing) {
