@@ -25,4 +25,4 @@ A bookie that reaches half of the machines, but neither the voters nor a writer,
 
 ## Review
 
-Someone else only read the fix. A bookie that was paused still finds that out before it counts any probe, but one on the smaller side of a split in a crowd [may not notice](suspicions.md). The test cluster's new clock is the old one unless a test replaces it, so no existing test is weaker.
+Someone else only read the fix. A bookie that was paused still finds that out before it counts any probe, but one on the smaller side of a split in a crowd [did not notice](bug-split-bookie-seems-in-touch.md). Since that was fixed, it takes answers from more than half of the machines. The test cluster's new clock is the old one unless a test replaces it, so no existing test is weaker.

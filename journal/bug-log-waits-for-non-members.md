@@ -6,6 +6,8 @@ Status: open.
 
 Two of five storage machines were away for good. Then a log's writer ended, and two members of its open segment restarted before another took over, as they do in a restart of all. All three members were back, and yet the log waited until an operator gave up one of the absent machines. `status` names them.
 
+A new cluster waits in the same way if two storage machines start their bookies, and are lost before its logs have begun.
+
 ## Cause
 
 This is the price of [the wait for lost segments](bug-second-line.md). Before it, such a log went on by itself.
@@ -16,9 +18,12 @@ In a second run, the log moved to the two absent machines while its members were
 
 We keep the wait, since `magpie give-up` or the removal of a dead node ends it, and nothing undoes the loss. A rolling restart does not meet it, because writers roll over as each member returns.
 
+Two ways to narrow the wait were thought through, and not built. To go on when just one member has run all the time would lose the segment whenever that one member was cut off, where today it takes two.
+And a clean stop of the members proves nothing, since a writer that is still alive can move its log without them.
+
 ## Test
 
-`ManifestTailTest.aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines` is expected to fail. `itDoesNotAfterARollingRestart` passes.
+`ManifestTailTest.aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines` and `norDoesANewLog` are expected to fail. `itDoesNotAfterARollingRestart` passes.
 
 ## Review
 

@@ -28,4 +28,4 @@ A member that is far behind at a roll-over fetches the rest of the old segment b
 ## Review
 
 Someone else read whether the fence can stall or stop an honest writer. It cannot, since a tail is sent only after the manifest has closed those ledgers, and the writer then ignores their answers.
-Two tests showed that [a resumed writer can still get round it](bug-resumed-writer-escapes-tail.md), although no member has missed all since the snapshot.
+Two tests showed that [a resumed writer could still get round it](bug-resumed-writer-escapes-tail.md), although no member had missed all since the snapshot. Both ways are closed now.

@@ -19,7 +19,7 @@ When the metadata returned, it closed its segment where it believed the log to e
 - The bookie on the writer's own machine went back too, and would take the new bytes. So it is sent an entry only once a member on another machine has synced it.
   At first it took them, and dropped them when it found that it had been put back. That left wrong bytes if it was restarted first, and [could drop a last copy](bug-resumed-bookie-drops-last-copy.md).
 - A takeover believes no bookie that is behind its marks, and a bookie that finds itself behind them stops its node's writers.
-- A second member that has missed everything since the snapshot cannot tell the new entries from the old. So a bookie that has neither taken an append nor reached the metadata or half of the storage machines for 30 s takes no more appends to the ledgers from before.
+- A second member that has missed everything since the snapshot cannot tell the new entries from the old. So a bookie that has neither taken an append nor reached the metadata or most of the storage machines for 30 s takes no more appends to the ledgers from before.
   The writer must then roll over, which needs the metadata, and is checked as above. The bookie still vouches for what it never had, so takeovers wait no more than before.
 
 What remains is a second member that has missed everything since the snapshot and does not know it: it was away for under 30 s, its clock stood still, or only the writer's entries did not reach it. It takes the new entries in the places of older ones,

@@ -27,19 +27,20 @@ The members could have waited for a mark instead, but appends would then wait fo
 That still lost a segment if its members were down when the log was next taken over, as when some nodes start late after a crash of all. We had argued that to wait for them would stop the cluster at each single failure.
 That was wrong, because a tail is on two machines, so one machine may stay silent. Now a takeover waits for all other machines but one, unless two members have run ever since the open segment began. It does so above 32 nodes too.
 
+A log's first segment was still lost in that way, since a log without segments waited for nobody, and above 32 nodes even asked nobody. Now its takeover waits like any other, for the nodes whose bookies have had a run.
+A node that has joined but never started its bookie is not awaited, or it could keep a new cluster from starting. An earlier try at this wait was dropped, because `CrowdTest` failed with it for a cause that nobody traced. That test passes with this one, unchanged.
+
 ## Why no fix is possible
 
 In each case that is left, nodes d and e hold a segment that the metadata has lost, and are down. Nodes a, b and c are up, and hold no trace of it.
 
-- **The metadata has also forgotten that d and e joined.** Compare a run in which they never joined. The metadata and all nodes that run are the same in both, and in the second nothing is wrong, so the log must go on (P59). There is nobody to wait for.
+- **The metadata has also forgotten that d and e joined,** or for a first segment that their bookies ever ran. Compare a run in which they never did. The metadata and all nodes that run are the same in both, and in the second nothing is wrong, so the log must go on (P59). There is nobody to wait for.
 - **The former members ran on, but neither the tail nor the step back reached them.** The writer could not reach them, and they left no mark in the time that was undone. Compare a run in which the writer crashed before it rolled over,
   and d and e are gone for good. They hold nothing of this log then, and a, b and c are the same in both runs. One of two things must give. Either a writer waits until two former members have synced the tail.
   Then two slow or failing disks stop a log that has healthy machines to move to (P61, P64). Or a takeover waits whenever two machines are silent. Then the loss of any two machines, or of one zone, stops every later takeover until an operator acts (P59).
   Further witnesses for each segment would only move the number: the machines that let a writer go on must overlap those that let a takeover go on, and P64 allows any number of failing disks.
-- **It was the log's first segment.** Compare a run in which d and e were lost just before the log began, which every log does in its cluster's first seconds. To wait would need an operator there (P59).
-  We tried that wait, for nodes that have had a run. Above 32 nodes it connects each new owner to every storage node, and `CrowdTest` failed with it, for a cause that we did not trace. It was left out.
 
-The second and third choices are between promises. Only the first case leaves no choice at all. In each of them, d and e [keep the segment and report it](bug-lost-segment-deleted-silently.md) when they return, or object to the metadata.
+The second case is a choice between promises. Only the first leaves no choice at all. In both, d and e [keep the segment and report it](bug-lost-segment-deleted-silently.md) when they return, or object to the metadata.
 
 One more pair of runs cannot be told apart, but loses nothing. If a node has not run since its disk was copied, the copy's later state is exactly what its own disk would hold had the metadata gone back. So logs wait for it as for a node that is down.
 
@@ -52,17 +53,19 @@ Each new segment costs its members one more small entry and two short-lived file
 and waits up to a second if two machines have just fallen silent. That was not measured either.
 
 After two members of an open segment have restarted, its log waits while two other storage machines are away, until one returns or is given up. That is [a bug of its own](bug-log-waits-for-non-members.md). Above 32 nodes, such a takeover connects to every storage node for five seconds.
+Both costs now also fall on a new cluster, whose logs all begin with their first segments. That was not measured in a large cluster.
 
 ## Test
 
 `OldMetadataTest` puts the metadata back directly, with the nodes stopped and with them running. `aStepBackThatIsShorterThanTheLastMarkIsNoticedToo` and `ManifestTailTest` put it back by less than a mark.
-In `ManifestTailTest`, `aSegmentIsKeptThoughAllThatKnowOfItAreDown` and `soIsItInACrowd` show the wait.
-`soIsOneOnNodesThatTheMetadataHasForgottenToo`, `soIsOneThatBeganWhileTheFormerMembersRanButWereCutOff` and `soIsTheFirstSegmentOfALog` show what remains, and are expected to fail.
+In `ManifestTailTest`, `aSegmentIsKeptThoughAllThatKnowOfItAreDown` and `soIsItInACrowd` show the wait, and `soIsTheFirstSegmentOfALog` and `soIsTheFirstSegmentInACrowd` show it for a first segment.
+The former used to demand a takeover while d and e stayed down, which no fix could give. It now demands that the log waits for them, and loses nothing once they are back.
+`soIsOneOnNodesThatTheMetadataHasForgottenToo` and `soIsOneThatBeganWhileTheFormerMembersRanButWereCutOff` show what remains, and are expected to fail.
 
 ## Review
 
 Someone else read the tails, the survey and the marks for false alarms and hangs with one bad disk, and found none that ordinary faults cause. The simulation does not run this code.
 The reading also found [a drill that is many runs ahead](bug-drill-ahead-by-many-runs.md) and [tails with long ids](bug-tail-with-long-id.md).
 A second reviewer tried the wait with two of five machines away. A rolling restart does not meet it, and a restart of two members together with the writer does.
-That review also took out a false claim, that some logs begin only with the first large result. So the first segment is the weakest of the three arguments: to wait there would cost little in a small cluster.
+That review also took out a false claim, that some logs begin only with the first large result. So to wait before a first segment costs little, and that wait was added since.
 A third engineer read the change that lets `aSegmentIsKeptThoughAllThatKnowOfItAreDown` try its takeover again. Each try must still fail, and the reason must still come to name d and e, so the test gives up nothing that a promise needs.

@@ -3,6 +3,7 @@ package dev.magpie.server.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Bookies.Added;
@@ -92,6 +93,8 @@ final class LedgerWriter {
   // When each entry was added that no member has answered for yet.
   private final TreeMap<Long, Long> unansweredSinceMs = new TreeMap<>();
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
+  // Each completes once so many entries are durable.
+  private final TreeMap<Long, CompletableFuture<Void>> flushes = new TreeMap<>();
   private final LedgerEntry marker;
   private long triedMs = Long.MIN_VALUE / 2;
   private Runnable onChange = () -> {};
@@ -101,6 +104,7 @@ final class LedgerWriter {
   private long syncedElsewhere = 1;
   private long bytes;
   private long durable;
+  private int rollOvers;
   private boolean fenced;
   private boolean alwaysSpent;
 
@@ -135,6 +139,30 @@ final class LedgerWriter {
   /** Completes when the marker is durable. */
   CompletableFuture<Void> opened() {
     return opened;
+  }
+
+  /** Completes when all that has been added so far is durable. */
+  CompletableFuture<Void> flushed() {
+    return durable == added
+        ? CompletableFuture.completedFuture(null)
+        : flushes.computeIfAbsent(added, count -> new CompletableFuture<>());
+  }
+
+  /**
+   * Tells the members that are up that the segment may be closed, so that they refuse this writer
+   * if it forgets that. Completes when they have answered.
+   */
+  CompletableFuture<Void> announceRollOver() {
+    rollOvers++;
+    return Futures.all(
+        copies.stream()
+            .filter(copy -> copy.health.isUp())
+            .map(copy -> send(copy, LedgerEntry.announcement(ledger)))
+            .toList());
+  }
+
+  private CompletableFuture<Added> send(Copy copy, LedgerEntry entry) {
+    return bookies.append(copy.node, entry, rollOvers);
   }
 
   /** Runs when more is durable, or a fence is met. */
@@ -191,9 +219,7 @@ final class LedgerWriter {
         copy.failedTrial = false;
       } else if (isFed(copy) && !copy.onTrial) {
         copy.onTrial = true;
-        bookies
-            .append(copy.node, marker)
-            .thenAccept(answer -> loop.execute(() -> tried(copy, answer)));
+        send(copy, marker).thenAccept(answer -> loop.execute(() -> tried(copy, answer)));
       }
     }
   }
@@ -291,9 +317,7 @@ final class LedgerWriter {
     }
     long upTo = added;
     copy.standInSent = upTo;
-    bookies
-        .append(copy.node, marker)
-        .thenAccept(answer -> loop.execute(() -> stoodIn(copy, upTo, answer)));
+    send(copy, marker).thenAccept(answer -> loop.execute(() -> stoodIn(copy, upTo, answer)));
   }
 
   private void stoodIn(Copy copy, long upTo, Added answer) {
@@ -355,13 +379,13 @@ final class LedgerWriter {
       copy.sentBelow = Math.max(copy.sentBelow, id + 1);
       copy.entriesInFlight++;
       copy.bytesInFlight += size;
-      bookies
-          .append(copy.node, entry)
-          .thenAccept(answer -> loop.execute(() -> answered(copy, id, size, answer)));
+      int counted = rollOvers;
+      send(copy, entry)
+          .thenAccept(answer -> loop.execute(() -> answered(copy, id, size, counted, answer)));
     }
   }
 
-  private void answered(Copy copy, long id, int size, Added answer) {
+  private void answered(Copy copy, long id, int size, int countedRollOvers, Added answer) {
     if (answer != Added.FAILED) {
       unansweredSinceMs.headMap(id, true).clear();
     }
@@ -375,7 +399,11 @@ final class LedgerWriter {
           copy.synced++;
         }
       }
-      case FENCED -> fenced = true;
+      case FENCED -> {
+        // An announcement may have overtaken the entry. A true fence stops the next try too.
+        copy.failed |= countedRollOvers < rollOvers;
+        fenced |= countedRollOvers == rollOvers;
+      }
       case REFUSED -> copy.dropped = true;
       case FAILED -> copy.failed = true;
     }
@@ -393,6 +421,9 @@ final class LedgerWriter {
     }
     if (durable > 0) {
       opened.complete(null);
+    }
+    while (!flushes.isEmpty() && flushes.firstKey() <= durable) {
+      flushes.pollFirstEntry().getValue().complete(null);
     }
   }
 

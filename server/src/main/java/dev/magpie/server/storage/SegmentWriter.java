@@ -4,6 +4,7 @@ import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.manifest.Manifest;
@@ -29,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * two ledgers a successor would read. So it writes to both, and an entry counts when it is durable
  * in both. Nothing waits for the metadata store.
  *
+ * <p>It announces the roll-over to the old members before it records it. So they refuse it if its
+ * machine is resumed from a snapshot that knows only the old ledger.
+ *
  * <p>No entry counts in a new segment alone until its members have synced the manifest's tail, so
  * that the segment can be found even if the metadata goes back in time.
  *
@@ -39,6 +43,8 @@ final class SegmentWriter implements LogWriter {
   // Counted in ticks, so that a pause of this process is not blamed on the bookies.
   private static final int STUCK_TICKS = 200;
   private static final int TICKS_BETWEEN_ROLLS = 4;
+  // A member that is silent for longer must not keep the log from moving away from it.
+  private static final long ANNOUNCEMENT_MS = 200;
 
   /** What all writers of a store share. */
   record Shared(
@@ -57,8 +63,13 @@ final class SegmentWriter implements LogWriter {
     }
   }
 
-  /** A new ledger, and by member of the open one, how many entries it has recorded as synced. */
-  private record RollOver(LedgerWriter ledger, Map<String, Long> synced) {}
+  /**
+   * A new ledger, and what the metadata says of the open one.
+   *
+   * @param synced by member, how many entries it has recorded as synced
+   * @param superseded the manifest has a later segment
+   */
+  private record RollOver(LedgerWriter ledger, Map<String, Long> synced, boolean superseded) {}
 
   private final Shared shared;
   private final String log;
@@ -260,14 +271,31 @@ final class SegmentWriter implements LogWriter {
     }
   }
 
+  /**
+   * A writer that has forgotten a roll-over would announce this one under the same number, and get
+   * past the members. So it looks at the manifest first. That read follows the write that took the
+   * new ledger's id, and so shows all that this node has written before.
+   */
   private CompletableFuture<RollOver> prepare(Segment open, LedgerWriter fresh) {
-    return shared.fleet().recordedProgress(open).thenApply(synced -> new RollOver(fresh, synced));
+    CompletableFuture<Boolean> superseded =
+        shared.fleet().takesAnnouncements()
+            ? shared
+                .manifests()
+                .read(log)
+                .thenApply(now -> now.manifest().openLedger() > open.ledger())
+            : CompletableFuture.completedFuture(false);
+    return shared
+        .fleet()
+        .recordedProgress(open)
+        .thenCombine(superseded, (synced, late) -> new RollOver(fresh, synced, late));
   }
 
   private void opened(RollOver rollOver, BiPredicate<Manifest, List<String>> admission) {
     if (current.ledger().hasForgotten(rollOver.synced())) {
       // To close the segment here would cut off entries that were acknowledged before.
       fail("has been put back to an earlier state");
+    } else if (rollOver.superseded()) {
+      fail("was taken over");
     }
     if (failure != null) {
       return;
@@ -277,12 +305,26 @@ final class SegmentWriter implements LogWriter {
     next = successor;
     ledger.onChange(this::report);
     pending.forEach(append -> ledger.add(append.entry()));
-    record(
-        current.segment(),
-        successor,
+    Segment old = current.segment();
+    Predicate<Manifest> admits =
         manifest ->
-            ledger.ledger() >= manifest.ledgersFrom()
-                && admission.test(manifest, ledger.members()));
+            ledger.ledger() >= manifest.ledgersFrom() && admission.test(manifest, ledger.members());
+    Runnable record = () -> record(old, successor, admits);
+    if (shared.fleet().takesAnnouncements()) {
+      shared.loop().after(announce(ledger), done -> record.run(), never -> {});
+    } else {
+      record.run();
+    }
+  }
+
+  /**
+   * It also waits until the new ledger has the pending entries: the old members may have taken
+   * those already, and a resumed writer could still acknowledge them.
+   */
+  private CompletableFuture<Void> announce(LedgerWriter successor) {
+    CompletableFuture<Void> safe =
+        CompletableFuture.allOf(current.ledger().announceRollOver(), successor.flushed());
+    return Futures.doneOrAfter(safe, shared.loop(), ANNOUNCEMENT_MS);
   }
 
   /**

@@ -82,7 +82,7 @@ final class SimulatedBookie {
         guard.restore(entry.ledger(), entry.id(), write);
         return;
       }
-      switch (guard.append(entry.ledger(), entry.id(), write)) {
+      switch (guard.append(entry.ledger(), entry.id(), 0, write)) {
         case TAKEN -> {}
         case FENCED -> {
           scheduler.reach(Rare.APPEND_FENCED);

@@ -43,17 +43,7 @@ class ManifestTailTest extends OldMetadataFixture {
   @Test
   void aSegmentIsKeptThoughAllThatKnowOfItAreDown() throws Exception {
     loseASegmentThatOnlyDAndEKnow();
-    cluster.start(ALL);
-    LedgerLogStore store = cluster.client().store;
-    // On a busy machine, a try may fail for a slow member first.
-    await(
-        () -> {
-          assertThat(catchThrowable(store.takeOver(LOG, 2)::join)).isNotNull();
-          return store.waitingFor().toString().contains("waiting for storage node d or e");
-        });
-
-    cluster.start("d", "e");
-    assertNothingIsLost();
+    assertThatTheLogWaitsForDAndEAndLosesNothing();
   }
 
   @Test
@@ -80,18 +70,16 @@ class ManifestTailTest extends OldMetadataFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a, b and c are as they would be had d and e crashed before the log began",
-      withExceptions = AssertionError.class)
   void soIsTheFirstSegmentOfALog() throws Exception {
-    cluster.add(ALL);
-    cluster.start("d", "e");
-    try (Client client = cluster.client()) {
-      written.append(client.takeOver(LOG, 1), 10);
-    }
-    cluster.stop("d", "e");
-    putManifestBack(Document.NONE);
-    cluster.start(ALL);
+    loseTheFirstSegment();
+    assertThatTheLogWaitsForDAndEAndLosesNothing();
+  }
+
+  @Test
+  void soIsTheFirstSegmentInACrowd() throws Exception {
+    loseTheFirstSegment();
+    cluster.bystanders = Crowd.SMALL;
+    cluster.start("a", "b", "c", "d", "e");
     assertNothingIsLost();
   }
 
@@ -131,6 +119,17 @@ class ManifestTailTest extends OldMetadataFixture {
     cluster.start("a", "b");
 
     assertThatCode(cluster.client().store.takeOver(LOG, 2)::join).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a, b and c are as they would be had d and e taken a segment that the metadata lost",
+      withExceptions = AssertionError.class)
+  void norDoesANewLog() throws Exception {
+    cluster.start("a", "b", "c", "d", "e");
+    cluster.stop("d", "e");
+
+    assertThatCode(cluster.client().store.takeOver(LOG, 1)::join).doesNotThrowAnyException();
   }
 
   /** A writer leaves its segment as each member returns, so two have always run since it began. */
@@ -243,6 +242,30 @@ class ManifestTailTest extends OldMetadataFixture {
       delivered.complete(null);
       first.join();
     }
+  }
+
+  private void assertThatTheLogWaitsForDAndEAndLosesNothing() throws Exception {
+    cluster.start(ALL);
+    LedgerLogStore store = cluster.client().store;
+    // On a busy machine, a try may fail for a slow member first.
+    await(
+        () -> {
+          assertThat(catchThrowable(store.takeOver(LOG, 2)::join)).isNotNull();
+          return store.waitingFor().toString().contains("waiting for storage node d or e");
+        });
+
+    cluster.start("d", "e");
+    assertNothingIsLost();
+  }
+
+  private void loseTheFirstSegment() throws Exception {
+    cluster.add(ALL);
+    cluster.start("d", "e");
+    try (Client client = cluster.client()) {
+      written.append(client.takeOver(LOG, 1), 10);
+    }
+    cluster.stop("d", "e");
+    putManifestBack(Document.NONE);
   }
 
   /** The members of the last listed segment were away when the log moved to other machines. */

@@ -2,14 +2,17 @@ package dev.magpie.server.storage;
 
 import static dev.magpie.server.storage.StorageCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Documents.Document;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.storage.StorageCluster.Client;
+import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.History;
@@ -18,7 +21,9 @@ import dev.magpie.server.storage.manifest.Progress;
 import dev.magpie.server.storage.manifest.Segment;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -65,14 +70,52 @@ class ResumedWriterTest extends OldMetadataFixture {
 
   /** Its machine went down once the manifest had the new segment, and before it sent the tail. */
   @Test
-  @ExpectedToFail(
-      value = "only a tail fences the old ledger, and none was sent",
-      withExceptions = AssertionError.class)
   void norToOneThatItClosedJustBeforeItWentDown() throws Exception {
     LogWriter writer = writeTen(cluster.client());
+    announceARollOver(writer);
     rollOverAtTen(cluster.client().store, ALL);
 
     assertTheNextEntryIsRefusedOrKept(writer);
+  }
+
+  /** It would count that roll-over as the one that it has forgotten, and get past the members. */
+  @Test
+  void itAnnouncesNoRollOverOfASegmentThatIsClosed() throws Exception {
+    cluster.segmentBytes(1000);
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    rollOverAtTen(cluster.client().store, ALL);
+    client.documents.out = false;
+    await(writer::hasFailed);
+
+    // The members would refuse these after an announcement.
+    for (String node : ALL) {
+      assertThat(sendMarker(client.store, writer.mark().segment(), node)).isEqualTo(Added.SYNCED);
+    }
+  }
+
+  /** The same with a real roll-over. Here it is the resumed writer's entry that is sent by hand. */
+  @Test
+  void theMembersKnowOfARollOverBeforeTheManifestDoes() throws Exception {
+    cluster.segmentBytes(5000);
+    Client client = cluster.client();
+    LogWriter writer = writeToThree(client, 1);
+    long ledger = writer.mark().segment();
+    client.documents.answerDelays =
+        name -> name.equals("logs/" + LOG) ? new CompletableFuture<>() : completedFuture(null);
+    client.documents.out = true;
+    written.append(writer, 20);
+    client.documents.out = false;
+    Client resumed = cluster.client();
+    await(() -> resumed.manifest(LOG).openLedger() != ledger);
+
+    LedgerEntry next = LedgerEntry.of(ledger, 21, 20, 0, AFTER_THE_RESUME);
+    for (String node : ALL) {
+      assertThat(resumed.store.fleet().bookies().append(node, next).join()).isEqualTo(Added.FENCED);
+    }
+    // The writer that remembers goes on, though it never hears what became of the manifest.
+    written.append(writer, 10);
+    assertNothingIsLost();
   }
 
   /**
@@ -197,11 +240,33 @@ class ResumedWriterTest extends OldMetadataFixture {
     Client client = cluster.client();
     long ledger = writeTen(client).mark().segment();
     List.of("a", "b").forEach(node -> cluster.node("c").client().to(node).reset(1));
-    await(() -> !cluster.node("c").store().health().reachesHalfOfTheMachines());
+    await(() -> !cluster.node("c").store().health().reachesMostMachines().join());
     keepFromTheMetadataForLong("c");
 
     LedgerEntry next = LedgerEntry.of(ledger, 11, 10, 0, AFTER_THE_RESUME);
     assertThat(client.store.fleet().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
+  }
+
+  /** Without the voters, the sessions of the other side seem to last for ever. */
+  @Test
+  void norDoesOneOnTheSmallerSideOfASplitInACrowd() throws Exception {
+    assertThatCIsOutOfTouchBesideDAlone(Crowd.SMALL, "e", "f", "g", "h", "i", "j");
+  }
+
+  @Test
+  void norDoesOneOnEitherSideOfAnEvenSplit() throws Exception {
+    assertThatCIsOutOfTouchBesideDAlone(0);
+  }
+
+  @Test
+  void anIdleMemberOfACrowdThatLacksOnlyTheVotersWasNotAway() throws Exception {
+    cluster.stop(ALL);
+    cluster.bystanders = Crowd.SMALL;
+    cluster.start("a", "b", "c", "d", "e", "f", "g", "h", "i");
+    long ledger = cluster.client().store.fleet().create(LOG, List.of(ALL), false).join();
+    keepFromTheMetadataForLong("c");
+
+    assertThat(sendMarker(cluster.client().store, ledger, "c")).isEqualTo(Added.SYNCED);
   }
 
   /** With long windows a log can be idle for minutes, and results must go on without the voters. */
@@ -262,12 +327,46 @@ class ResumedWriterTest extends OldMetadataFixture {
     await(() -> gainedMs.get() > 31_000);
   }
 
-  /** All of a roll-over but its tail. These nodes are sent the new ledger's marker. */
+  /**
+   * @param more further storage nodes, which are on the other side with a and b
+   */
+  private void assertThatCIsOutOfTouchBesideDAlone(int bystanders, String... more)
+      throws Exception {
+    cluster.stop(ALL);
+    cluster.bystanders = bystanders;
+    cluster.add(more);
+    cluster.start("a", "b", "c", "d");
+    cluster.start(more);
+    Client client = cluster.client();
+    long ledger = client.store.fleet().create(LOG, List.of(ALL), false).join();
+    Stream.concat(Stream.of("a", "b"), Stream.of(more))
+        .forEach(node -> cluster.node("c").client().to(node).reset(1));
+    keepFromTheMetadataForLong("c");
+
+    assertThat(sendMarker(client.store, ledger, "c")).isEqualTo(Added.REFUSED);
+  }
+
+  private static Added sendMarker(LedgerLogStore store, long ledger, String node) {
+    LedgerEntry marker = LedgerEntry.of(ledger, 0, -1, LOG.length(), LOG.getBytes(UTF_8));
+    return store.fleet().bookies().append(node, marker).join();
+  }
+
+  private void announceARollOver(LogWriter writer) throws Exception {
+    Bookies bookies = cluster.client().store.fleet().bookies();
+    LedgerEntry announcement = LedgerEntry.announcement(writer.mark().segment());
+    for (String node : ALL) {
+      assertThat(bookies.append(node, announcement, 1).join()).isEqualTo(Added.SYNCED);
+    }
+  }
+
+  /**
+   * A roll-over without its announcement and its tail. These nodes are sent the new ledger's
+   * marker.
+   */
   private static Manifest rollOverAtTen(LedgerLogStore store, String... reached) {
     long ledger = store.fleet().create(LOG, List.of(ALL), true).join();
-    LedgerEntry marker = LedgerEntry.of(ledger, 0, -1, LOG.length(), LOG.getBytes(UTF_8));
     for (String node : reached) {
-      assertThat(store.fleet().bookies().append(node, marker).join()).isEqualTo(Added.SYNCED);
+      assertThat(sendMarker(store, ledger, node)).isEqualTo(Added.SYNCED);
     }
     Segment next = new Segment(ledger, 10, List.of(ALL));
     return store.manifests().update(LOG, old -> old.continuedBy(next, 1)).join();

@@ -37,6 +37,8 @@ public final class BookieGuard {
   private static final class Witness {
     final BitSet taken = new BitSet();
     boolean fenced;
+    // The most that its writer is known to have announced.
+    int rollOvers;
     volatile boolean damaged;
   }
 
@@ -72,7 +74,13 @@ public final class BookieGuard {
     return trustedFrom;
   }
 
-  public Verdict append(long ledger, long entryId, Write write)
+  /**
+   * Takes an entry from the ledger's writer, if it may.
+   *
+   * @param rollOvers how many the writer has announced for this ledger. One that counts too few was
+   *     resumed from a snapshot, and the manifest may have closed its segment since.
+   */
+  public Verdict append(long ledger, long entryId, int rollOvers, Write write)
       throws IOException, InterruptedException {
     Witness witness = Objects.requireNonNullElseGet(witnessOf(ledger), Witness::new);
     synchronized (witness) {
@@ -80,7 +88,10 @@ public final class BookieGuard {
       if (!isTrusted(ledger)) {
         return Verdict.UNTRUSTED;
       }
-      if (witness.fenced || ledger < closedBelow.getOrDefault(LedgerIds.logNumberOf(ledger), 0L)) {
+      witness.rollOvers = Math.max(witness.rollOvers, rollOvers);
+      if (witness.fenced
+          || rollOvers < witness.rollOvers
+          || ledger < closedBelow.getOrDefault(LedgerIds.logNumberOf(ledger), 0L)) {
         return Verdict.FENCED;
       }
       restore(ledger, entryId, write);
@@ -105,6 +116,16 @@ public final class BookieGuard {
     if (witness != null) {
       synchronized (witness) {
         witness.fenced = true;
+      }
+    }
+  }
+
+  /** Like a fence, but only for appends that count fewer roll-overs. */
+  void hearOfRollOvers(long ledger, int rollOvers) {
+    Witness witness = witnessOf(ledger);
+    if (witness != null) {
+      synchronized (witness) {
+        witness.rollOvers = Math.max(witness.rollOvers, rollOvers);
       }
     }
   }

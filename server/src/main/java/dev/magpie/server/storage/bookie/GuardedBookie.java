@@ -33,6 +33,7 @@ import org.apache.bookkeeper.bookie.LedgerStorage;
 import org.apache.bookkeeper.bookie.StateManager;
 import org.apache.bookkeeper.common.util.Watcher;
 import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.bookkeeper.proto.BookieRequestHandler;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -111,6 +112,14 @@ final class GuardedBookie implements Bookie, LocalStore {
         tails.add(entry, context, answerTo(entry, callback, context));
         return;
       }
+      int rollOvers = Addressee.rollOversIn(to);
+      if (LedgerEntry.isAnnouncement(entry)) {
+        guard.hearOfRollOvers(ledger, rollOvers);
+        answerTo(entry, callback, context).accept(true);
+        // Answers to appends otherwise wait for the journal's next sync.
+        ((BookieRequestHandler) context).flushPendingResponse();
+        return;
+      }
       long id = LedgerEntry.idOf(entry);
       if (contradictsAnEarlierAppend(entry)) {
         guard.fence(ledger);
@@ -126,7 +135,8 @@ final class GuardedBookie implements Bookie, LocalStore {
             }
           };
       BookieGuard.Verdict verdict =
-          guard.append(ledger, id, () -> store.add(entry, false, context, noteAndAnswer));
+          guard.append(
+              ledger, id, rollOvers, () -> store.add(entry, false, context, noteAndAnswer));
       if (verdict != BookieGuard.Verdict.TAKEN) {
         throw BookieException.create(
             verdict == BookieGuard.Verdict.FENCED

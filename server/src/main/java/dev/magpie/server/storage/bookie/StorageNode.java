@@ -29,6 +29,7 @@ public final class StorageNode implements AutoCloseable {
   private static final String RESTORE_SIGNAL = "restore-metadata";
   private static final long MARK_MS = 1000;
   private static final long WATCH_MS = 100;
+  private static final long PROBE_ALL_PAUSE_MS = 1000;
   private static final long FILES_A_WATCH = 50;
   private static final long MAX_BACK_OFF_MS = 3000;
 
@@ -42,6 +43,8 @@ public final class StorageNode implements AutoCloseable {
   private volatile @Nullable Repair repair;
   private volatile String problem = "is starting";
   private long marksDue;
+  // When it last probed all bookies in vain. That is too costly to repeat at once.
+  private long missedMostNanos = System.nanoTime();
   private boolean hasRun;
 
   private StorageNode(LedgerLogStore store, OwnFleet fleet, StorageSettings settings)
@@ -236,11 +239,7 @@ public final class StorageNode implements AutoCloseable {
       if (contact.isLost()) {
         contact.regain(fleet.ids().boundary().get());
         LOG.info("Storage was out of touch, so it takes appends only for new segments");
-      } else if (contact.isFading()) {
-        // Logs must go on while the voters have no quorum, however long their windows are.
-        if (!store.health().reachesHalfOfTheMachines()) {
-          fleet.ids().read(false).get();
-        }
+      } else if (contact.isFading() && (reachesMetadata() || reachesMostMachines())) {
         contact.note();
       }
     } catch (ExecutionException e) {
@@ -248,6 +247,27 @@ public final class StorageNode implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private boolean reachesMetadata() throws InterruptedException {
+    try {
+      fleet.ids().read(false).get();
+      return true;
+    } catch (ExecutionException e) {
+      return false;
+    }
+  }
+
+  /** Logs must go on while the voters have no quorum, however long their windows are. */
+  private boolean reachesMostMachines() throws ExecutionException, InterruptedException {
+    if (Futures.millisSince(missedMostNanos) < PROBE_ALL_PAUSE_MS) {
+      return false;
+    }
+    boolean reached = store.health().reachesMostMachines().get();
+    if (!reached) {
+      missedMostNanos = System.nanoTime();
+    }
+    return reached;
   }
 
   private void watch(BookieRun run) throws IOException, InterruptedException {

@@ -11,9 +11,12 @@ import org.apache.bookkeeper.proto.BookieProtocol;
  * Says whom an append or a fence is for, in the place of BookKeeper's master key: a node, and the
  * latest run of its bookie that the sender knows of. A connection may lead to another node, or to a
  * process that has been replaced, and neither may answer in the addressee's place.
+ *
+ * <p>An append also says there how many roll-overs its writer has announced for that ledger.
  */
 public final class Addressee {
-  private static final int NAME_BYTES = BookieProtocol.MASTER_KEY_LENGTH - Long.BYTES;
+  private static final int RUN_AT = BookieProtocol.MASTER_KEY_LENGTH - Long.BYTES;
+  private static final int NAME_BYTES = RUN_AT - Integer.BYTES;
 
   private final byte[] name;
 
@@ -23,11 +26,20 @@ public final class Addressee {
   }
 
   public static long runIn(byte[] key) {
-    return ByteBuffer.wrap(key).getLong(NAME_BYTES);
+    return ByteBuffer.wrap(key).getLong(RUN_AT);
+  }
+
+  public static int rollOversIn(byte[] key) {
+    return ByteBuffer.wrap(key).getInt(NAME_BYTES);
+  }
+
+  static byte[] withRollOvers(byte[] key, int rollOvers) {
+    return ByteBuffer.wrap(key.clone()).putInt(NAME_BYTES, rollOvers).array();
   }
 
   public byte[] key(long run) {
-    return ByteBuffer.allocate(BookieProtocol.MASTER_KEY_LENGTH).put(name).putLong(run).array();
+    ByteBuffer key = ByteBuffer.allocate(BookieProtocol.MASTER_KEY_LENGTH);
+    return key.put(name).putLong(RUN_AT, run).array();
   }
 
   /**

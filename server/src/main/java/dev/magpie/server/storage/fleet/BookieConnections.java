@@ -139,7 +139,14 @@ public final class BookieConnections implements Bookies {
 
   @Override
   public CompletableFuture<Added> append(String node, LedgerEntry entry) {
-    return add(client, node, entry, BookieProtocol.FLAG_NONE);
+    return add(client, targetOf(node), entry, BookieProtocol.FLAG_NONE);
+  }
+
+  @Override
+  public CompletableFuture<Added> append(String node, LedgerEntry entry, int rollOvers) {
+    Target target = targetOf(node);
+    byte[] key = Addressee.withRollOvers(target.key(), rollOvers);
+    return add(client, new Target(target.id(), key), entry, BookieProtocol.FLAG_NONE);
   }
 
   /**
@@ -159,7 +166,7 @@ public final class BookieConnections implements Bookies {
 
   private CompletableFuture<Added> restore(
       String node, LedgerEntry entry, short flags, long began) {
-    return add(restorer, node, entry, flags)
+    return add(restorer, targetOf(node), entry, flags)
         .thenCompose(
             added ->
                 added == Added.FAILED && Futures.millisSince(began) < RESTORE_RETRY_FOR_MS
@@ -289,8 +296,7 @@ public final class BookieConnections implements Bookies {
   }
 
   private CompletableFuture<Added> add(
-      BookieClient through, String node, LedgerEntry entry, short flags) {
-    Target target = targetOf(node);
+      BookieClient through, Target target, LedgerEntry entry, short flags) {
     int length = Integer.BYTES + target.key().length + entry.size();
     ByteBuf frame = PooledByteBufAllocator.DEFAULT.directBuffer(Integer.BYTES + length);
     CompletableFuture<Added> added = new CompletableFuture<>();

@@ -16,7 +16,7 @@ public interface Bookies extends AutoCloseable {
   /** What became of an append. */
   enum Added {
     SYNCED,
-    /** The ledger is being taken over. */
+    /** The ledger is being taken over, or closed by a roll-over that the append did not count. */
     FENCED,
     /** This bookie will take no more of this ledger. */
     REFUSED,
@@ -38,6 +38,14 @@ public interface Bookies extends AutoCloseable {
   record Answer(Knows knows, @Nullable LedgerEntry entry) {}
 
   CompletableFuture<Added> append(String node, LedgerEntry entry);
+
+  /**
+   * The same from a writer that has announced so many roll-overs of this ledger. One of the
+   * cluster's own bookies then takes no more appends that count fewer.
+   */
+  default CompletableFuture<Added> append(String node, LedgerEntry entry, int rollOvers) {
+    return append(node, entry);
+  }
 
   /** Stores an entry that was read from another copy, in spite of fences. */
   CompletableFuture<Added> restore(String node, LedgerEntry entry);

@@ -122,6 +122,11 @@ public interface Fleet extends AutoCloseable {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Whether the bookies take {@link LedgerEntry#announcement announcements} of roll-overs. */
+  default boolean takesAnnouncements() {
+    return false;
+  }
+
   /** By member, how many of the writer's appends it has recorded in the metadata as synced. */
   default CompletableFuture<Map<String, Long>> recordedProgress(Segment open) {
     return CompletableFuture.completedFuture(Map.of());

@@ -1,6 +1,7 @@
 package dev.magpie.server.storage.fleet;
 
 import dev.magpie.server.cluster.Crowd;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Fleet.Report;
 import dev.magpie.server.storage.fleet.Fleet.Site;
@@ -55,6 +56,7 @@ public final class Health {
     private volatile @Nullable Report report;
     private volatile @Nullable String machine;
     private volatile boolean probing;
+    private CompletableFuture<Report> lastProbe = new CompletableFuture<>();
     private volatile boolean leaving;
     private volatile boolean draining;
     private volatile boolean everHeard;
@@ -158,7 +160,6 @@ public final class Health {
   private volatile List<Site> sites = List.of();
   private volatile boolean zoned;
   private volatile String local = "";
-  private volatile long anotherAnsweredAt = Long.MIN_VALUE / 2;
   private final Set<String> formerSites = new HashSet<>();
   private int turn;
   private long rounds;
@@ -192,14 +193,33 @@ public final class Health {
   }
 
   /**
-   * Whether bookies on at least half of the storage machines are up. Another one must really have
-   * answered lately, since in a crowd most are only presumed to be.
+   * Probes every bookie, and tells whether those on more than half of the storage machines answer.
+   * Nothing is presumed, since the sessions of a crowd seem to last while the voters are out of
+   * reach. It may connect to all, so it is for when nothing cheaper can tell.
    */
-  public boolean reachesHalfOfTheMachines() {
+  public CompletableFuture<Boolean> reachesMostMachines() {
+    CompletableFuture<Boolean> reached = new CompletableFuture<>();
+    loop.execute(() -> probeAll(reached));
+    return reached;
+  }
+
+  private void probeAll(CompletableFuture<Boolean> mostAnswer) {
     List<Site> all = sites;
-    long up = all.stream().filter(s -> of(s.node()).isUp()).map(Site::machine).distinct().count();
-    return 2 * up >= all.stream().map(Site::machine).distinct().count()
-        && millisSince(anotherAnsweredAt) < IN_USE_MS;
+    long machines = all.stream().map(Site::machine).distinct().count();
+    Set<String> answered = ConcurrentHashMap.newKeySet();
+    List<CompletableFuture<?>> probes = new ArrayList<>();
+    for (Site site : all) {
+      probes.add(
+          probe(site.node(), of(site.node()))
+              .thenRun(
+                  () -> {
+                    answered.add(site.machine());
+                    if (2L * answered.size() > machines) {
+                      mostAnswer.complete(true);
+                    }
+                  }));
+    }
+    Futures.all(probes).whenComplete((done, failure) -> mostAnswer.complete(false));
   }
 
   /** Has the bookie probed at the full rate for the next few seconds. */
@@ -393,16 +413,19 @@ public final class Health {
     }
   }
 
-  private void probe(String name, State node) {
+  /** Gives the probe that is under way, or a new one. */
+  private CompletableFuture<Report> probe(String name, State node) {
     if (node.probing) {
-      return;
+      return node.lastProbe;
     }
     node.connected = true;
     node.probedAt = loop.nowMs();
     CompletableFuture<Report> answer = fleet.probe(name);
+    node.lastProbe = answer;
     node.probing = true;
     // Not on the loop, where the answer could wait behind the look-up of another node's name.
     answer.whenComplete((report, failure) -> probed(name, node, report));
+    return answer;
   }
 
   private void probed(String name, State node, @Nullable Report report) {
@@ -415,9 +438,6 @@ public final class Health {
     if (report != null) {
       node.heardAt = loop.nowMs();
       node.everHeard = true;
-      if (!name.equals(local)) {
-        anotherAnsweredAt = node.heardAt;
-      }
     }
     node.report = report;
     node.doubted = report == null || !report.hasRoom();

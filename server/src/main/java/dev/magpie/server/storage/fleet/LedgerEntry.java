@@ -17,6 +17,7 @@ public record LedgerEntry(
     long ledger, long id, long lastConfirmed, long ledgerBytes, int checksum, byte[] payload) {
   private static final int HEADER_BYTES = 4 * Long.BYTES;
   private static final int PAYLOAD_OFFSET = HEADER_BYTES + Integer.BYTES;
+  private static final long ANNOUNCEMENT_ID = Long.MAX_VALUE;
 
   public static LedgerEntry of(
       long ledger, long id, long lastConfirmed, long ledgerBytes, byte[] payload) {
@@ -31,6 +32,18 @@ public record LedgerEntry(
   /** Takes the place of an entry that was given up. It confirms nothing. */
   public static LedgerEntry tombstone(long ledger, long id) {
     return of(ledger, id, -1, -1, new byte[0]);
+  }
+
+  /**
+   * An append that is not stored. It only brings a bookie the writer's count of roll-overs, and is
+   * answered without the disk.
+   */
+  public static LedgerEntry announcement(long ledger) {
+    return of(ledger, ANNOUNCEMENT_ID, -1, 0, new byte[0]);
+  }
+
+  public static boolean isAnnouncement(ByteBuf bytes) {
+    return idOf(bytes) == ANNOUNCEMENT_ID;
   }
 
   public boolean isTombstone() {

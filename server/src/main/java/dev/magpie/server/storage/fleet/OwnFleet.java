@@ -215,11 +215,10 @@ public final class OwnFleet implements Fleet {
     }
     Segment open = manifest.open();
     TailSurvey tails = new TailSurvey(this, manifests, health, loop, log, manifest);
+    CompletableFuture<End> recovered =
+        open == null ? completedFuture(End.at(0)) : recover(open, tails::weigh);
     CompletableFuture<End> end =
-        open == null
-            ? completedFuture(End.at(0))
-            : recover(open, tails::weigh)
-                .thenCompose(found -> tails.awaitOtherMachines().thenApply(heard -> found));
+        recovered.thenCompose(found -> tails.awaitOtherMachines().thenApply(heard -> found));
     // Also after a failure: the ledger of a segment that stayed empty may be deleted by now.
     return end.handle((found, failure) -> tails.checkManifest())
         .thenCompose(checked -> checked.thenCompose(current -> end));
@@ -253,6 +252,11 @@ public final class OwnFleet implements Fleet {
         ? completedFuture(null)
         : new TailDelivery(this, heeded, loop, ManifestTail.of(log, manifest))
             .start(former == null ? List.of() : former.members());
+  }
+
+  @Override
+  public boolean takesAnnouncements() {
+    return witnesses != null;
   }
 
   @Override

@@ -100,11 +100,12 @@ final class TailSurvey {
 
   /**
    * Call it after the recovery. While the members were down, the log may have moved to other
-   * machines, in metadata that is gone now. Two of those would know, so only one may be silent.
+   * machines, in metadata that is gone now. A log without segments may have begun there too. Two of
+   * those would know, so only one may be silent.
    */
   CompletableFuture<Void> awaitOtherMachines() {
     Segment open = manifest.open();
-    if (open == null || unbroken.size() >= Segment.quorumOf(open.members().size())) {
+    if (open != null && unbroken.size() >= Segment.quorumOf(open.members().size())) {
       return completedFuture(null);
     }
     if (fleet.presentInCrowd().isPresent()) {
@@ -112,7 +113,8 @@ final class TailSurvey {
       fleet.sites().forEach(site -> health.use(site.node()));
     }
     return heardEnough
-        .thenCompose(heard -> fleet.writeOffs().read())
+        .thenCompose(heard -> open == null ? fleet.ids().read(true) : completedFuture(null))
+        .thenCompose(runs -> fleet.writeOffs().read())
         .thenCompose(
             given ->
                 silentBeyondOneMachine(given).isEmpty()
@@ -127,6 +129,8 @@ final class TailSurvey {
     List<Site> silent =
         fleet.sites().stream()
             .filter(site -> !site.draining() && !given.isGone(site.node()))
+            // A node that has joined and never stored must not keep a new cluster from starting.
+            .filter(site -> manifest.open() != null || fleet.ids().runOf(site.node()) > 0)
             .filter(site -> !ask(site.node()).getNow(false))
             .toList();
     return silent.stream().map(Site::machine).distinct().count() > 1

@@ -1,0 +1,27 @@
+# A bookie on the smaller side of a split believed that it was in touch
+
+Status: fixed.
+
+## How it showed
+
+A bookie that is out of touch for 30 s takes no more appends to its ledgers, because [a resumed writer](bug-resumed-writer.md) could otherwise use it to write over saved entries (P2). A reviewer suspected by reading that it may not notice a split.
+Two tests in process then showed it. In a cluster of over 32 nodes, a bookie that reached one of nine others, and no voter, still took appends after 30 s. So did one of four bookies that reached one other.
+
+## Cause
+
+The bookie counted as in touch while half of the storage machines seemed up, and one other had really answered. In a large cluster most are only presumed to be up, because their nodes have a session, and that view stands still while the voters are out of reach.
+And in an even split, both sides have half.
+
+## Fix
+
+An idle bookie asks the metadata store first. If that does not answer, it probes every bookie, and counts as in touch only if those on more than half of the machines answer these very probes.
+
+## Cost
+
+While the voters are out of reach, each idle bookie connects to all others every five to ten seconds, and up to once a second if too few answer. If exactly half of the storage machines are away too, a log that is idle for 30 s now waits for the voters.
+
+A bookie on the larger side of a split is in touch, and may yet have missed a writer on the smaller side. That belongs to [the case that remains open](bug-resumed-writer.md#why-no-fix-is-possible).
+
+## Test
+
+In `ResumedWriterTest`: `norDoesOneOnTheSmallerSideOfASplitInACrowd` and `norDoesOneOnEitherSideOfAnEvenSplit`. `anIdleMemberOfACrowdThatLacksOnlyTheVotersWasNotAway` shows that logs still go on without the voters.
