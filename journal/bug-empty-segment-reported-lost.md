@@ -1,24 +1,29 @@
-# A segment that stayed empty can be reported as lost
+# A segment that stayed empty could be reported as lost
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
 It was found by reading. A node holds an entry that was never acknowledged, in a segment that is then dropped as empty. While the node is away, 32 more segments of that log stay empty in a row.
-On its return it [reports a lost segment](bug-lost-segment-deleted-silently.md) in `status`, until an operator deletes the folder `lost-segments`. Nothing is lost, and nothing waits.
+On its return it [reported a lost segment](bug-lost-segment-deleted-silently.md) in `status`, until an operator deleted the folder `lost-segments`. Nothing was lost, and nothing waited.
 
 ## Cause
 
-A segment names only the last 32 that it has replaced.
+A segment named only the last 32 that it had replaced. A log that is never written rolls over at each restart of a member, so a list without a limit would in time have outgrown the manifest's document.
 
 ## Fix
 
-None was built. A log that is never written rolls over at each restart of a member, so a list without a limit would in time outgrow the manifest. To say nothing of the older ones would hide a true loss, which is worse.
+A segment now names them all. In the metadata, each but the last 32 is stored as a *stub* in the list of segments, and so goes into the manifest's pages, which have no limit. Only `Manifests` sees the stubs.
+A tail still names 32 at most, since it must fit on a disk that is nearly full. A manifest that is completed from a tail keeps the ones that it knew.
+
+Cheaper ways fell short. A range of ids would hide a segment that was truly lost among the empty ones, and a higher limit would only move the fault.
+To leave out the segments that were never written would not bound the list, since a takeover beside a silent member cannot know that of its predecessor.
+
+## Cost
+
+A log that is never written grows by one id for each takeover and roll-over, in the metadata and in the memory of the nodes that read its manifest. The ids go when the segment that names them is trimmed.
 
 ## Test
 
-`ManifestTest.aSegmentThatWasDroppedAsEmptyIsNeverTakenForLost` is expected to fail.
-
-## Review
-
-Someone else only read this, and agrees that a false report is better than a hidden loss. That is a reason for the choice, and no proof that it cannot be fixed.
+`ManifestTest.aSegmentThatWasDroppedAsEmptyIsNeverTakenForLost`. Beside it, `oneThatWasLostAmongManyEmptyOnesStillIs` shows that no loss is hidden, and `aTailStaysSmallAndAManifestThatItCompletesForgetsNoEmptySegment` covers the tail.
+`LongManifestTest.soDoesTheListOfEmptySegmentsThatOneHasReplaced` stores half a million ids in the real metadata store.

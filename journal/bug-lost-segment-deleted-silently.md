@@ -20,7 +20,7 @@ The ledger's entries could not have told the two cases apart, since a dropped se
 
 ## Cost
 
-A segment has a new field, with 32 ledgers at most. So a node [reports a loss that never happened](bug-empty-segment-reported-lost.md) if it holds unacknowledged entries of a dropped segment, and 32 more segments in a row stayed empty while it was away.
+A segment has a new field. At first it held 32 ledgers at most, so a node [reported a loss that never happened](bug-empty-segment-reported-lost.md) if it held unacknowledged entries of a dropped segment, and 32 more segments in a row stayed empty while it was away.
 A node that returns only after the segment before the lost one has expired cannot tell its own from one that was trimmed, and reports nothing.
 
 ## Test

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,34 @@ class LongManifestTest extends StorageFixture {
       Manifest written = writer.update(LOG, change).join();
 
       assertThat(written.equals(reader.readLatest(LOG).join().manifest())).isTrue();
+      assertThat(written.equals(new Manifests(documents).readLatest(LOG).join().manifest()))
+          .isTrue();
+    }
+    await(() -> documents.list("pages/" + LOG).join().isEmpty());
+  }
+
+  /** Half a million ids with random gaps are more than one document holds. */
+  @Test
+  void soDoesTheListOfEmptySegmentsThatOneHasReplaced() throws Exception {
+    Documents documents = cluster.metadata.documents();
+    Manifests writer = new Manifests(documents);
+    List<Long> replaced =
+        LongStream.range(1, 500_000)
+            .map(i -> i * 1_000_000 + random.nextInt(1_000_000))
+            .boxed()
+            .toList();
+    long ledger = 1L << 40;
+    List<String> members = List.of("a", "b", "c");
+    List<UnaryOperator<Manifest>> changes =
+        List.of(
+            manifest -> manifest.continuedBy(new Segment(ledger, 0, members, 0, replaced), 1),
+            manifest -> manifest.continuedBy(new Segment(ledger + 1, 0, members), 1),
+            manifest -> manifest.continuedBy(new Segment(ledger + 2, 10, members), 1),
+            manifest -> manifest.trimmedBefore(10));
+
+    for (UnaryOperator<Manifest> change : changes) {
+      Manifest written = writer.update(LOG, change).join();
+
       assertThat(written.equals(new Manifests(documents).readLatest(LOG).join().manifest()))
           .isTrue();
     }

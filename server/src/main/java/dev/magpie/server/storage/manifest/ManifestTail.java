@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.magpie.protocol.Json;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last segments of a manifest that has been committed. A writer has its members sync this
@@ -28,7 +30,8 @@ public record ManifestTail(String log, List<Segment> segments, boolean whole) {
   public static ManifestTail of(String log, Manifest manifest) {
     List<Segment> all = manifest.segments();
     int from = Math.max(0, all.size() - SEGMENTS);
-    return new ManifestTail(log, all.subList(from, all.size()), from == 0);
+    List<Segment> last = all.stream().skip(from).map(Segment::abridged).toList();
+    return new ManifestTail(log, last, from == 0);
   }
 
   public static ManifestTail parse(byte[] bytes) {
@@ -88,7 +91,7 @@ public record ManifestTail(String log, List<Segment> segments, boolean whole) {
       return manifest;
     }
     if (later.size() == segments.size()) {
-      return whole ? manifest.withSegments(segments) : manifest;
+      return whole ? manifest.withSegments(inPlaceOf(open)) : manifest;
     }
     Segment shared = segments.get(segments.size() - later.size() - 1);
     // An open segment that stayed empty has been dropped by its successor.
@@ -102,6 +105,15 @@ public record ManifestTail(String log, List<Segment> segments, boolean whole) {
       completed = completed.continuedBy(segment, manifest.epoch());
     }
     return completed;
+  }
+
+  /** These segments are abridged, so they take on what an empty one knew of its predecessors. */
+  private List<Segment> inPlaceOf(@Nullable Segment open) {
+    List<Segment> list = new ArrayList<>(segments);
+    if (open != null && open.first() == list.get(0).first()) {
+      list.set(0, list.get(0).replacing(open));
+    }
+    return list;
   }
 
   private static boolean isSame(Segment one, Segment other) {

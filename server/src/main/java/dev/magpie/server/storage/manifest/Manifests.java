@@ -149,11 +149,12 @@ public final class Manifests {
   /** Compare-and-set. After a failure it may have taken effect. */
   private CompletableFuture<Boolean> replace(String log, Versioned old, Manifest next) {
     int version = old.version + 1;
+    List<Segment> stored = Segment.withStubs(next.segments());
     return pages
-        .write(log, version, next.segments(), old.pages)
+        .write(log, version, stored, old.pages)
         .thenCompose(
             paged -> {
-              Document document = new Document(documentOf(next, paged), version);
+              Document document = new Document(documentOf(next, stored, paged), version);
               return replace(log, old, new Versioned(next, document, paged), document.bytes());
             });
   }
@@ -175,8 +176,7 @@ public final class Manifests {
             });
   }
 
-  private static byte[] documentOf(Manifest manifest, List<Page> itsPages) {
-    List<Segment> all = manifest.segments();
+  private static byte[] documentOf(Manifest manifest, List<Segment> all, List<Page> itsPages) {
     int paged = itsPages.stream().mapToInt(page -> page.segments().size()).sum();
     ObjectNode fields =
         Json.MAPPER.valueToTree(manifest.withSegments(all.subList(paged, all.size())));
@@ -229,7 +229,7 @@ public final class Manifests {
     List<Segment> all = new ArrayList<>();
     itsPages.forEach(page -> all.addAll(page.segments()));
     all.addAll(rest.segments());
-    return new Versioned(rest.withSegments(all), document, itsPages);
+    return new Versioned(rest.withSegments(Segment.withoutStubs(all)), document, itsPages);
   }
 
   private Versioned remember(String log, Versioned seen) {

@@ -28,7 +28,7 @@ final class Pages {
   // So many fit in a document even if every member has a name of its own, of the greatest length.
   static final int SEGMENTS_A_PAGE = 2000;
 
-  /** Some closed segments in a row; never none. */
+  /** Some closed segments or {@link Segment#withStubs stubs} in a row; never none. */
   record Page(String name, List<Segment> segments) {
     long lastLedger() {
       return segments.get(segments.size() - 1).ledger();

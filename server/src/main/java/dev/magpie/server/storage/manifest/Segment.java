@@ -1,6 +1,7 @@
 package dev.magpie.server.storage.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
  * @param members the nodes that should hold it
  * @param lostBefore so many indexes before {@code first} belong to no segment. They stand for
  *     entries that an operator gave up when no disk could tell how many there were.
- * @param replaced the ledgers of the last segments that began here too, and were dropped from the
+ * @param replaced the ledgers of all segments that began here too, and were dropped from the
  *     manifest because they had stayed empty, oldest first
  */
 public record Segment(
@@ -24,7 +25,10 @@ public record Segment(
     List<String> members,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lostBefore,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> replaced) {
-  private static final int REPLACED_KEPT = 32;
+  // So many of the replaced ledgers go wherever a segment must be small.
+  private static final int LATELY_REPLACED = 32;
+  // The first index of a stub, which no segment of a log has.
+  private static final long STUB = -1;
 
   public Segment {
     members = List.copyOf(members);
@@ -49,9 +53,54 @@ public record Segment(
         Stream.of(empty.replaced, List.of(empty.ledger), replaced)
             .flatMap(List::stream)
             .distinct()
+            .sorted()
             .toList();
-    int from = Math.max(0, all.size() - REPLACED_KEPT);
-    return new Segment(ledger, first, members, empty.lostBefore, all.subList(from, all.size()));
+    return new Segment(ledger, first, members, empty.lostBefore, all);
+  }
+
+  /** The same with only the last few of the ledgers that it has replaced. */
+  Segment abridged() {
+    int size = replaced.size();
+    return size <= LATELY_REPLACED
+        ? this
+        : withReplaced(replaced.subList(size - LATELY_REPLACED, size));
+  }
+
+  /**
+   * The list as it is stored. Each segment is {@link #abridged}, and follows a stub for each ledger
+   * that this leaves out. So those fill {@link Pages} as segments do, however many there are.
+   */
+  static List<Segment> withStubs(List<Segment> segments) {
+    List<Segment> stored = new ArrayList<>();
+    for (Segment segment : segments) {
+      for (int i = 0; i < segment.replaced.size() - LATELY_REPLACED; i++) {
+        stored.add(new Segment(segment.replaced.get(i), STUB, List.of()));
+      }
+      stored.add(segment.abridged());
+    }
+    return stored;
+  }
+
+  /** Undoes {@link #withStubs}. */
+  static List<Segment> withoutStubs(List<Segment> stored) {
+    List<Segment> segments = new ArrayList<>();
+    List<Long> ledgers = new ArrayList<>();
+    for (Segment segment : stored) {
+      if (segment.first == STUB) {
+        ledgers.add(segment.ledger);
+      } else if (ledgers.isEmpty()) {
+        segments.add(segment);
+      } else {
+        ledgers.addAll(segment.replaced);
+        segments.add(segment.withReplaced(ledgers));
+        ledgers.clear();
+      }
+    }
+    return segments;
+  }
+
+  private Segment withReplaced(List<Long> ledgers) {
+    return new Segment(ledger, first, members, lostBefore, ledgers);
   }
 
   /** How many of a ledger's members must have an entry before it is acknowledged. */

@@ -9,7 +9,6 @@ import java.util.Random;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManifestTest {
   private static final List<String> MEMBERS = List.of("a", "b", "c");
@@ -54,15 +53,30 @@ class ManifestTest {
 
   /** A member that was away may hold an entry of the first that was never acknowledged. */
   @Test
-  @ExpectedToFail(
-      value = "a segment names only the last 32 that it has replaced",
-      withExceptions = AssertionError.class)
   void aSegmentThatWasDroppedAsEmptyIsNeverTakenForLost() {
     Manifest manifest = Manifest.EMPTY.continuedBy(segment(1, 0), 1);
     for (long ledger = 2; ledger < 1000; ledger++) {
       manifest = manifest.continuedBy(segment(ledger, 10), 1);
     }
     assertThat(manifest.hasSkipped(2)).isFalse();
+  }
+
+  @Test
+  void oneThatWasLostAmongManyEmptyOnesStillIs() {
+    Manifest manifest = emptySegments(Manifest.EMPTY, 1, 100);
+    manifest = emptySegments(manifest, 101, 1000);
+
+    assertThat(LongStream.range(1, 1000).filter(manifest::hasSkipped)).containsExactly(100L);
+  }
+
+  @Test
+  void aTailStaysSmallAndAManifestThatItCompletesForgetsNoEmptySegment() {
+    Manifest older = emptySegments(Manifest.EMPTY, 1, 1000);
+    Manifest latest = emptySegments(older, 1000, 1003);
+    ManifestTail tail = ManifestTail.of("log", latest);
+
+    assertThat(tail.toBytes().length).isLessThan(500);
+    assertThat(tail.completing(older)).isEqualTo(latest);
   }
 
   @Test
@@ -88,6 +102,14 @@ class ManifestTest {
     Manifest manifest = new Manifest(1, segments, 0, 0);
     assertThat(Packed.toBytes(manifest).length).isLessThan(500_000);
     assertThat(Packed.read(Packed.toBytes(manifest), Manifest.class)).isEqualTo(manifest);
+  }
+
+  private static Manifest emptySegments(Manifest manifest, long fromLedger, long toLedger) {
+    Manifest continued = manifest;
+    for (long ledger = fromLedger; ledger < toLedger; ledger++) {
+      continued = continued.continuedBy(segment(ledger, 0), 1);
+    }
+    return continued;
   }
 
   private static Segment segment(long ledger, long first) {
