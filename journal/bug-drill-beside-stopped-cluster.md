@@ -51,7 +51,7 @@ These reviews came before the admission.
 Someone else looked for ways in which the admission could stop a cluster with one bad disk. There was none in 69 random histories on real voters, which included `give-up` and disks from before it.
 
 A fourth engineer ran `VoterSearchTest` with 120 new seeds, and no single bad disk made the admission hold up an election. That engineer showed that a short drill passed after a real election that came to nothing, and added the promises.
-With those, 55 of 60 further stories passed. The other five failed in the same moment, each with a voter down and another [out of touch](bug-pause-beside-lost-voter.md), apparently through a stall of the busy test machine. They passed when run again.
+With those, 55 of 60 further stories passed. The other five failed in the same moment, each with a voter down and another [out of touch](bug-pause-beside-lost-voter.md), apparently through [a stall](bug-stall-fails-voter-tests.md) of the busy test machine. They passed when run again.
 The voter that was given up has no bad disk, so the wait beside it is listed as a bug and not as a cost.
 
 A fifth engineer only read the promises, with three and five voters and with a handover, and found no false alarm from one bad disk and no way for a drill's leader to be among them.

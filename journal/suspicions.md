@@ -14,5 +14,3 @@ Those who tried to break [the fixes](bugs.md) noted these by reading, or saw the
 - In twelve of the same runs a log changed hands three or four times. P61 allows two takeovers for each group, but that count included the planned moves back, so it may have been kept.
 - On real nodes at 172362dd, with seed 8102, different nodes were paused in turn, ten times and each for under 2 s. A result took 13.3 s, and one group was taken over three times; at 72bdd788 it was 7.2 s and twice.
   Other work took a fifth of the processors. That is more than one node at fault, so the checker did not judge it by P60. It may be [the heir that stalled earlier](bug-troubled-heir-seals-late.md). [The sixth check](../audit/checks/2027-01-05-sixth.md) has more.
-- Of 60 seeds of `VoterSearchTest` from 91060, five failed in the same moment, with a voter "out of touch" beside one that was stopped. They passed when they were run again.
-  Other work shared the processors, so a stall of the whole test may have looked like a paused voter, which is a known issue. That is only inferred. If it is so, a stall can fail that test in CI too.

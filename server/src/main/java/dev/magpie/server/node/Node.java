@@ -96,7 +96,7 @@ public final class Node implements AutoCloseable {
               this::timeDeputies,
               () -> requireNonNull(metadata).storeClockMs(),
               this::stretch);
-      seatKeeper = own(new SeatKeeper(config, peers, seating));
+      seatKeeper = own(new SeatKeeper(config, peers, seating, control::nowMs));
       backend = new NodeBackend(config, peers, seatKeeper);
       ApiSecurity security = files == null ? null : own(ApiSecurity.open(files));
       api =

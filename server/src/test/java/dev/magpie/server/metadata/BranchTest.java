@@ -31,7 +31,7 @@ class BranchTest {
   private static final String CONFLICT = "its history conflicts with that of";
   // A node that has not joined asks all that it lists for their seats once a second.
   private static final long SEARCH_MS = 1500;
-  private static final long CUT_NANOS = 5_500_000_000L;
+  private static final long CUT_MS = 5500;
 
   @TempDir Path dir;
   private VoterCluster cluster;
@@ -265,11 +265,11 @@ class BranchTest {
       cluster.awaitNoted(voter, "x");
     }
     cluster.stop(seated);
-    long stopNanos = System.nanoTime();
+    long stopMs = RunningTime.nowMs();
     try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
       startCopies(drill, seated);
       drill.handOver("x", "y");
-      await("v0 has long heard no real voter", () -> System.nanoTime() - stopNanos > CUT_NANOS);
+      await("v0 has long heard no real voter", () -> RunningTime.nowMs() - stopMs > CUT_MS);
 
       assertKnowsOnlyRealVoters("v0");
     }
@@ -644,7 +644,7 @@ class BranchTest {
     cluster.node("v1").peers.close();
     cluster.node("v2").peers.close();
     cluster.stop("v1", "v2");
-    long cutNanos = System.nanoTime();
+    long cutMs = RunningTime.nowMs();
     try (VoterCluster beyondTheCut =
         new VoterCluster(Files.createDirectory(dir.resolve("beyond")), 3)) {
       Rig.copy(cluster.dataDir("v1"), beyondTheCut.dataDir("v1"));
@@ -658,7 +658,7 @@ class BranchTest {
       cluster.forgetAttendance("v2");
       cluster.expectWritesOf(beyondTheCut);
     }
-    await("v0 has been cut off for a while", () -> System.nanoTime() - cutNanos > CUT_NANOS);
+    await("v0 has been cut off for a while", () -> RunningTime.nowMs() - cutMs > CUT_MS);
 
     cluster.start("v1");
     cluster.overrule("v1");

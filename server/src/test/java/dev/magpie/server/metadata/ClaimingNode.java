@@ -16,7 +16,9 @@ public final class ClaimingNode {
 
   public static void main(String[] args) throws Exception {
     new Thread(ClaimingNode::endWithParent).start();
-    TestNode node = new TestNode(NodeConfig.read(Path.of(args[0])));
+    // A pause of this process is a fault that its test has asked for.
+    TestNode node =
+        new TestNode(NodeConfig.read(Path.of(args[0])), () -> System.nanoTime() / 1_000_000);
     Directory directory = node.join().directory();
     String log = node.config.id();
     while (true) {

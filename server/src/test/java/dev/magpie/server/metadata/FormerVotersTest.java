@@ -146,7 +146,7 @@ class FormerVotersTest {
       cluster.node("v0").join().directory().amend(old -> old.withSeats(seats)).get();
       cluster.awaitNoted("v0", "x");
       cluster.stop("v2");
-      Thread.sleep(OUT_OF_TOUCH_MS);
+      RunningTime.sleep(OUT_OF_TOUCH_MS);
 
       StoredNotes.setSeats(cluster.dataDir("x"), seats);
       cluster.startOneWay("x");

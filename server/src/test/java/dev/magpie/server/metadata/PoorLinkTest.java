@@ -37,7 +37,9 @@ final class PoorLinkTest {
         InetSocketAddress listen = new InetSocketAddress(config.listen(), self.ports().peer());
         EventLoops loops = rig.closeLater(new EventLoops());
         Peers peers = rig.closeLater(new NettyPeers(loops, listen, self.peerAddress()));
-        voters.add(rig.closeLater(Voter.start(config, slowed(peers, self.peerAddress()))));
+        voters.add(
+            rig.closeLater(
+                Voter.start(config, slowed(peers, self.peerAddress()), RunningTime::nowMs)));
       }
       Rig.await("all serve", () -> voters.stream().allMatch(each -> each.waitingFor().isEmpty()));
       Voter first = voters.stream().filter(Voter::leads).findAny().orElseThrow();

@@ -49,7 +49,7 @@ class SeatsTest {
               loops,
               new InetSocketAddress(config.listen(), config.ports().peer()),
               config.self().peerAddress());
-      seatKeeper = new SeatKeeper(config, peers, new Seating(config));
+      seatKeeper = new SeatKeeper(config, peers, new Seating(config), RunningTime::nowMs);
       rig.closeLater(this);
     }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a node that deal with metadata, on real sockets and files. */
@@ -23,13 +24,17 @@ final class TestNode implements AutoCloseable {
   private boolean closed;
 
   TestNode(NodeConfig config) throws IOException {
+    this(config, RunningTime::nowMs);
+  }
+
+  TestNode(NodeConfig config, LongSupplier elapsedMs) throws IOException {
     this.config = config;
     peers =
         new NettyPeers(
             loops,
             new InetSocketAddress(config.listen(), config.ports().peer()),
             config.self().peerAddress());
-    voter = config.has(Role.VOTER) ? Voter.start(config, peers) : null;
+    voter = config.has(Role.VOTER) ? Voter.start(config, peers, elapsedMs) : null;
   }
 
   Metadata join() throws JoinRefused, IOException, InterruptedException {

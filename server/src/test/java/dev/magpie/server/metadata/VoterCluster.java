@@ -60,7 +60,8 @@ final class VoterCluster implements AutoCloseable {
               loops,
               new InetSocketAddress(config.listen(), config.ports().peer()),
               config.self().peerAddress());
-      seatKeeper = new SeatKeeper(config, network.apply(peers), new Seating(config));
+      seatKeeper =
+          new SeatKeeper(config, network.apply(peers), new Seating(config), RunningTime::nowMs);
     }
 
     Metadata join() throws Exception {

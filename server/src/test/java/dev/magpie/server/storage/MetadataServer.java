@@ -35,7 +35,7 @@ final class MetadataServer implements AutoCloseable {
     peers =
         new NettyPeers(
             loops, new InetSocketAddress(self.host(), self.ports().peer()), self.peerAddress());
-    voter = Voter.start(config, peers);
+    voter = Voter.start(config, peers, () -> System.nanoTime() / 1_000_000);
     metadata = Metadata.join(config, peers, config::voters, () -> 0);
   }
 

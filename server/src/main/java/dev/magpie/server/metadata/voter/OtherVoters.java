@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -49,14 +50,15 @@ final class OtherVoters {
       Peers peers,
       Supplier<History> history,
       Roster roster,
-      Attendance attendance) {
+      Attendance attendance,
+      LongSupplier elapsedMs) {
     this.seating = seating;
     this.number = number;
     this.peers = peers;
     this.roster = roster;
     this.attendance = attendance;
     this.history = history;
-    witness = new Witness(number, quorum(), () -> System.nanoTime() / 1_000_000);
+    witness = new Witness(number, quorum(), elapsedMs);
   }
 
   @Nullable String clusterId() {

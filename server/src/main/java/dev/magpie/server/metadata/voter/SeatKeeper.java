@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +55,7 @@ public final class SeatKeeper implements AutoCloseable {
   private final NodeConfig config;
   private final Peers peers;
   private final Seating seating;
+  private final LongSupplier elapsedMs;
   private final Thread thread = Threads.daemon("seats", this::keep);
   private final Map<String, CompletableFuture<?>> reminders = new HashMap<>();
   private final Map<String, CompletableFuture<?>> introductions = new HashMap<>();
@@ -69,11 +71,17 @@ public final class SeatKeeper implements AutoCloseable {
   private Seating.@Nullable Place left;
   private CompletableFuture<Boolean> heirHasServed = completedFuture(false);
 
-  /** Returns at once. */
-  public SeatKeeper(NodeConfig config, Peers peers, Seating seating) throws IOException {
+  /**
+   * Returns at once.
+   *
+   * @param elapsedMs by which the voter measures for how long it is out of touch
+   */
+  public SeatKeeper(NodeConfig config, Peers peers, Seating seating, LongSupplier elapsedMs)
+      throws IOException {
     this.config = config;
     this.peers = peers;
     this.seating = seating;
+    this.elapsedMs = elapsedMs;
     clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
     matchSeat();
     peers.serve(
@@ -279,7 +287,7 @@ public final class SeatKeeper implements AutoCloseable {
     Seating.Place place = seating.place();
     if (voter == null && place != null) {
       left = null;
-      voter = Voter.start(config, peers, seating, place);
+      voter = Voter.start(config, peers, seating, place, elapsedMs);
     }
   }
 

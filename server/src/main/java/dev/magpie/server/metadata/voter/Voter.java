@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.zookeeper.server.ExitCode;
@@ -108,7 +109,8 @@ public final class Voter implements AutoCloseable {
   private boolean damagedBefore;
   private Map<String, Standing> lastHeard = Map.of();
 
-  private Voter(NodeConfig config, Peers peers, Seating seating, Seating.Place place)
+  private Voter(
+      NodeConfig config, Peers peers, Seating seating, Seating.Place place, LongSupplier elapsedMs)
       throws IOException {
     this.config = config;
     this.peers = peers;
@@ -119,21 +121,24 @@ public final class Voter implements AutoCloseable {
     history = () -> stored;
     Roster roster = new Roster(config.dataDir(), disk, this::hangUpOn);
     otherVoters =
-        new OtherVoters(seating, place.number(), peers, this::history, roster, new Attendance(dir));
+        new OtherVoters(
+            seating, place.number(), peers, this::history, roster, new Attendance(dir), elapsedMs);
     fitness = new LeaderFitness(otherVoters, peers, this::isProven, this::resign);
     seating.checkAgainst(this::recordedSeats, this::history);
     noteMembership();
   }
 
   /** Takes the seat that the configuration or the disk gives this node. Returns at once. */
-  public static Voter start(NodeConfig config, Peers peers) throws IOException {
+  public static Voter start(NodeConfig config, Peers peers, LongSupplier elapsedMs)
+      throws IOException {
     Seating seating = new Seating(config);
-    return start(config, peers, seating, Objects.requireNonNull(seating.place()));
+    return start(config, peers, seating, Objects.requireNonNull(seating.place()), elapsedMs);
   }
 
-  static Voter start(NodeConfig config, Peers peers, Seating seating, Seating.Place place)
+  static Voter start(
+      NodeConfig config, Peers peers, Seating seating, Seating.Place place, LongSupplier elapsedMs)
       throws IOException {
-    Voter voter = new Voter(config, peers, seating, place);
+    Voter voter = new Voter(config, peers, seating, place, elapsedMs);
     peers.serve(Standing.Ask.class, voter::answer);
     peers.serve(
         Standing.Vouch.class, vouch -> CompletableFuture.completedFuture(voter.accept(vouch)));

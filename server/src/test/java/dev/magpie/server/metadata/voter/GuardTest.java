@@ -382,7 +382,13 @@ class GuardTest {
     }
     NodeConfig config = NodeConfig.parse(toml.toString(), Path.of("."));
     return new OtherVoters(
-        new Seating(config), 1, new Script(), () -> SERVED, roster(), new Attendance(dir));
+        new Seating(config),
+        1,
+        new Script(),
+        () -> SERVED,
+        roster(),
+        new Attendance(dir),
+        () -> System.nanoTime() / 1_000_000);
   }
 
   private final class Script implements Peers {

@@ -54,7 +54,8 @@ class LeaderFitnessTest {
             peers,
             () -> History.EMPTY,
             new Roster(dir, Runnable::run, voter -> {}),
-            new Attendance(dir));
+            new Attendance(dir),
+            () -> System.nanoTime() / 1_000_000);
     try (LeaderFitness fitness =
         new LeaderFitness(others, peers, () -> true, () -> resigned = true)) {
       for (tick = 0; tick < 60; tick++) {
