@@ -1,10 +1,10 @@
 # One old disk beside a voter that was long away can need an operator
 
-Status: open.
+Status: open, and narrowed.
 
 ## How it showed
 
-One voter is restored from a backup, and another has been down since that backup was made. All three are then up, and the third has all the data. Yet they wait for `magpie give-up` (P59) in two cases:
+One voter is restored from a backup, and another has been down since that backup was made. All three are then up, and the third has all the data. Yet they waited for `magpie give-up` (P59) in two cases:
 
 1. The voter that was down had been given up, and the backup is from before that.
 2. More than 255 elections were held meanwhile.
@@ -17,7 +17,13 @@ Both are [how the disk of a drill is kept out](bug-drill-beside-stopped-cluster.
 
 ## Fix
 
-None. The second case would end if a voter kept every epoch. But each question between voters carries the history, which would then grow without a bound while elections fail. That was not tried.
+The second case is mostly fixed. Every voter of a drill has to be let in there, by a leader that no real voter has met. So if the voter that was away knows the leader that last let the third voter in, then the third's disk is not a drill's, however many elections it has seen since.
+That voter no longer counts as a bad disk.
+
+It knows that leader unless it has forgotten it too. So the wait remains if the third voter had already run through 255 elections without a restart when the other went down, and then through 255 more.
+That would end if a voter kept every epoch. But each question between voters carries the history, which would then grow without a bound while elections fail. That was not tried.
+
+The first case has no fix.
 
 ## Why no fix is possible
 
@@ -35,8 +41,8 @@ Until the operator has decided, the metadata has no quorum. [The table of confli
 
 ## Test
 
-`BranchTest.orOneFromBeforeAGiveUp` and `GuardTest.aVoterThatWasAwayForThatLongIsNoSecondBadDisk` are expected to fail.
+`GuardTest.aVoterThatWasAwayForThatLongIsNoSecondBadDisk` fails without the fix. `BranchTest.orOneFromBeforeAGiveUp` and `GuardTest.norIsOneThatHasForgottenHowTheThirdWasLetIn` are expected to fail.
 
 ## Review
 
-Someone else only read the argument, and agrees that nothing tells the two runs apart. It does not cover the second case, for which a fix is left to try.
+Someone else only read the argument, and agrees that nothing tells the two runs apart. That was before the fix of the second case.

@@ -37,8 +37,13 @@ final class Attendance {
       // If it has served since, then its history would conflict with that of a copy.
       return own.lastEpoch() > 0
           && own.lastServedEpoch() < admitted.epoch()
-          && own.epochs().stream().noneMatch(epoch -> epoch.mark() == admitted.leader())
-          && promises.stream().noneMatch(promise -> promise.leader() == admitted.leader());
+          && !knows(admitted, own);
+    }
+
+    /** Whether this voter has met that leader's run, so that the admission was not in a copy. */
+    boolean knows(Promise admitted, History own) {
+      return own.epochs().stream().anyMatch(epoch -> epoch.mark() == admitted.leader())
+          || promises.stream().anyMatch(promise -> promise.leader() == admitted.leader());
     }
   }
 

@@ -125,8 +125,9 @@ final class OtherVoters {
   /**
    * Those of these and us that have data, but lack an epoch in which another has seen them. If a
    * whole quorum knows nothing of another's admission, all of it counts, also those that were given
-   * up. Either that took two bad disks, or the admission was in a copy of the cluster. So it does
-   * if its epochs are too old to compare with the other's chain.
+   * up. Either that took two bad disks, or the admission was in a copy of the cluster. A voter
+   * whose epochs are too old to compare with the other's chain must show that it knows of the
+   * admission.
    */
   List<String> goneBack(Map<String, Standing> heard) {
     Map<Long, History> histories = historiesBySeat(heard);
@@ -145,11 +146,12 @@ final class OtherVoters {
           History chain = histories.getOrDefault(author, History.EMPTY);
           histories.forEach(
               (seat, theirs) -> {
-                if (!seat.equals(author)
-                    && (notes
-                            .getOrDefault(seat, Attendance.Notes.NONE)
-                            .lacks(its.admission(), theirs)
-                        || chain.hasForgotten(theirs.lastEpoch()))) {
+                Attendance.Notes theirNotes = notes.getOrDefault(seat, Attendance.Notes.NONE);
+                boolean mayLackIt =
+                    chain.hasForgotten(theirs.lastEpoch())
+                        ? !theirNotes.knows(its.admission(), theirs)
+                        : theirNotes.lacks(its.admission(), theirs);
+                if (!seat.equals(author) && mayLackIt) {
                   unaware.add(seat);
                 }
               });

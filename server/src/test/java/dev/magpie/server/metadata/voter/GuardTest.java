@@ -38,6 +38,7 @@ class GuardTest {
 
   @TempDir Path dir;
   private final Map<Integer, Supplier<Standing>> answers = new HashMap<>();
+  private History ours = SERVED;
 
   @Test
   void aBareQuorumLeadsOnlyIfAllOfItIsProven() throws Exception {
@@ -294,25 +295,43 @@ class GuardTest {
 
   /** We were down while the others held those elections, and voter 2 was restored since. */
   @Test
-  @ExpectedToFail(
-      value = "The chain of voter 3 might be that of a copy",
-      withExceptions = AssertionError.class)
   void aVoterThatWasAwayForThatLongIsNoSecondBadDisk() throws Exception {
     assertThat(goneBackBesideEpoch300(0)).containsExactly("v2");
   }
 
-  /** {@code mark}: that of voter 3's epochs. Ours have 0. */
-  private List<String> goneBackBesideEpoch300(long mark) throws IOException {
-    List<History.Epoch> chain = new ArrayList<>(List.of(new History.Epoch(1, 0, 0)));
-    for (long epoch = 46; epoch <= 300; epoch++) {
-      chain.add(new History.Epoch(epoch, mark, ((epoch - 1) << 32) + 1));
-    }
+  /** As before, but voter 3 had already run through as many elections when we went down. */
+  @Test
+  @ExpectedToFail(
+      value = "We have forgotten the admission of voter 3, so its chain might be that of a copy",
+      withExceptions = AssertionError.class)
+  void norIsOneThatHasForgottenHowTheThirdWasLetIn() throws Exception {
+    ours = historyUpTo(300, 0);
     Standing ahead =
         third(
-            new History(3, chain, 300L << 32),
+            historyUpTo(600, 0),
+            new Attendance.Notes(
+                List.of(new Attendance.Entry(2, 600)), new Attendance.Promise(2, 42), List.of()));
+
+    assertThat(otherVoters(3).goneBack(Map.of("v2", in(run(2), OURS, false), "v3", ahead)))
+        .containsExactly("v2");
+  }
+
+  /** {@code mark}: that of voter 3's epochs. Ours have 0. */
+  private List<String> goneBackBesideEpoch300(long mark) throws IOException {
+    Standing ahead =
+        third(
+            historyUpTo(300, mark),
             new Attendance.Notes(
                 List.of(new Attendance.Entry(2, 300)), new Attendance.Promise(2, mark), List.of()));
     return otherVoters(3).goneBack(Map.of("v2", in(run(2), OURS, false), "v3", ahead));
+  }
+
+  private static History historyUpTo(long last, long mark) {
+    List<History.Epoch> chain = new ArrayList<>(List.of(new History.Epoch(1, 0, 0)));
+    for (long epoch = last - 254; epoch <= last; epoch++) {
+      chain.add(new History.Epoch(epoch, mark, ((epoch - 1) << 32) + 1));
+    }
+    return new History(3, chain, last << 32);
   }
 
   /** All crashed as voter 3 began epoch 7. Voter 2 has no promise of it, and may be restored. */
@@ -385,7 +404,7 @@ class GuardTest {
         new Seating(config),
         1,
         new Script(),
-        () -> SERVED,
+        () -> ours,
         roster(),
         new Attendance(dir),
         () -> System.nanoTime() / 1_000_000);
