@@ -80,8 +80,8 @@ public final class Magpie {
   public static void main(String[] args) {
     CommandLine magpie = commandLine();
     try {
-      System.exit(magpie.execute(args));
-    } catch (Error beyondPicocli) {
+      System.exit(magpie.execute(Arguments.asTyped(args)));
+    } catch (IllegalArgumentException | Error beyondPicocli) {
       System.exit(Failures.ofRun(beyondPicocli, magpie));
     }
   }
