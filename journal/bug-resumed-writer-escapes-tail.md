@@ -25,7 +25,7 @@ In two cases the writer's next entry was acknowledged all the same, and the next
 Two further ways round the announcement were found by the author, by reading, and closed with it:
 
 - A resumed writer that rolls over by itself would reach the forgotten count. So a writer reads the manifest before it announces, and stops if its segment is closed.
-- The old members may have taken an entry before the announcement, and a resumed writer may need only its own bookie to acknowledge it. So the writer also waits until the new ledger has the entries that were pending. This wait has no test of its own.
+- The old members may have taken an entry before the announcement, and a resumed writer may need only its own bookie to acknowledge it. So the writer also waits until the new ledger has the entries that were pending.
 
 The writer waits for neither the announcement nor those entries for more than 200 ms, because a log must be able to move away from silent members. A member that has got no announcement, no tail and no entry
 has missed all since the snapshot, which is [the case that remains open](bug-resumed-writer.md#why-no-fix-is-possible).
@@ -42,4 +42,4 @@ The protocol of the bookies has changed: the key of an append gives four of its 
 
 In `ResumedWriterTest`, `theMembersKnowOfARollOverBeforeTheManifestDoes` has a real writer roll over without sending its tail, and sends the resumed writer's entry by hand.
 `norToOneThatItClosedJustBeforeItWentDown` has a real resumed writer, and makes the roll-over by hand, which now includes the announcement.
-`itAnnouncesNoRollOverOfASegmentThatIsClosed` covers the read of the manifest, and `norThroughAMemberThatHasTheTailButNothingOfTheOldLedger` the second case.
+`itAnnouncesNoRollOverOfASegmentThatIsClosed` covers the read of the manifest, `aRollOverWaitsForItsPendingEntriesToReachTheNewLedger` the wait for pending entries, and `norThroughAMemberThatHasTheTailButNothingOfTheOldLedger` the second case.

@@ -10,16 +10,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.fleet.Bookies.Added;
+import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.History;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Progress;
 import dev.magpie.server.storage.manifest.Segment;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -116,6 +122,57 @@ class ResumedWriterTest extends OldMetadataFixture {
     // The writer that remembers goes on, though it never hears what became of the manifest.
     written.append(writer, 10);
     assertNothingIsLost();
+  }
+
+  /**
+   * The old members may have such an entry already, so the announcement would not keep a resumed
+   * writer from acknowledging it. Here no ledger gets it, and the writer waits for as long as it
+   * may.
+   */
+  @Test
+  void aRollOverWaitsForItsPendingEntriesToReachTheNewLedger() throws Exception {
+    cluster.segmentBytes(1);
+    Client client = cluster.client();
+    await(() -> Stream.of(ALL).allMatch(node -> client.store.health().of(node).isFit()));
+    Fleet fleet = client.store.fleet();
+    CompletableFuture<Long> announcedNanos = new CompletableFuture<>();
+    Bookies losingEntries =
+        proxy(
+            Bookies.class,
+            (self, method, arguments) -> {
+              if (method.getName().equals("append") && arguments[1] instanceof LedgerEntry entry) {
+                if (Arrays.equals(entry.payload(), FORGOTTEN)) {
+                  return new CompletableFuture<>();
+                }
+                if (entry.id() > 0) {
+                  announcedNanos.complete(System.nanoTime());
+                }
+              }
+              return method.invoke(fleet.bookies(), arguments);
+            });
+    Fleet lossy =
+        proxy(
+            Fleet.class,
+            (self, method, arguments) ->
+                method.getName().equals("bookies")
+                    ? losingEntries
+                    : method.invoke(fleet, arguments));
+    try (ThreadLoop loop = new ThreadLoop("lossy", ThreadLoop.HALT)) {
+      LogStore store =
+          new LedgerLogStore(
+              lossy, client.store.health(), client.documents, cluster.settings, loop, () -> {});
+      LogWriter writer = StorageCluster.takeOver(store, LOG, 1);
+      CompletableFuture<Long> recordedNanos = new CompletableFuture<>();
+      client.documents.delays =
+          name ->
+              completedFuture(
+                  name.equals("logs/" + LOG) && recordedNanos.complete(System.nanoTime()));
+      CompletableFuture<Void> pending = writer.append(FORGOTTEN);
+
+      assertThat(Duration.ofNanos(recordedNanos.join() - announcedNanos.join()))
+          .isGreaterThan(Duration.ofMillis(150));
+      assertThat(pending).isNotDone();
+    }
   }
 
   /**
@@ -344,6 +401,10 @@ class ResumedWriterTest extends OldMetadataFixture {
     keepFromTheMetadataForLong("c");
 
     assertThat(sendMarker(client.store, ledger, "c")).isEqualTo(Added.REFUSED);
+  }
+
+  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   private static Added sendMarker(LedgerLogStore store, long ledger, String node) {
