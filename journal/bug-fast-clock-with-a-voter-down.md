@@ -1,6 +1,6 @@
 # While a voter is down, a fast clock source moves the cluster's time
 
-Status: open.
+Status: open for three machines, and fixed for more.
 
 ## How it showed
 
@@ -13,18 +13,23 @@ Of two voters' times the later one is followed, unless their clocks agree on the
 ## Fix
 
 None is possible for three nodes. Each of the two sees just what it would see if the other machine's clock source ran slow, and then the later time is the right one. Any rule is wrong in one of the two cases.
-In a larger cluster the nodes without a vote could decide it, which is not built.
+We looked at following the earlier time instead. A slow clock source would then hold all results back, so that only trades one fault for the other.
 
-Nothing is lost or counted twice by it, but windows are sealed early and events are redated. [Nothing expires early](bug-fast-clock-expires-early.md). Stopping that machine, or starting the absent voter, should end the drift.
+In a larger cluster a node without a vote now decides it. When an even number of voters answer and no majority of their clocks agrees, each node also asks the first member that is up on a machine without a voter.
+It follows the median of the times, which always lies between the voters'. That member has no say if the voters' times are over a second apart. Such a step comes from a suspension, which it may have shared, and the time must not go back.
+So the time still gains about a second until the clocks disagree, and it gains what the fast voter has gained during a cut or a pause of the other, if that is over a second.
+
+With three machines nothing is lost or counted twice, but windows are sealed early and events are redated. [Nothing expires early](bug-fast-clock-expires-early.md). Stopping that machine, or starting the absent voter, should end the drift.
 
 ## Cost
 
-None.
+One more question in each poll, and only while a voter is down and the clocks of the others disagree.
 
 ## Test
 
 `ClockRateScenariosTest.aFastClockSourceDoesNotMoveTheTimeWhileAVoterIsDown`, which is expected to fail.
+`norDoesItIfAFourthMachineCanDecide` fails without the fix, and `norDoesAFourthMachineHoldTheTimeBackWithOneThatRunsSlow` has the opposite fault.
 
 ## Review
 
-Another engineer only read the argument, and found no hole in it for three nodes.
+Another engineer only read the argument, and found no hole in it for three nodes. That was before the fix for larger clusters.

@@ -140,6 +140,7 @@ public final class Node implements AutoCloseable {
     peers.belongTo(member.clusterId());
     metadata = member;
     seatKeeper.joined(member);
+    clock.joined(member.directory());
     Peers members = peers.servingOnly(address -> member.directory().view().hasMemberAt(address));
     Fellows fellows =
         new Fellows(config.id(), member.directory()::view, member::connected, members, control);

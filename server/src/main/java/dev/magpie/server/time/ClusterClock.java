@@ -5,6 +5,8 @@ import static dev.magpie.server.time.Poll.TOLERANCE_MS;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
@@ -142,6 +144,7 @@ public final class ClusterClock implements TimeOfDay {
   private final AtomicReference<@Nullable String> keeper = new AtomicReference<>();
   // Since the last poll, a voter has asked whose clock disagrees with this one's.
   private final AtomicBoolean heardDissent = new AtomicBoolean();
+  private volatile @Nullable Directory directory;
   private volatile @Nullable Kept kept;
   private volatile Poll lastPoll = Poll.NONE;
   private volatile double pace;
@@ -214,6 +217,11 @@ public final class ClusterClock implements TimeOfDay {
   /** Completes once {@link #timeMs} may be called. */
   public CompletableFuture<Void> whenAgreed() {
     return agreed.copy();
+  }
+
+  /** From now on another member decides between two voters whose times drift apart. */
+  public void joined(Directory directory) {
+    this.directory = directory;
   }
 
   /**
@@ -418,7 +426,31 @@ public final class ClusterClock implements TimeOfDay {
 
   private CompletableFuture<Poll> pollVoters() {
     List<Voter> asked = voters.get();
-    return poll(addressesOf(asked)).thenApply(poll -> poll.from(asked));
+    CompletableFuture<Poll> ofVoters = poll(addressesOf(asked)).thenApply(poll -> poll.from(asked));
+    List<Voter> other = lastPoll.isTied() ? tieBreakerBeside(asked) : List.of();
+    return other.isEmpty()
+        ? ofVoters
+        : ofVoters.thenCombine(pollDeputies(other), Poll::withTieBreaker);
+  }
+
+  /** The first member that is up on a machine without a voter, if there is one. */
+  private List<Voter> tieBreakerBeside(List<Voter> asked) {
+    Directory joined = directory;
+    if (joined == null) {
+      return List.of();
+    }
+    ClusterView view = joined.view();
+    List<String> machines =
+        asked.stream()
+            .map(voter -> view.members().get(voter.id()))
+            .filter(Objects::nonNull)
+            .map(Member::machine)
+            .toList();
+    return view.members().values().stream()
+        .filter(one -> view.present().contains(one.id()) && !machines.contains(one.machine()))
+        .limit(1)
+        .map(one -> new Voter(one.id(), one.peerAddress()))
+        .toList();
   }
 
   private static List<String> addressesOf(List<Voter> nodes) {

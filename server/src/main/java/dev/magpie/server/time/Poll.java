@@ -4,6 +4,7 @@ import dev.magpie.server.time.ClusterClock.Times;
 import dev.magpie.server.time.ClusterClock.Voter;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * so a voter that is silent has no say. Clocks are given as offsets from this node's elapsed time.
  *
  * @param voters how many were asked
+ * @param tieBreaker the answer of a node without a vote, which counts only in {@link #keptTime}
  */
-record Poll(List<Reply> replies, int voters) {
+record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
   static final Poll NONE = new Poll(List.of(), 0);
 
   /** Times that are no further apart than this agree. */
@@ -83,6 +85,19 @@ record Poll(List<Reply> replies, int voters) {
       }
       return own.offsetMs() > latest.offsetMs() ? latest : own;
     }
+  }
+
+  Poll(List<Reply> replies, int voters) {
+    this(replies, voters, null);
+  }
+
+  /** Whether the voters that answer have no middle, and no majority of their clocks agrees. */
+  boolean isTied() {
+    return hasQuorum() && replies.size() % 2 == 0 && majorityClock().isEmpty();
+  }
+
+  Poll withTieBreaker(Poll ofOneNode) {
+    return new Poll(replies, voters, ofOneNode.replies.stream().findAny().orElse(null));
   }
 
   /** Without the answers of other nodes that were found at these voters' addresses. */
@@ -162,6 +177,7 @@ record Poll(List<Reply> replies, int voters) {
         .max(Comparator.comparingLong(Timeline::beganMs).thenComparing(Timeline::halfSpeed))
         .map(newest -> all.stream().filter(one -> one.earliest().isSameAs(newest)).toList())
         .map(current -> preferBorneOut(current, nowMs))
+        .map(this::breakTie)
         .map(
             best ->
                 new Estimate(
@@ -228,6 +244,26 @@ record Poll(List<Reply> replies, int voters) {
     List<Estimate> borneOut =
         estimates.stream().filter(one -> bearsOut(one.earliest(), nowMs)).toList();
     return borneOut.isEmpty() ? estimates : borneOut;
+  }
+
+  /**
+   * Times that drift apart come from a clock source that is fast or slow, and a third machine can
+   * tell which. Times that are far apart may come from a suspension, which it may have shared.
+   */
+  private List<Estimate> breakTie(List<Estimate> estimates) {
+    LongSummaryStatistics offsets =
+        estimates.stream().mapToLong(one -> one.earliest().offsetMs()).summaryStatistics();
+    if (tieBreaker == null
+        || tieBreaker.times().gapMs() > 0
+        || estimates.size() % 2 == 1
+        || offsets.getMax() - offsets.getMin() > TOLERANCE_MS) {
+      return estimates;
+    }
+    Timeline theirs = estimates.get(0).earliest();
+    return Stream.concat(
+            estimates.stream(),
+            tieBreaker.estimate(0).filter(one -> one.earliest().isSameAs(theirs)))
+        .toList();
   }
 
   private static Timeline median(Stream<Timeline> timelines) {

@@ -17,7 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** One machine's clock source runs fast, and with it both its elapsed time and its clock. */
 @Tag("slow")
 class ClockRateScenariosTest {
-  private final Simulation world = Scenario.settled(1, RetentionScenariosTest.plan(8000));
+  private Simulation world = Scenario.settled(1, RetentionScenariosTest.plan(8000));
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -88,6 +88,38 @@ class ClockRateScenariosTest {
     world.scheduler.runFor(10_000);
 
     assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 2000);
+  }
+
+  /** It gains a second or so, until its clock disagrees with the other voter's. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void norDoesItIfAFourthMachineCanDecide(int fast) {
+    loseAVoterAmongFourMachines();
+    runAtDoubleSpeed(world.hosts.get(fast));
+
+    world.scheduler.runFor(20_000);
+
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void norDoesAFourthMachineHoldTheTimeBackWithOneThatRunsSlow(int right) {
+    loseAVoterAmongFourMachines();
+    // To the nodes this is the same as a slow clock source on the remaining machine.
+    runAtDoubleSpeed(world.hosts.get(1));
+    runAtDoubleSpeed(world.hosts.get(right));
+
+    world.scheduler.runFor(10_000);
+
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> ms > 9000);
+  }
+
+  private void loseAVoterAmongFourMachines() {
+    Plan three = RetentionScenariosTest.plan(8000);
+    world = Scenario.settled(1, new Plan(4, 4, three.settings(), RETENTION_MS));
+    world.model.allowLead(Scenario.HOUR_MS);
+    world.hosts.get(2).crash();
   }
 
   private void runAtDoubleSpeed(Host host) {

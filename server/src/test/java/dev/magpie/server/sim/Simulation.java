@@ -198,6 +198,7 @@ final class Simulation {
       return;
     }
     Directory directory = metadata.join(life);
+    clock.joined(directory);
     Plan told = Objects.requireNonNullElse(life.host.told, plan);
     Context context =
         new Context(
