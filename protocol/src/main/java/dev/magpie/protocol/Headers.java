@@ -8,7 +8,7 @@ public final class Headers {
    */
   public static final String CLUSTER = "Magpie-Cluster";
 
-  /** The cluster's time in ms, in the answer to a sender that asks for it. */
+  /** The cluster's time in ms, on the stream and in the answer to a sender that asks for it. */
   public static final String TIME = "Magpie-Time";
 
   private Headers() {}

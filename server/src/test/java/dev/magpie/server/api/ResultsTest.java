@@ -251,6 +251,14 @@ class ResultsTest extends ServedApi {
     return socket;
   }
 
+  /** By the machine's clock, a reader could not tell whether results are overdue. */
+  @Test
+  void aStreamTellsTheClustersTime() throws IOException {
+    backend.timeMs = 12_345;
+    Socket socket = connectAndSay("GET /v1/stream?from=0 HTTP/1.1\r\n\r\n");
+    assertThat(readUntil(socket, "retry: 1000\n\n")).contains("Magpie-Time: 12345\r\n");
+  }
+
   private static void assertSees(Socket reader, long first, long last) throws IOException {
     String text = readUntil(reader, resultOf(last) + "\n\n");
     assertThat(EVENT.matcher(text).results().map(event -> Long.parseLong(event.group(1))))

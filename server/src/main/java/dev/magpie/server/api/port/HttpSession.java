@@ -2,6 +2,7 @@ package dev.magpie.server.api.port;
 
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 
+import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Problems;
@@ -308,7 +309,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
       start
           .headers()
           .set("Access-Control-Allow-Origin", origin)
-          .set("Access-Control-Expose-Headers", "Date")
+          .set("Access-Control-Expose-Headers", "Date, " + Headers.TIME)
           .add("Vary", "Origin");
     }
     if (response.status() == Refusal.UNAUTHORIZED) {

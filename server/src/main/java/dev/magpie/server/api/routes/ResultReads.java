@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Backend.Published;
@@ -116,7 +117,8 @@ final class ResultReads {
             Response.streamed(
                     "text/event-stream", new EventStream(backend, this, window, keepAliveMs))
                 .with("X-Accel-Buffering", "no")
-                // Lets a reader tell that results are overdue without trusting its own clock.
+                // Lets a reader tell that results are overdue without trusting any one clock.
+                .with(Headers.TIME, Long.toString(backend.timeMs()))
                 .with("Date", HTTP_DATE.format(Instant.now())));
   }
 

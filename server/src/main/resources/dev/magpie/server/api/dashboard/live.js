@@ -43,7 +43,7 @@ let skewMs = 0;
 let latestIsPartial = false;
 let hiddenSince = Date.now();
 
-/** By the node's clock, since a laptop's may be wrong. */
+/** The cluster's time, since a laptop's or a node's clock may be wrong. */
 export const nowMs = () => Date.now() + skewMs;
 
 /** While shards are away, every window waits for them as long as it may. That is no further news. */
@@ -61,6 +61,8 @@ export function overdueMs() {
 
 function accept(result) {
   latestIsPartial = result.status === "partial";
+  // No result comes before its window's end. A node's time is behind just after a pause.
+  skewMs += Math.max(0, result.end_ms - nowMs());
   const sinceEndMs = nowMs() - result.end_ms;
   if (
     live.openedMs !== null &&
@@ -113,9 +115,9 @@ async function listen() {
   try {
     const response = await request(await streamPath(newSignal), newSignal);
     if (!live.settings) return;
-    // The header is cut to whole seconds, so a smaller difference says nothing.
-    const aheadMs = Date.parse(response.headers.get("Date")) + 500 - Date.now();
-    skewMs = Math.abs(aheadMs) > 1_500 ? aheadMs : 0;
+    // The answer may have been under way for a while, so a small difference says nothing.
+    const aheadMs = Number(response.headers.get("Magpie-Time") ?? Date.now()) - Date.now();
+    skewMs = Math.abs(aheadMs) > 1_000 ? aheadMs : 0;
     settling = setTimeout(opened, CATCH_UP_MS);
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let unfinished = ""; !isForgotten();) {
