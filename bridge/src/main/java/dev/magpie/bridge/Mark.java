@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far one partition has come. It is all of the bridge's state, and lies in the metadata of the
@@ -24,6 +25,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param sequence when the plan was made, so that the cluster knows a retry of any age
  * @param refused a bit for each offset that is set aside for its region, in Base64
  * @param spent likewise for each that an earlier, withdrawn sequence has settled, saved or refused
+ * @param sinceMs the time at which the group began to read, or 0 for the topic's start. A partition
+ *     that is added later begins there too. Null if no bridge has noted it
  */
 record Mark(
     long offset,
@@ -32,7 +35,8 @@ record Mark(
     long sequence,
     String refused,
     String spent,
-    Counts counts) {
+    Counts counts,
+    @Nullable Long sinceMs) {
   private static final String PREFIX = "magpie1 ";
 
   /** A plan spans no more, so that its bits fit the 4,096 characters that a broker takes. */
@@ -47,7 +51,7 @@ record Mark(
   }
 
   static Mark startingAt(long offset) {
-    return new Mark(offset, offset, newSession(), 0, "", "", Counts.NONE);
+    return new Mark(offset, offset, newSession(), 0, "", "", Counts.NONE, null);
   }
 
   /** An offset that was set from outside begins a new session. */
@@ -72,12 +76,26 @@ record Mark(
     return new OffsetAndMetadata(offset, PREFIX + new String(Json.toBytes(this), UTF_8));
   }
 
+  /** Notes when the group began, unless that is known. */
+  Mark withBeginning(long timeMs) {
+    return new Mark(
+        offset,
+        end,
+        session,
+        sequence,
+        refused,
+        spent,
+        counts,
+        requireNonNullElse(sinceMs, timeMs));
+  }
+
   boolean hasPlan() {
     return end > offset;
   }
 
   Mark planning(long newEnd, long nowMs) {
-    return new Mark(offset, newEnd, session, Math.max(sequence, nowMs), refused, spent, counts);
+    return new Mark(
+        offset, newEnd, session, Math.max(sequence, nowMs), refused, spent, counts, sinceMs);
   }
 
   /** The rest of the plan under the next name, or its first half if it was too large. */
@@ -91,7 +109,8 @@ record Mark(
     List<Long> rest = withdrawn.rest();
     long newEnd = withdrawn.tooLarge() && rest.size() > 1 ? rest.get(rest.size() / 2) : end;
     Mark after =
-        new Mark(offset, newEnd, session, next, encode(nowRefused), encode(nowSpent), counts);
+        new Mark(
+            offset, newEnd, session, next, encode(nowRefused), encode(nowSpent), counts, sinceMs);
     return next - nowMs > MAX_AHEAD_MS ? after.renamed(nowMs) : after;
   }
 
@@ -113,13 +132,14 @@ record Mark(
         sequence + 1,
         from(end, refused),
         from(end, spent),
-        counts.plus(outcome));
+        counts.plus(outcome),
+        sinceMs);
   }
 
   /** Passes over offsets that hold no record, such as those of aborted transactions. */
   Mark movedTo(long later) {
     return new Mark(
-        later, later, session, sequence, from(later, refused), from(later, spent), counts);
+        later, later, session, sequence, from(later, refused), from(later, spent), counts, sinceMs);
   }
 
   /** The same bits, counted from a later offset. */
@@ -129,7 +149,7 @@ record Mark(
 
   /** The same plan under a name that the cluster has never seen. */
   Mark renamed(long nowMs) {
-    return new Mark(offset, end, newSession(), nowMs, refused, spent, counts);
+    return new Mark(offset, end, newSession(), nowMs, refused, spent, counts, sinceMs);
   }
 
   private static String encode(BitSet bits) {

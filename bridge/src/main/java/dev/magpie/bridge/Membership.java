@@ -1,6 +1,7 @@
 package dev.magpie.bridge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -84,7 +86,10 @@ final class Membership implements AutoCloseable {
     // Both may number a plan.
     if (delivery.clock().isKnown(senders)) {
       collectOutcomes();
-      commit(mayPlan);
+      commit(lanes.values(), mayPlan);
+    } else {
+      // Where a lane begins must be noted at once, or the next bridge would begin later.
+      commit(lanes.values().stream().filter(lane -> !lane.mark().hasPlan()).toList(), false);
     }
     for (Lane lane : lanes.values()) {
       if (lane.isFull()) {
@@ -106,6 +111,10 @@ final class Membership implements AutoCloseable {
 
   /** The consumer need not be a member. */
   static Counts countsOf(Consumer<?, ?> consumer, String topic, Duration patience) {
+    return marksOf(consumer, topic, patience).map(Mark::counts).reduce(Counts.NONE, Counts::plus);
+  }
+
+  private static Stream<Mark> marksOf(Consumer<?, ?> consumer, String topic, Duration patience) {
     Set<TopicPartition> partitions =
         consumer.partitionsFor(topic, patience).stream()
             .map(info -> new TopicPartition(topic, info.partition()))
@@ -115,8 +124,7 @@ final class Membership implements AutoCloseable {
     }
     return consumer.committed(partitions, patience).values().stream()
         .filter(Objects::nonNull)
-        .map(committed -> Mark.of(committed).counts())
-        .reduce(Counts.NONE, Counts::plus);
+        .map(Mark::of);
   }
 
   private void openLanes() {
@@ -124,9 +132,12 @@ final class Membership implements AutoCloseable {
       return;
     }
     Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(Set.copyOf(unopened));
+    long sinceMs = beginningMs();
     for (TopicPartition partition : unopened) {
       OffsetAndMetadata stored = committed.get(partition);
-      Mark mark = stored == null ? Mark.startingAt(firstOffsetOf(partition)) : Mark.of(stored);
+      Mark mark =
+          stored == null ? Mark.startingAt(firstOffsetOf(partition, sinceMs)) : Mark.of(stored);
+      mark = mark.withBeginning(sinceMs);
       consumer.seek(partition, mark.offset());
       lanes.put(partition, new Lane(partition, mark, settings.inDoubtFor(partition.partition())));
     }
@@ -134,9 +145,19 @@ final class Membership implements AutoCloseable {
     unopened.clear();
   }
 
-  private long firstOffsetOf(TopicPartition partition) {
-    Long sinceMs = settings.sinceMs();
-    if (sinceMs == null) {
+  /** "Now" is another time for each bridge, so the earliest that the group knows of holds. */
+  private long beginningMs() {
+    Long toldMs = settings.sinceMs();
+    if (toldMs == null) {
+      return 0;
+    }
+    return marksOf(consumer, settings.topic(), PATIENCE)
+        .mapToLong(mark -> requireNonNullElse(mark.sinceMs(), toldMs))
+        .reduce(toldMs, Math::min);
+  }
+
+  private long firstOffsetOf(TopicPartition partition, long sinceMs) {
+    if (sinceMs == 0) {
       return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
     }
     // In this order, so that a record that comes in between is not passed over.
@@ -189,10 +210,10 @@ final class Membership implements AutoCloseable {
     }
   }
 
-  private void commit(boolean mayPlan) {
+  private void commit(Collection<Lane> candidates, boolean mayPlan) {
     Map<TopicPartition, OffsetAndMetadata> marks = new HashMap<>();
     List<Lane> waiting = new ArrayList<>();
-    for (Lane lane : lanes.values()) {
+    for (Lane lane : candidates) {
       Mark mark = lane.nextCommit(delivery.clock().nowMs(), mayPlan);
       if (mark != null) {
         marks.put(lane.partition(), mark.toCommit());

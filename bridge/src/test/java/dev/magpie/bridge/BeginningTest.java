@@ -1,0 +1,118 @@
+package dev.magpie.bridge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.bridge.BridgeSettings.InDoubt;
+import dev.magpie.client.http.ClusterApi;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.clients.consumer.OffsetCommitCallback;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Where one bridge after another begins to read. The cluster is out of reach throughout. */
+class BeginningTest {
+  private static final TopicPartition FIRST = new TopicPartition("t", 0);
+  private static final TopicPartition ADDED = new TopicPartition("t", 1);
+
+  private final Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+
+  /** In each partition, a record's offset is its time. */
+  private final class Kafka extends MockConsumer<byte[], byte[]> {
+    Kafka() {
+      super("earliest");
+      updateBeginningOffsets(Map.of(FIRST, 0L, ADDED, 0L));
+      updateEndOffsets(Map.of(FIRST, 1000L, ADDED, 1000L));
+    }
+
+    @Override
+    public List<PartitionInfo> partitionsFor(String topic, Duration patience) {
+      return List.of(
+          new PartitionInfo(topic, 0, null, null, null),
+          new PartitionInfo(topic, 1, null, null, null));
+    }
+
+    @Override
+    public synchronized Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
+        Map<TopicPartition, Long> times) {
+      Map<TopicPartition, OffsetAndTimestamp> found = new HashMap<>();
+      times.forEach((partition, ms) -> found.put(partition, new OffsetAndTimestamp(ms, ms)));
+      return found;
+    }
+
+    @Override
+    public synchronized Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> all) {
+      return Map.copyOf(offsets);
+    }
+
+    @Override
+    public synchronized void commitAsync(
+        Map<TopicPartition, OffsetAndMetadata> marks, OffsetCommitCallback callback) {
+      offsets.putAll(marks);
+      callback.onComplete(marks, null);
+    }
+  }
+
+  @Test
+  void aBridgeThatNeverReachedTheClusterLeavesItsBeginningToTheNext() throws Exception {
+    assertThat(beginningOf(FIRST, 100L)).isEqualTo(100);
+    assertThat(beginningOf(FIRST, 500L)).isEqualTo(100);
+  }
+
+  @Test
+  void anAddedPartitionBeginsAtTheTimeAtWhichTheGroupDid() throws Exception {
+    beginningOf(FIRST, 100L);
+    beginningOf(FIRST, 300L);
+    assertThat(beginningOf(ADDED, 500L)).isEqualTo(100);
+  }
+
+  @Test
+  void orAtItsStartIfTheGroupBeganAtTheTopicsStart() throws Exception {
+    beginningOf(FIRST, null);
+    assertThat(beginningOf(ADDED, 500L)).isZero();
+  }
+
+  @Test
+  void anOffsetThatWasSetFromOutsideBringsNoHistoryIn() throws Exception {
+    offsets.put(FIRST, new OffsetAndMetadata(7));
+    assertThat(beginningOf(ADDED, 500L)).isEqualTo(500);
+  }
+
+  /** Runs a bridge that has this partition for a moment. */
+  private long beginningOf(TopicPartition partition, @Nullable Long sinceMs) throws Exception {
+    BridgeSettings settings =
+        new BridgeSettings(
+            "t",
+            "g",
+            sinceMs,
+            null,
+            InDoubt.STOP,
+            Map.of(),
+            new EventFormat(Map.of()),
+            Map.of("bootstrap.servers", "unused:1"));
+    ClusterApi cluster = new ClusterApi(List.of(URI.create("http://127.0.0.1:1")));
+    Delivery delivery =
+        new Delivery(
+            cluster, new ClusterClock(cluster), settings.format(), new DeadLetters(settings));
+    ExecutorService senders = Executors.newCachedThreadPool();
+    Kafka kafka = new Kafka();
+    try (Membership member = new Membership(kafka, settings, delivery, senders)) {
+      kafka.rebalance(List.of(partition));
+      member.step(true);
+      return kafka.position(partition);
+    } finally {
+      senders.shutdownNow();
+    }
+  }
+}
