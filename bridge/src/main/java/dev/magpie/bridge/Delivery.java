@@ -1,5 +1,6 @@
 package dev.magpie.bridge;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.bridge.DeadLetters.Letter;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Event;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +69,7 @@ record Delivery(
     Body body = new Body(sourceOf(partition), plan.session(), plan.sequence(), true, events);
     try {
       if (!events.isEmpty()) {
-        post("/v1/events", body);
+        post("/v1/events", body, saved -> saved.isInt() && saved.intValue() == events.size());
       }
     } catch (Refusal refusal) {
       return resolve(refusal, body, offsets);
@@ -125,7 +127,8 @@ record Delivery(
    */
   private void withdraw(Body body, int first, BitSet saved) throws InterruptedException {
     try {
-      Withdrawal answer = Json.read(post("/v1/withdrawals", body), Withdrawal.class);
+      Withdrawal answer =
+          Json.read(post("/v1/withdrawals", body, JsonNode::isArray), Withdrawal.class);
       answer.saved().forEach(index -> saved.set(first + index));
     } catch (Refusal refusal) {
       if (!canHalve(refusal, body)) {
@@ -141,11 +144,20 @@ record Delivery(
     return refusal.status() == Refusal.TOO_LARGE && body.events.size() > 1;
   }
 
-  private byte[] post(String path, Body body) throws InterruptedException {
+  /** A proxy may answer 200 by itself, so only an answer whose field "saved" fits counts. */
+  private byte[] post(String path, Body body, Predicate<JsonNode> fits)
+      throws InterruptedException {
     byte[] json = Json.toBytes(body);
     for (long tries = 0; ; tries++) {
       try {
-        return cluster.readOnce(node -> node.send("POST", path, json));
+        return cluster.readOnce(
+            node -> {
+              byte[] answer = node.send("POST", path, json);
+              if (!fits.test(Json.MAPPER.readTree(answer).path("saved"))) {
+                throw new IOException(node.url() + " gave an answer that is no receipt");
+              }
+              return answer;
+            });
       } catch (IOException unknown) {
         if (tries % TRIES_PER_WARNING == 0) {
           LOG.warn("{} waits for the cluster: {}", body.source, unknown.getMessage());

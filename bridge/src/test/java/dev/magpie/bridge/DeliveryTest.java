@@ -19,7 +19,9 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -51,6 +53,8 @@ class DeliveryTest {
           new EventFormat(Map.of()),
           Map.of("bootstrap.servers", "unused:1"));
   private final AtomicInteger unansweredQuestions = new AtomicInteger();
+  // The statuses with which a proxy answers the next batches, without passing them on.
+  private final Queue<Integer> intercepts = new ConcurrentLinkedQueue<>();
   private volatile long clusterAheadMs;
   // Whether it cannot tell of an old batch, as a cluster cannot that has seen many sessions.
   private volatile boolean forgets;
@@ -69,6 +73,20 @@ class DeliveryTest {
   void aRegionThatIsRefusedWithoutBeingNamedCostsOnlyItsOwnRecords() throws Exception {
     assertThat(deliver("eu", "odd1", "us", "odd2", "odd1", "eu")).isEqualTo(new Counts(3, 3, 0));
     assertThat(savedRegions).containsExactly("eu", "us", "eu");
+  }
+
+  @Test
+  void theAnswerBehindARedirectIsNoReceipt() throws Exception {
+    intercepts.add(302);
+    assertThat(deliver("eu", "us")).isEqualTo(new Counts(2, 0, 0));
+    assertThat(savedRegions).containsExactly("eu", "us");
+  }
+
+  @Test
+  void norIsAProxysOwnPage() throws Exception {
+    intercepts.add(200);
+    assertThat(deliver("eu", "us")).isEqualTo(new Counts(2, 0, 0));
+    assertThat(savedRegions).containsExactly("eu", "us");
   }
 
   @Test
@@ -139,6 +157,15 @@ class DeliveryTest {
   private void answer(HttpExchange request) throws IOException {
     long nowMs = System.currentTimeMillis() + clusterAheadMs;
     String path = request.getRequestURI().getPath();
+    if (path.equals("/v1/status")) {
+      send(request, 200, "{\"saved\": 2}");
+      return;
+    }
+    if (path.equals("/v1/events") && !intercepts.isEmpty()) {
+      request.getResponseHeaders().set("Location", "/v1/status");
+      send(request, intercepts.remove(), "{\"ready\": true}");
+      return;
+    }
     if (!request.getRequestMethod().equals("POST")) {
       // A proxy need pass only what a sender posts.
       send(request, 404, "{}");
@@ -163,7 +190,7 @@ class DeliveryTest {
           "{\"field\": \"region\", \"detail\": \"region names would take too much\"}");
     } else {
       savedRegions.addAll(regions);
-      send(request, 200, "{}");
+      send(request, 200, "{\"saved\": " + regions.size() + "}");
     }
   }
 

@@ -7,10 +7,13 @@ import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Names;
+import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -264,8 +267,8 @@ final class Outbox {
 
   /** If it throws, the batch is still pending. */
   void settle(SentBatch batch, Outcome outcome) {
-    List<Draft> parts =
-        outcome instanceof Outcome.Split why ? split(batch, why.refusal()) : List.of();
+    List<Draft> parts = toSendAgain(batch, outcome);
+    Receipt receipt = receiptIn(outcome);
     synchronized (this) {
       if (abandoned) {
         return;
@@ -277,9 +280,9 @@ final class Outbox {
       }
       bufferedBytes -= bytesOf(batch);
       pending -= batch.size();
-      if (outcome instanceof Outcome.Saved answer) {
-        saved += batch.size();
-        redated += answer.receipt().redated().size();
+      if (receipt != null) {
+        saved += receipt.saved();
+        redated += receipt.redated().size();
       } else if (outcome instanceof Outcome.Refused) {
         refused += batch.size();
       } else if (outcome instanceof Outcome.Unknown) {
@@ -293,14 +296,33 @@ final class Outbox {
     return batch.size() == 0 ? 0 : batch.bytes().length;
   }
 
-  private static List<Draft> split(SentBatch sent, Refusal why) {
+  private static @Nullable Receipt receiptIn(Outcome outcome) {
+    if (outcome instanceof Outcome.PartlySaved some) {
+      return some.partial().receipt();
+    }
+    return outcome instanceof Outcome.Saved all ? all.receipt() : null;
+  }
+
+  private static List<Draft> toSendAgain(SentBatch sent, Outcome outcome) {
+    if (outcome instanceof Outcome.PartlySaved some) {
+      return split(sent, false, Set.copyOf(some.partial().withdrawn())::contains);
+    }
+    return outcome instanceof Outcome.Split why
+        ? split(sent, why.refusal().status() == Refusal.TOO_LARGE, index -> true)
+        : List.of();
+  }
+
+  /** In halves, or else by region. */
+  private static List<Draft> split(SentBatch sent, boolean halves, IntPredicate wanted) {
     Batch batch = sent.decode();
-    boolean halves = why.status() == Refusal.TOO_LARGE;
     List<Draft> parts =
         Stream.generate(() -> new Draft().start(sent.position))
             .limit(halves ? 2 : batch.regions().size())
             .toList();
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      if (!wanted.test(event.index())) {
+        continue;
+      }
       parts
           .get(halves ? 2 * event.index() / batch.size() : event.regionIndex())
           .add(
@@ -311,7 +333,7 @@ final class Outbox {
               event.region(),
               event.latencyUs());
     }
-    return parts;
+    return parts.stream().filter(part -> part.events.size() > 0).toList();
   }
 
   /** How many events were accepted so far: the position of the next. */

@@ -1,5 +1,6 @@
 package dev.magpie.client;
 
+import dev.magpie.protocol.PartialReceipt;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 
@@ -15,6 +16,12 @@ public sealed interface Outcome {
    * No event is saved, and all are sent again in new batches: one for each region, or two halves.
    */
   record Split(Refusal refusal) implements Outcome {}
+
+  /**
+   * Some events are saved, and the withdrawn ones are sent again in new batches, one for each
+   * region. It can happen only where a source's shards lie in several groups.
+   */
+  record PartlySaved(PartialReceipt partial) implements Outcome {}
 
   /** Each event is saved once or not at all; a replay settles which. */
   record Unknown(String reason) implements Outcome {}

@@ -4,6 +4,7 @@ import dev.magpie.client.Host.Link;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Frames;
+import dev.magpie.protocol.PartialReceipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Reply;
 import java.util.ArrayDeque;
@@ -328,6 +329,10 @@ final class Sender implements Host.Guest, EventLoop.Client {
   }
 
   private static Outcome outcomeOf(SentBatch batch, Refusal refusal) {
+    PartialReceipt partial = refusal.partialReceipt();
+    if (partial != null && partial.fits(batch.size())) {
+      return new Outcome.PartlySaved(partial);
+    }
     // A node withdraws a batch before it calls it too large, which settles every attempt.
     if (refusal.status() == Refusal.TOO_LARGE && batch.size() > 1) {
       return new Outcome.Split(refusal);

@@ -6,6 +6,8 @@ import dev.magpie.client.SimulatedHost.Node;
 import dev.magpie.client.SimulatedHost.State;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.PartialReceipt;
+import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -580,6 +582,21 @@ class SenderTest {
     }
     world.host.run(10_000);
     assertThat(world.storedEvents()).extracting(Event::region).containsExactlyInAnyOrder("r", "q");
+    assertThat(world.sender.stats().lost()).isZero();
+  }
+
+  @Test
+  void ofABatchThatIsSavedInPartOnlyTheWithdrawnEventsAreSentAgain() {
+    World world = new World();
+    PartialReceipt partial = new PartialReceipt(List.of(0, 2), new Receipt(1, List.of()));
+    Refusal inPart = Refusal.conflict("the batch was withdrawn").with(partial);
+    for (Node node : world.host.nodes.values()) {
+      node.refuse = batch -> batch.size() == 3 ? inPart : null;
+    }
+    List.of("r", "saved", "q").forEach(world::record);
+    world.host.run(10_000);
+    assertThat(world.storedEvents()).extracting(Event::region).containsExactlyInAnyOrder("r", "q");
+    assertThat(world.sender.stats().saved()).isEqualTo(3);
     assertThat(world.sender.stats().lost()).isZero();
   }
 

@@ -22,23 +22,30 @@ public final class Refusal extends RuntimeException {
   private final @Nullable String field;
   private final Reason reason;
   private final int savedEvents;
+  private final transient @Nullable PartialReceipt partialReceipt;
 
   public Refusal(int status, @Nullable String field, String detail) {
     this(status, field, detail, Reason.of(status));
   }
 
   public Refusal(int status, @Nullable String field, String detail, Reason reason) {
-    this(status, field, detail, reason, 0);
+    this(status, field, detail, reason, 0, null);
   }
 
   private Refusal(
-      int status, @Nullable String field, String detail, Reason reason, int savedEvents) {
+      int status,
+      @Nullable String field,
+      String detail,
+      Reason reason,
+      int savedEvents,
+      @Nullable PartialReceipt partialReceipt) {
     // Refusals come by the thousand under overload, when a stack trace is least affordable.
     super(detail, null, false, false);
     this.status = status;
     this.field = field;
     this.reason = reason;
     this.savedEvents = savedEvents;
+    this.partialReceipt = partialReceipt;
   }
 
   public static Refusal invalid(String field, String fault) {
@@ -60,12 +67,22 @@ public final class Refusal extends RuntimeException {
 
   /** The same refusal, to be counted under a reason that says more than its status. */
   public Refusal because(Reason closer) {
-    return new Refusal(status, field, detail(), closer, savedEvents);
+    return new Refusal(status, field, detail(), closer, savedEvents, partialReceipt);
   }
 
   /** The same refusal, for a batch of spans of which this many are saved all the same. */
   public Refusal exceptFor(int saved) {
-    return new Refusal(status, field, detail(), reason, saved);
+    return new Refusal(status, field, detail(), reason, saved, partialReceipt);
+  }
+
+  /** The same refusal, for a stamped batch that is saved in part and otherwise withdrawn. */
+  public Refusal with(PartialReceipt receipt) {
+    return new Refusal(status, field, detail(), reason, savedEvents, receipt);
+  }
+
+  /** See {@link #with}. */
+  public @Nullable PartialReceipt partialReceipt() {
+    return partialReceipt;
   }
 
   /** See {@link #exceptFor}. */

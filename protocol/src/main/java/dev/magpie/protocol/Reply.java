@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * greeting = 0 windowMs oldNodes [timeMs [clusterId [nodes]]]
- * saved    = 1 sequence oldBetterNode saved redatedCount (index windowStep)* [betterNode]
- * refused  = 2 sequence oldBetterNode status field detail [betterNode]
+ * saved    = 1 sequence oldBetterNode receipt [betterNode]
+ * refused  = 2 sequence oldBetterNode status field detail [betterNode [withdrawnCount index* receipt]]
+ * receipt  = saved redatedCount (index windowStep)*
  * nodes    = count url*
  * </pre>
  *
@@ -80,27 +81,13 @@ public sealed interface Reply {
     @Override
     public byte[] toBytes() {
       ByteSink out = new ByteSink(32).unsigned(KIND).signed(sequence).text("");
-      out.unsigned(receipt.saved()).unsigned(receipt.redated().size());
-      long window = 0;
-      for (Receipt.Redated event : receipt.redated()) {
-        out.unsigned(event.index()).signed(event.window() - window);
-        window = event.window();
-      }
-      return endWith(betterNode, out);
+      return endWith(betterNode, writeReceipt(receipt, out));
     }
 
     private static Saved read(ByteSource in) {
       long sequence = in.signed();
       String oldBetterNode = in.text();
-      int saved = atMost(Batch.MAX_EVENTS, in.unsigned());
-      List<Receipt.Redated> redated = new ArrayList<>();
-      long window = 0;
-      for (int left = in.count(); left > 0; left--) {
-        int index = atMost(saved - 1, in.unsigned());
-        window += in.signed();
-        redated.add(new Receipt.Redated(index, window));
-      }
-      return new Saved(sequence, new Receipt(saved, redated), readBetterNode(in, oldBetterNode));
+      return new Saved(sequence, readReceipt(in, 0), readBetterNode(in, oldBetterNode));
     }
   }
 
@@ -112,14 +99,28 @@ public sealed interface Reply {
     public byte[] toBytes() {
       ByteSink out = new ByteSink(128).unsigned(KIND).signed(sequence).text("");
       out.unsigned(refusal.status()).text(orEmpty(refusal.field())).text(refusal.detail());
-      return endWith(betterNode, out);
+      PartialReceipt partial = refusal.partialReceipt();
+      if (partial == null) {
+        return endWith(betterNode, out);
+      }
+      out.text(orEmpty(betterNode)).unsigned(partial.withdrawn().size());
+      partial.withdrawn().forEach(out::unsigned);
+      return writeReceipt(partial.receipt(), out).toBytes();
     }
 
     private static Refused read(ByteSource in) {
       long sequence = in.signed();
       String oldBetterNode = in.text();
       Refusal refusal = new Refusal(atMost(999, in.unsigned()), orNull(in.text()), in.text());
-      return new Refused(sequence, refusal, readBetterNode(in, oldBetterNode));
+      String betterNode = readBetterNode(in, oldBetterNode);
+      if (in.hasMore()) {
+        List<Integer> withdrawn = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+          withdrawn.add(atMost(Batch.MAX_EVENTS, in.unsigned()));
+        }
+        refusal = refusal.with(new PartialReceipt(withdrawn, readReceipt(in, withdrawn.size())));
+      }
+      return new Refused(sequence, refusal, betterNode);
     }
   }
 
@@ -132,6 +133,28 @@ public sealed interface Reply {
       case Refused.KIND -> Refused.read(in);
       default -> throw ByteSource.malformed("unknown kind of reply");
     };
+  }
+
+  private static ByteSink writeReceipt(Receipt receipt, ByteSink out) {
+    out.unsigned(receipt.saved()).unsigned(receipt.redated().size());
+    long window = 0;
+    for (Receipt.Redated event : receipt.redated()) {
+      out.unsigned(event.index()).signed(event.window() - window);
+      window = event.window();
+    }
+    return out;
+  }
+
+  private static Receipt readReceipt(ByteSource in, int withdrawn) {
+    int saved = atMost(Batch.MAX_EVENTS, in.unsigned());
+    List<Receipt.Redated> redated = new ArrayList<>();
+    long window = 0;
+    for (int left = in.count(); left > 0; left--) {
+      int index = atMost(saved + withdrawn - 1, in.unsigned());
+      window += in.signed();
+      redated.add(new Receipt.Redated(index, window));
+    }
+    return new Receipt(saved, redated);
   }
 
   private static byte[] endWith(@Nullable String betterNode, ByteSink out) {

@@ -24,6 +24,11 @@ class FramesTest {
     }
     Reply refused = new Reply.Refused(Frames.NO_SEQUENCE, Refusal.invalid("region", "is"), null);
     assertThat(Reply.parse(refused.toBytes())).usingRecursiveComparison().isEqualTo(refused);
+
+    Receipt rest = new Receipt(1, List.of(new Receipt.Redated(2, 77)));
+    PartialReceipt partial = new PartialReceipt(List.of(0, 1), rest);
+    byte[] bytes = new Reply.Refused(3, Refusal.conflict("in part").with(partial), null).toBytes();
+    assertThat(((Reply.Refused) Reply.parse(bytes)).refusal().partialReceipt()).isEqualTo(partial);
   }
 
   /** That client would dial them without checking whose they have become. */

@@ -164,6 +164,8 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
     if (connection instanceof HttpsURLConnection secured) {
       Keyring.present(secured, url);
     }
+    // No node redirects. The JDK would repeat a POST as a GET, and give that answer for its own.
+    connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(CONNECT_MS);
     connection.setReadTimeout(silenceMs);
     connection.setRequestProperty("Accept", "*/*");
@@ -179,6 +181,10 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
         try (OutputStream out = connection.getOutputStream()) {
           out.write(json);
         }
+      }
+      if (connection.getResponseCode() / 100 == 3) {
+        connection.disconnect();
+        throw new IOException("something on the way redirects the request, which no node does");
       }
       if (PROXY_FAILURES.contains(connection.getResponseCode())) {
         throw new IOException(refusalOf(connection).detail());

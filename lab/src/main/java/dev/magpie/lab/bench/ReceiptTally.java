@@ -63,7 +63,7 @@ final class ReceiptTally implements BatchListener, AutoCloseable {
       worker.offer(new Saved(batch, saved.receipt()));
       return;
     }
-    if (outcome instanceof Outcome.Unknown) {
+    if (outcome instanceof Outcome.Unknown || outcome instanceof Outcome.PartlySaved) {
       long newest = layout.windowOf(System.currentTimeMillis());
       for (long window = layout.windowOf(batch.earliestMs()); window <= newest; window++) {
         doubtfulWindows.add(window);

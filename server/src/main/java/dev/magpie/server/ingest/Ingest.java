@@ -5,6 +5,7 @@ import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.PartialReceipt;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
@@ -151,10 +152,10 @@ public final class Ingest {
       // An export cannot be withdrawn, so its exporter must not be asked to send anything again.
       throw Refusal.conflict(why).because(Reason.TOO_LARGE);
     }
-    return withdrawPieces(batch)
+    return datingsAfterWithdrawal(batch)
         .thenCompose(
-            withdrawal -> {
-              int saved = withdrawal.saved().size();
+            datings -> {
+              int saved = withdrawalOf(batch, datings).saved().size();
               if (saved == batch.size()) {
                 return savePieces(batch, pieces);
               }
@@ -163,7 +164,8 @@ public final class Ingest {
                 throw new Refusal(Refusal.TOO_LARGE, "events", why + advice);
               }
               String advice = "; some of it is saved, and POST /v1/withdrawals tells which events";
-              throw Refusal.conflict(why + advice).because(Reason.TOO_LARGE);
+              throw partlySaved(
+                  Refusal.conflict(why + advice).because(Reason.TOO_LARGE), batch, datings);
             });
   }
 
@@ -206,6 +208,11 @@ public final class Ingest {
   }
 
   private CompletableFuture<Withdrawal> withdrawPieces(Batch batch) {
+    return datingsAfterWithdrawal(batch).thenApply(datings -> withdrawalOf(batch, datings));
+  }
+
+  /** How each group that has saved its piece dated it. The others will never save theirs. */
+  private CompletableFuture<Map<Integer, OpenWindows>> datingsAfterWithdrawal(Batch batch) {
     Map<Integer, CompletableFuture<OpenWindows>> datings = new HashMap<>();
     for (Piece piece : Piece.split(batch, layout)) {
       if (piece.hasEvents() || batch.size() == 0) {
@@ -218,9 +225,35 @@ public final class Ingest {
               if (failure != null) {
                 throw Retry.asRefusal(failure);
               }
-              datings.values().removeIf(dating -> dating.join().equals(OpenWindows.WITHDRAWN));
-              return new Withdrawal(Piece.indexesIn(datings.keySet(), batch, layout));
+              Map<Integer, OpenWindows> saved = new HashMap<>();
+              datings.forEach((group, dating) -> saved.put(group, dating.join()));
+              saved.values().removeIf(OpenWindows.WITHDRAWN::equals);
+              return saved;
             });
+  }
+
+  private Withdrawal withdrawalOf(Batch batch, Map<Integer, OpenWindows> saved) {
+    return new Withdrawal(Piece.indexesIn(saved.keySet(), batch, layout));
+  }
+
+  /** The Java client cannot ask which events are withdrawn, so the refusal tells it. */
+  private Refusal partlySaved(Refusal refusal, Batch batch, Map<Integer, OpenWindows> saved) {
+    if (!batch.id().isStamped()) {
+      return refusal;
+    }
+    List<Integer> withdrawn = new ArrayList<>();
+    Receipt.Builder receipt = new Receipt.Builder();
+    int rowStart = layout.rowStartOf(batch.id().source());
+    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      OpenWindows open = saved.get(Piece.groupOf(batch, event, rowStart, layout));
+      if (open == null) {
+        withdrawn.add(event.index());
+      } else if (!open.contains(layout.windowOf(event.timeMs()))) {
+        receipt.addRedated(event.index(), open.oldest());
+      }
+    }
+    return refusal.with(
+        new PartialReceipt(withdrawn, receipt.build(batch.size() - withdrawn.size())));
   }
 
   public IngestNodes ingestNodes() {
@@ -451,14 +484,19 @@ public final class Ingest {
   }
 
   /** The Java client may have missed the refusal for which a node withdrew its batch. */
-  private static Refusal withdrawn(
+  private Refusal withdrawn(
       Batch batch, List<Piece> pieces, List<CompletableFuture<OpenWindows>> datings) {
-    boolean wholly =
-        IntStream.range(0, pieces.size())
-            .filter(i -> pieces.get(i).hasEvents())
-            .allMatch(i -> datings.get(i).join().equals(OpenWindows.WITHDRAWN));
+    Map<Integer, OpenWindows> saved = new HashMap<>();
+    for (int i = 0; i < pieces.size(); i++) {
+      OpenWindows dating = datings.get(i).join();
+      if (!dating.equals(OpenWindows.WITHDRAWN)) {
+        saved.put(pieces.get(i).group(), dating);
+      }
+    }
+    boolean wholly = withdrawalOf(batch, saved).saved().isEmpty();
     String field = wholly && batch.id().isStamped() ? Batch.WITHDRAWN : null;
-    return new Refusal(Refusal.TOO_OLD, field, "the batch was withdrawn");
+    Refusal refusal = new Refusal(Refusal.TOO_OLD, field, "the batch was withdrawn");
+    return wholly ? refusal : partlySaved(refusal, batch, saved);
   }
 
   private Receipt receiptOf(

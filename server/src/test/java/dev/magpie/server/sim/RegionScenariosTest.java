@@ -12,7 +12,10 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.PartialReceipt;
+import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.Context;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.runtime.Loop;
@@ -175,6 +178,34 @@ class RegionScenariosTest {
         core().ingest().save(batch).handle((receipt, failure) -> ((Refusal) failure).field());
     world.scheduler.runFor(FRESH_MS);
     assertThat(field).isCompletedWithValue(Batch.WITHDRAWN);
+  }
+
+  /** One try reached the first group while another node was withdrawing the batch. */
+  @Test
+  void theRetryOfAStampedBatchThatIsSavedInPartIsToldWhichEventsAreWithdrawn() {
+    BatchId id = new BatchId(SOURCE, "stamped:session", 0);
+    BatchBuilder builder = new BatchBuilder();
+    world
+        .model
+        .send(id, List.of(eventIn(0, "eu"), eventIn(1, "eu")))
+        .events()
+        .forEach(builder::add);
+    world.model.withdrawn.add(id);
+    Batch batch = Batch.parse(builder.toBytes(id, 0, world.scheduler.timeOfDayMs()));
+    saveIn(LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE)), firstPieceOf(batch));
+    world.scheduler.runFor(FRESH_MS);
+    var withdrawal = core().ingest().withdraw(batch);
+    world.scheduler.runFor(FRESH_MS);
+    assertThat(withdrawal).isCompletedWithValue(new Withdrawal(List.of(0)));
+
+    var partial =
+        core()
+            .ingest()
+            .save(batch)
+            .handle((receipt, failure) -> ((Refusal) failure).partialReceipt());
+    world.scheduler.runFor(FRESH_MS);
+    assertThat(partial)
+        .isCompletedWithValue(new PartialReceipt(List.of(1), new Receipt(1, List.of())));
   }
 
   @Test

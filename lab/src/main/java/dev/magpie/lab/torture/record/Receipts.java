@@ -56,7 +56,7 @@ public final class Receipts implements BatchListener {
       if (!batch.id().source().startsWith(ODD_SOURCE)) {
         time(batch, saved.receipt());
       }
-    } else if (outcome instanceof Outcome.Unknown) {
+    } else if (outcome instanceof Outcome.Unknown || outcome instanceof Outcome.PartlySaved) {
       unanswered(batch.decode(), abandoning);
     } else {
       notebook.write(new Fact.Refused(notebook.nowMs(), batch.id()));

@@ -1,0 +1,25 @@
+# The Kafka bridge took any 200 for a receipt
+
+Status: fixed.
+
+Found by a tester of the clients.
+
+## How it showed
+
+For three seconds, nginx redirected the bridge's batches to `/v1/status`. The bridge counted 120 records as saved and committed them, but the replay had 20 (P81).
+
+## Cause
+
+The JDK follows a redirect by itself, and turns the POST into a GET. That answer had status 200 and named the right cluster, and the bridge never read its body.
+
+## Fix
+
+`NodeApi` follows no redirect, and takes one for no answer, so the batch is sent again. The bridge accepts only an answer that says that all its events are saved, or for a withdrawal one that lists the saved ones.
+
+## Cost
+
+The bridge and the commands no longer work through a proxy that redirects them. Give them the final URL.
+
+## Test
+
+`DeliveryTest.theAnswerBehindARedirectIsNoReceipt` and `norIsAProxysOwnPage`. That test's scripted node now gives a true receipt in place of `{}`.
