@@ -21,6 +21,9 @@ We keep the wait, since `magpie give-up` or the removal of a dead node ends it, 
 Two ways to narrow the wait were thought through, and not built. To go on when just one member has run all the time would lose the segment whenever that one member was cut off, where today it takes two.
 And a clean stop of the members proves nothing, since a writer that is still alive can move its log without them.
 
+A third way is left to try, for machines that have been away for long. The metadata could record such a node as absent, and let it become a member again only once most other machines have left a mark after its return.
+No step back could then undo its return unnoticed, so a takeover need not wait for a node that is recorded as absent. That would not help if the two machines have only just gone.
+
 ## Test
 
 `ManifestTailTest.aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines` and `norDoesANewLog` are expected to fail. `itDoesNotAfterARollingRestart` passes.

@@ -53,7 +53,7 @@ Each new segment costs its members one more small entry and two short-lived file
 and waits up to a second if two machines have just fallen silent. That was not measured either.
 
 After two members of an open segment have restarted, its log waits while two other storage machines are away, until one returns or is given up. That is [a bug of its own](bug-log-waits-for-non-members.md). Above 32 nodes, such a takeover connects to every storage node for five seconds.
-Both costs now also fall on a new cluster, whose logs all begin with their first segments. That was not measured in a large cluster.
+Both costs now also fall on a new cluster, whose logs all begin with their first segments. That was not measured in a large cluster. One try with 34 storage nodes on three cores told nothing, since that cluster did not become ready with the wait or without it.
 
 ## Test
 
