@@ -53,7 +53,7 @@ public record ClusterStatus(
    * @param cpuMs the CPU time of the node's process so far
    * @param storedBytes what its storage holds on disk
    * @param shortSegments its log segments of which it has no whole copy yet, or which too few
-   *     machines serve
+   *     machines serve; and one more while its voter has not caught up
    */
   public record Node(
       String id,

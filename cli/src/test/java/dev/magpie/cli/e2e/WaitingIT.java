@@ -11,7 +11,10 @@ import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +22,35 @@ import org.junit.jupiter.api.Test;
 @EndToEnd
 class WaitingIT {
   private static final long PARTIAL_AFTER_MS = 4_000;
+
+  /** The operator goes by the short segments before replacing the next disk. */
+  @Test
+  void aNewDiskIsNotCalledRepairedWhileItsVoterIsEmpty() throws Exception {
+    try (Rig rig = new Rig(4, 16)) {
+      rig.assignRoles("voter", "voter storage shard ingest api", "voter storage", "storage");
+      rig.cluster.start();
+      LocalNode replaced = rig.node(1);
+      replaced.kill();
+      replaced.wipe();
+      Path inTheWay =
+          Files.createFile(Files.createDirectories(replaced.dataDir()).resolve("voter"));
+      replaced.start();
+
+      AtomicReference<ClusterStatus.Node> seen = new AtomicReference<>();
+      eventually(
+          () -> {
+            seen.set(rig.node(2).api().status().nodes().get(0));
+            assertThat(seen.get()).matches(ClusterStatus.Node::up);
+          });
+      assertThat(seen.get()).matches(node -> node.shortSegments() > 0, "not repaired");
+
+      Files.delete(inTheWay);
+      eventually(
+          () ->
+              assertThat(rig.node(2).api().status().nodes())
+                  .allMatch(node -> node.up() && node.shortSegments() == 0));
+    }
+  }
 
   /** With two of three voters paused nobody can claim a log, so a dead owner's shards stay away. */
   @Test

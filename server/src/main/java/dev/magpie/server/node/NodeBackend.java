@@ -249,6 +249,8 @@ final class NodeBackend implements Backend {
 
   private StatusSurvey.Report report(Joined parts) {
     List<String> waitingFor = new ArrayList<>(voterWaitsFor());
+    // The voter's database is one more copy that must be whole before the next disk may be lost.
+    int shortOfMetadata = waitingFor.isEmpty() ? 0 : 1;
     if (!parts.metadata().connected()) {
       waitingFor.add("cannot reach the metadata store");
     }
@@ -261,7 +263,7 @@ final class NodeBackend implements Backend {
         parts.storage().storedBytes(),
         new ClusterStatus.Traffic(
             peers.connections(), peers.requests(), parts.metadata().requests()),
-        parts.storage().underReplicatedSegments(),
+        parts.storage().underReplicatedSegments() + shortOfMetadata,
         waitingFor,
         parts.core().ownedLogs());
   }
