@@ -1,10 +1,10 @@
 # An outage of the results log puts a partial result off
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
-In the simulation a node died while the voters were down, so its groups stayed unreachable. The results log was out of reach from 5 to 7 s after the window's end. The partial result had not come 11 s after that end (P62).
+Found by the author, in the simulation. A node died while the voters were down, so its groups stayed unreachable. The results log was out of reach from 5 to 7 s after the window's end. The partial result had not come 11 s after that end (P62).
 
 ## Cause
 
@@ -14,16 +14,20 @@ To keep a publisher from [giving up on every shard](bug-empty-results-after-outa
 
 After an outage of up to 2.5 s the deadline stands, and groups get just 2.5 s from the log's return.
 
-**Still open:** after a longer outage the wait begins again, so a partial result can come up to 8 s after the log's return, even if its deadline lay after that return.
-We did not shorten that too. Groups may then need new sessions and takeovers, and a result that gives them up too soon stays empty for good, which is worse than one that is five seconds late.
+That first fix left longer outages as they were, because groups may then need new sessions and takeovers, and a result that gives them up too soon stays empty for good. So a partial result could still come 8 s after the log's return,
+even if its deadline lay after that return. It also left [short outages that keep coming](bug-short-outages-put-partial-result-off.md).
+
+Now a long outage earns the groups as much time as the promise leaves. The wait begins again, but ends 2 s after the deadline of the first window whose result can still be in time. That need not be the next window to publish,
+since an older one would hold it up. Groups always get at least 2.5 s, and `max_wait` still counts from about the log's return for a group that reports progress. A pause of the publisher is treated as an outage of its length.
 
 ## Cost
 
-After a short outage, a group that has been silent for the whole wait has 2.5 s to show itself, instead of 8.
+After an outage, a group that has been silent for the whole wait may have only 2.5 s to show itself, instead of 8. With the default window it has between the two, and with windows of a second always about 2.5 s.
+So a group that needs longer after a common outage is missing from results that would have been complete, but late.
 
 ## Test
 
-`ResultsLogOutageScenariosTest.aShortOutageOfTheResultsLogPutsNoPartialResultOffForLong`. Beside it, `norDoesALongOneThatEndsBeforeTheDeadline` is expected to fail.
+In `ResultsLogOutageScenariosTest`: `aShortOutageOfTheResultsLogPutsNoPartialResultOffForLong`, `norDoesALongOneThatEndsBeforeTheDeadline`, `norDoesTheWaitForAnEarlierWindow` and `afterALongOutageGroupsGetAsMuchTimeAsThePromiseLeaves`.
 
 ## Review
 

@@ -46,10 +46,13 @@ public final class Publisher {
   /** A gap this long between ticks means that the publisher was away, not the shards. */
   private static final long PAUSED_MS = 1000;
 
-  /**
-   * After an outage of the results log that is shorter than this, groups get as long to show
-   * themselves. A partial result is promised within 3 s of its deadline.
-   */
+  /** A partial result is promised within this time of its deadline. */
+  private static final long PROMISED_MS = 3000;
+
+  /** What a result may need to be folded and stored. */
+  private static final long PUBLISHING_MS = 1000;
+
+  /** The least that groups get after an outage of the results log. A longer outage is long. */
   private static final long RETURN_MS = 2500;
 
   private static final long LATE_MS = 500;
@@ -77,13 +80,13 @@ public final class Publisher {
   private final long[] awaitedSinceMs;
   // For each group, when it last showed that it is at work, on that window or a later one.
   private final long[] progressMs;
+  private final OutageAllowance allowance;
   private long nextToGather;
   private long gatheredMs;
   private long lastTickMs;
   private long hedgeFromMs;
-  // When the results log was last within reach, and when it was last not.
+  // When the results log was last within reach.
   private long inReachMs;
-  private long outOfReachMs = Long.MIN_VALUE / 2;
   private boolean folding;
 
   private Publisher(Context context, Tenure tenure, ResultFeed feed, ResultEntry.Head last) {
@@ -105,6 +108,7 @@ public final class Publisher {
             last.stamp().rationed());
     this.awaitedSinceMs = new long[layout.groups()];
     this.progressMs = new long[layout.groups()];
+    this.allowance = new OutageAllowance(layout.groups());
   }
 
   public static void start(Context context, Tenure tenure, ResultFeed feed) {
@@ -143,23 +147,46 @@ public final class Publisher {
   }
 
   private void tick() {
-    // While no result can be stored, giving a group up would show nobody anything sooner.
-    if (tenure.reachesQuorum()) {
-      inReachMs = loop.nowMs();
-    } else {
-      outOfReachMs = loop.nowMs();
-      // Nothing else may be written that would show when the disks work again.
-      tenure.tryDisks();
-    }
-    // After a long outage, groups need their time to recover from it.
-    if (loop.nowMs() - lastTickMs > PAUSED_MS || loop.nowMs() - inReachMs > RETURN_MS) {
-      Arrays.fill(awaitedSinceMs, loop.nowMs());
-    }
-    lastTickMs = loop.nowMs();
     long unpublished = context.firstWindow() + tenure.nextIndex();
+    followOutages(unpublished);
     tenure.setDueIn(layout.endOf(unpublished) + context.graceMs() - context.timeMs());
     expiry.tick();
     advance();
+  }
+
+  /**
+   * While no result can be stored, giving a group up would show nobody anything sooner. A pause of
+   * the publisher is such an outage too.
+   */
+  private void followOutages(long unpublished) {
+    long nowMs = loop.nowMs();
+    long leastMs = Math.min(context.partialAfterMs(), RETURN_MS);
+    boolean inReach = tenure.reachesQuorum();
+    if (inReach && nowMs - lastTickMs <= PAUSED_MS) {
+      allowance.spend(nowMs - lastTickMs);
+    } else if (nowMs - inReachMs <= RETURN_MS) {
+      allowance.grant(leastMs);
+    } else {
+      allowance.grantAgain(leastMs);
+      // Groups may need new sessions and owners, so the wait begins again as far as it may.
+      long sinceMs = nowMs - forfeitedMs(unpublished);
+      Arrays.setAll(awaitedSinceMs, group -> Math.max(awaitedSinceMs[group], sinceMs));
+    }
+    if (inReach) {
+      inReachMs = nowMs;
+    } else {
+      // Nothing else may be written that would show when the disks work again.
+      tenure.tryDisks();
+    }
+    lastTickMs = nowMs;
+  }
+
+  /** By how much a whole wait from now would delay the first result that can still be in time. */
+  private long forfeitedMs(long unpublished) {
+    long timeMs = context.timeMs();
+    long lateFromMs = timeMs - context.partialAfterMs() - PROMISED_MS;
+    long window = Math.max(unpublished, layout.windowOf(lateFromMs));
+    return Math.max(0, timeMs - layout.endOf(window) - (PROMISED_MS - PUBLISHING_MS));
   }
 
   private void advance() {
@@ -197,9 +224,9 @@ public final class Publisher {
     Set<Integer> missing = next.missingGroups();
     boolean worrying =
         missing.stream().anyMatch(group -> isOverdue(group, next.window(), limitMs / 4));
-    boolean justBack = loop.nowMs() - outOfReachMs < Math.min(limitMs, RETURN_MS);
     return (!worrying || tenure.tryDisks())
-        && (!justBack || missing.isEmpty())
+        && (inReachMs == lastTickMs || missing.isEmpty())
+        && missing.stream().noneMatch(allowance::isRunning)
         && missing.stream().allMatch(group -> isOverdue(group, next.window(), limitMs));
   }
 
@@ -240,6 +267,7 @@ public final class Publisher {
 
   private void progressed(List<Integer> groups) {
     groups.forEach(group -> progressMs[group] = loop.nowMs());
+    groups.forEach(allowance::noteProgress);
   }
 
   /**

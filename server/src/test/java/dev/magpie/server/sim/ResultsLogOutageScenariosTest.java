@@ -5,10 +5,10 @@ import static dev.magpie.server.sim.Scenario.settled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.Context;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The results log is out of reach for a while, and is back before a partial result is due. */
+/** The results log is out of reach for a while. */
 class ResultsLogOutageScenariosTest {
   @Test
   void aShortOutageOfTheResultsLogPutsNoPartialResultOffForLong() {
@@ -16,26 +16,52 @@ class ResultsLogOutageScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "After a long outage of the results log, groups get the whole wait again",
-      withExceptions = AssertionError.class)
   void norDoesALongOneThatEndsBeforeTheDeadline() {
     assertPartialResultInTimeAfterOutage(1000, 6000);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each short outage of the results log gives the groups another 2.5 s",
-      withExceptions = AssertionError.class)
   void norDoShortOnesThatKeepComing() {
+    assertPartialResultInTimeDespite(publisher -> publisher.noLogs.lastFor(1200));
+  }
+
+  @Test
+  void norDoPausesOfThePublisherThatKeepComing() {
+    assertPartialResultInTimeDespite(publisher -> publisher.paused.lastFor(1200));
+  }
+
+  /** The outage covers the deadline of one window, and ends 2 s before that of the next. */
+  @Test
+  void norDoesTheWaitForAnEarlierWindow() {
+    Simulation world = atTheEndOfAWindowThatLacksGroups();
+    world.ownerOf(Context.RESULTS_LOG).noLogs.lastFor(16_000);
+    assertThat(resultsWithin(world, 16_000 + 2500)).isEmpty();
+    assertThat(resultsWithin(world, 2500)).hasSize(2);
+  }
+
+  /** No deadline can be kept, and the next is far off. */
+  @Test
+  void afterALongOutageGroupsGetAsMuchTimeAsThePromiseLeaves() {
+    Simulation world = atTheEndOfAWindowThatLacksGroups();
+    world.ownerOf(Context.RESULTS_LOG).noLogs.lastFor(12_000);
+    assertThat(resultsWithin(world, 12_000 + 7500)).isEmpty();
+    assertThat(resultsWithin(world, 1500)).hasSize(2);
+  }
+
+  private static Simulation atTheEndOfAWindowThatLacksGroups() {
     Simulation world = settled(1, Plan.onOwnMachines(3, 10_000));
     world.scheduler.runFor(Math.floorMod(9000 - world.scheduler.timeOfDayMs(), 10_000L));
     world.metadata.down.lastFor(90_000);
-    Host publisher = world.ownerOf(Context.RESULTS_LOG);
-    world.hosts.get((publisher.index + 1) % 3).crash();
+    world.hosts.get((world.ownerOf(Context.RESULTS_LOG).index + 1) % 3).crash();
     world.scheduler.runFor(1000);
+    return world;
+  }
+
+  private void assertPartialResultInTimeDespite(Consumer<Host> recurringFault) {
+    Simulation world = atTheEndOfAWindowThatLacksGroups();
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
     for (long afterMs = 1000; afterMs < 20_000; afterMs += 2400) {
-      world.scheduler.after(afterMs, () -> publisher.noLogs.lastFor(1200));
+      world.scheduler.after(afterMs, () -> recurringFault.accept(publisher));
     }
     assertThat(resultsWithin(world, 8000 + 3000))
         .singleElement()
