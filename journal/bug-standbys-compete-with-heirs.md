@@ -16,6 +16,7 @@ Each remaining node then did the other's replays beside its own.
 A new publisher that finds results over 3 s late asks no standby in its first 3 s. The same seeds now take 6.5 to 8.4 s.
 
 That keeps the promise. The old test demands 8 s and is unchanged. Its two seeds meet that, but three of the other 14 do not, where 13 of 16 did not before.
+That had [a cause of its own](bug-oldest-part-made-last.md), which is now fixed.
 
 ## Cost
 

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -41,6 +42,13 @@ final class SealedParts {
     }
   }
 
+  /**
+   * @param end that of a log which holds the window's seal
+   * @param wanted is done once nobody needs the part any more
+   */
+  private record Rebuild(
+      long end, CompletableFuture<WindowPart> wanted, CompletableFuture<WindowPart> made) {}
+
   private record Rebuilt(WindowPart part, Gap emptyAfter) {}
 
   private record Tables(long window, CompletableFuture<List<ShardTable>> whenSealed) {}
@@ -54,9 +62,9 @@ final class SealedParts {
   private final NavigableMap<Long, CompletableFuture<WindowPart>> parts = new TreeMap<>();
   // Gives the last run of windows that a rebuild found to be empty.
   private CompletableFuture<Gap> lastRebuild = CompletableFuture.completedFuture(Gap.NONE);
-  // These two are shared with the rebuilds' threads. The windows that wait for a rebuild, each with
-  // the end of a log that holds its seal; and those of them that an earlier rebuild has made too.
-  private final Map<Long, Long> queued = new ConcurrentHashMap<>();
+  // These two are shared with the rebuilds' threads. The windows that wait for a rebuild, and those
+  // of them that an earlier rebuild has made too.
+  private final NavigableMap<Long, Rebuild> queued = new ConcurrentSkipListMap<>();
   private final Map<Long, WindowPart> madeAlong = new ConcurrentHashMap<>();
   // For a second round, and of the last window only: an older one is too late for that.
   private @Nullable Tables tables;
@@ -193,31 +201,50 @@ final class SealedParts {
     while (end < Math.min(sealedBelow, window + KEPT)
         && !parts.containsKey(end)
         && KEPT * lastPartBytes <= cacheLimit() - cachedBytes) {
-      parts.put(end, new CompletableFuture<>());
-      queued.put(end++, sealEnd);
+      parts.put(end++, new CompletableFuture<>());
     }
     LongStream.range(window, end).forEach(this::rebuild);
   }
 
-  /** One at a time, so that a backlog takes no more memory than one open window. */
+  /**
+   * One at a time, so that a backlog takes no more memory than one open window. Each turn begins on
+   * the loop, behind the requests that came together with this one.
+   */
   private void rebuild(long window) {
-    long end = sealEnd;
-    queued.put(window, end);
-    CompletableFuture<WindowPart> wanted = Objects.requireNonNull(parts.get(window));
-    CompletableFuture<Rebuilt> rebuilt =
-        lastRebuild.thenCompose(
-            gap -> {
-              queued.remove(window);
-              WindowPart made = madeAlong.remove(window);
-              if (made != null) {
-                return CompletableFuture.completedFuture(new Rebuilt(made, gap));
+    CompletableFuture<WindowPart> made = new CompletableFuture<>();
+    queued.put(window, new Rebuild(sealEnd, Objects.requireNonNull(parts.get(window)), made));
+    lastRebuild = lastRebuild.thenComposeAsync(this::rebuildOldest, tenure.loop());
+    finish(window, made);
+  }
+
+  /** In whatever order they were asked for, since the publisher needs that one first. */
+  private CompletableFuture<Gap> rebuildOldest(Gap gap) {
+    Map.Entry<Long, Rebuild> oldest = queued.pollFirstEntry();
+    if (oldest == null) {
+      return CompletableFuture.completedFuture(gap);
+    }
+    Rebuild rebuild = oldest.getValue();
+    return CompletableFuture.completedFuture(oldest.getKey())
+        .thenCompose(window -> make(window, rebuild, gap))
+        .handle(
+            (rebuilt, failure) -> {
+              if (failure != null) {
+                rebuild.made().completeExceptionally(failure);
+                return Gap.NONE;
               }
-              return gap.contains(window)
-                  ? fold(state.newRecorder(window)).thenApply(part -> new Rebuilt(part, gap))
-                  : replayWithLease(window, end, wanted);
+              rebuild.made().complete(rebuilt.part());
+              return rebuilt.emptyAfter();
             });
-    lastRebuild = rebuilt.thenApply(Rebuilt::emptyAfter).exceptionally(failure -> Gap.NONE);
-    finish(window, rebuilt.thenApply(Rebuilt::part));
+  }
+
+  private CompletableFuture<Rebuilt> make(long window, Rebuild rebuild, Gap gap) {
+    WindowPart made = madeAlong.remove(window);
+    if (made != null) {
+      return CompletableFuture.completedFuture(new Rebuilt(made, gap));
+    }
+    return gap.contains(window)
+        ? fold(state.newRecorder(window)).thenApply(part -> new Rebuilt(part, gap))
+        : replayWithLease(window, rebuild.end(), rebuild.wanted());
   }
 
   private CompletableFuture<Rebuilt> replayWithLease(
@@ -239,9 +266,13 @@ final class SealedParts {
     NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
     recorders.put(window, state.newRecorder(window));
     long sealedEnd = end;
-    for (long next = window + 1; next < window + KEPT && queued.containsKey(next); next++) {
+    for (long next = window + 1; next < window + KEPT; next++) {
+      Rebuild along = queued.get(next);
+      if (along == null) {
+        break;
+      }
       recorders.put(next, state.newRecorder(next));
-      sealedEnd = Math.max(sealedEnd, queued.getOrDefault(next, end));
+      sealedEnd = Math.max(sealedEnd, along.end());
     }
     long last = recorders.lastKey();
     AtomicLong reached = new AtomicLong(window);

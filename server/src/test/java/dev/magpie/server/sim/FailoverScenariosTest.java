@@ -465,6 +465,14 @@ class FailoverScenariosTest {
     assertCompleteFor(world, 12_000, 9500);
   }
 
+  /** They are asked for several windows at once, and one pass over a log can make them all. */
+  @RepeatedTest(SEEDS)
+  void thoseHeirsMakeTheOldestPartsFirst() {
+    Simulation world = cluster(3, 1000);
+    world.ownerOf(Context.RESULTS_LOG).computeHangs = true;
+    assertCompleteFor(world, 10_000, 7500);
+  }
+
   @RepeatedTest(2)
   void aNodeWhoseComputeThreadsHangTakesNoLog() {
     Simulation world = cluster(3, 1000);
