@@ -1,10 +1,10 @@
 # In a large cluster, the roll call can take a dead node for a silent one
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
-In a simulation of nine nodes, one crashed together with four punctual senders. Results came 5.0 s after their windows, where the documents give 3.5 s for a dead node. With five nodes they took 3.5 s.
+Found by a reviewer. In a simulation of nine nodes, one crashed together with four punctual senders. Results came 5.0 s after their windows, where the documents give 3.5 s for a dead node. With five nodes they took 3.5 s.
 They were complete and within the 11 s of P60. The wait for a silent node is bounded by 8 s.
 
 ## Cause
@@ -14,12 +14,13 @@ A relay is asked once, and if that question is lost, it counts as silent. When t
 
 ## Fix
 
-None has been tried. The question to a relay could be repeated too.
+While a relay has not answered, it is asked every 100 ms about itself alone. If its port is closed, the next node takes its place at once.
+We did not repeat the whole question, because above a silent node each level of the tree would then multiply it by ten.
 
 ## Cost
 
-None.
+A relay whose answer takes over 100 ms gets up to nine more small questions in each call.
 
 ## Test
 
-`RollCallScenariosTest.sendersThatDiedWithARelayHoldAWindowForThreeSecondsAtMost`, which is expected to fail.
+`RollCallScenariosTest.sendersThatDiedWithARelayHoldAWindowForThreeSecondsAtMost`.

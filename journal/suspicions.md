@@ -6,7 +6,6 @@ Those who tried to break [the fixes](bugs.md) noted these by reading, or saw the
   Seed 740024901 at 172362dd showed results 1.6 s late for that reason, for longer than the simulation's judge allows, though within P36 and P59. How that sender came to count as punctual was not traced, and the seed has taken another course since.
 - After a slow answer the `Pacer` holds a busy source back for at least 500 ms, and `SealPolicy` takes 500 ms without a batch for the end of a backlog. So a lone heavy sender that is still catching up 4.5 s after an outage
   could have the rest redated (P36). Two runs on real nodes, after a pause of 20 s, redated nothing.
-- The roll call knows a dead node by the words "Connection refused" in an error. Where the system words that in another language, a dead node would count as silent, and windows would wait up to 8 s instead of 3.5 s.
 
 ## Seen, but not traced
 

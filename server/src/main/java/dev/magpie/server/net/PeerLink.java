@@ -9,11 +9,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -37,6 +39,8 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   // TCP would repeat its first packet after a second, and then ever more rarely.
   private static final int CONNECT_TIMEOUT_MS = 1000;
+
+  private static final String ECONNREFUSED = "error(-111)";
 
   private record Call<R>(Class<R> type, CompletableFuture<R> reply) {
     void complete(ByteBuf body) throws IOException {
@@ -93,8 +97,13 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void dialled(Future<?> attempt) {
-    if (!attempt.isSuccess() || broken.isDone()) {
-      breakOff(attempt.isSuccess() ? "closed" : String.valueOf(attempt.cause().getMessage()));
+    if (!attempt.isSuccess()) {
+      Throwable cause = attempt.cause();
+      breakOff(new NoAnswer(address, String.valueOf(cause.getMessage()), isRefusal(cause)));
+      return;
+    }
+    if (broken.isDone()) {
+      breakOff("closed");
       return;
     }
     connected = true;
@@ -102,6 +111,17 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
       write(awaitingConnection.remove());
     }
     loop.schedule(this::tick, TICK_MS, MILLISECONDS);
+  }
+
+  /**
+   * Whether a dial failed because nobody listens. The system's words for that are in the user's
+   * language. The JDK's transport tells it by the exception's type, and Netty's own by a number.
+   */
+  static boolean isRefusal(Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    return failure instanceof ConnectException
+        && !(failure instanceof ConnectTimeoutException)
+        && (!message.contains("error(") || message.contains(ECONNREFUSED));
   }
 
   /** Call on any thread. */
@@ -193,7 +213,11 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Call on the loop. */
   void breakOff(String reason) {
-    broken.complete(new NoAnswer(address, reason));
+    breakOff(new NoAnswer(address, reason));
+  }
+
+  private void breakOff(NoAnswer failure) {
+    broken.complete(failure);
     if (channel != null) {
       channel.close();
     }

@@ -2,15 +2,17 @@ package dev.magpie.server.runtime;
 
 /** A request between nodes ended with neither a reply nor a refusal. It may have been acted on. */
 public final class NoAnswer extends RuntimeException {
-  /** The reason where the machine is up, and no process listens at the port. */
-  public static final String PORT_CLOSED = "Connection refused";
-
   private final boolean portClosed;
 
   public NoAnswer(String address, String reason) {
+    this(address, reason, false);
+  }
+
+  /** {@code portClosed} says that the machine is up, and no process listens at the port. */
+  public NoAnswer(String address, String reason, boolean portClosed) {
     // While a node is down these come by the thousand, and their stacks say nothing.
     super("no answer from " + address + ": " + reason, null, false, false);
-    portClosed = reason.contains(PORT_CLOSED);
+    this.portClosed = portClosed;
   }
 
   public boolean portClosed() {

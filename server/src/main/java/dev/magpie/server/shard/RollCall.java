@@ -174,15 +174,47 @@ public final class RollCall {
       return answer;
     }
     List<String> rest = List.copyOf(nodes.subList(1, nodes.size()));
-    return context
-        .peers()
-        .ask(nodes.get(0), new Question(rest), leftMs)
-        .exceptionallyComposeAsync(
-            failure ->
-                ask(nodes.subList(0, 1), untilMs)
-                    .thenCombine(
-                        ask(rest, untilMs), (first, more) -> Answer.of(List.of(first, more))),
-            loop);
+    CompletableFuture<Answer> relayed =
+        context.peers().ask(nodes.get(0), new Question(rest), leftMs).copy();
+    watchRelay(nodes.get(0), relayed);
+    return relayed.exceptionallyComposeAsync(
+        failure -> {
+          CompletableFuture<Answer> own =
+              isPortClosed(failure)
+                  ? CompletableFuture.completedFuture(Answer.DEAD)
+                  : ask(nodes.subList(0, 1), untilMs);
+          return own.thenCombine(
+              ask(rest, untilMs), (first, more) -> Answer.of(List.of(first, more)));
+        },
+        loop);
+  }
+
+  /**
+   * Fails the awaited answer if the relay turns out to be dead. It is asked only about itself,
+   * since to repeat the whole question would multiply it at each level above a silent node.
+   */
+  private void watchRelay(String relay, CompletableFuture<Answer> relayed) {
+    loop.schedule(
+        ASK_AGAIN_MS,
+        () -> {
+          if (relayed.isDone()) {
+            return;
+          }
+          context
+              .peers()
+              .ask(relay, new Question(List.of()), TIMEOUT_MS)
+              .whenComplete(
+                  (given, failure) -> {
+                    if (failure != null && isPortClosed(failure)) {
+                      relayed.completeExceptionally(failure);
+                    }
+                  });
+          watchRelay(relay, relayed);
+        });
+  }
+
+  private static boolean isPortClosed(Throwable failure) {
+    return Loop.cause(failure) instanceof NoAnswer none && none.portClosed();
   }
 
   private void keepAsking(String node, long untilMs, CompletableFuture<Answer> answer) {
@@ -198,7 +230,7 @@ public final class RollCall {
             (given, failure) -> {
               if (failure == null) {
                 answer.complete(given);
-              } else if (Loop.cause(failure) instanceof NoAnswer none && none.portClosed()) {
+              } else if (isPortClosed(failure)) {
                 answer.complete(Answer.DEAD);
               }
             });

@@ -95,7 +95,7 @@ final class Network {
       if (server != null) {
         server.later(to.taskDelayMs(), () -> handle(server));
       } else if (scheduler.chance(0.5)) {
-        reply(() -> fail(NoAnswer.PORT_CLOSED));
+        reply(() -> answer.completeExceptionally(new NoAnswer(to.id, "its port is closed", true)));
       }
     }
 

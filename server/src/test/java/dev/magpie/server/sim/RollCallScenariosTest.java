@@ -7,7 +7,6 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters that are so large that nodes pass the roll call's question on. */
 class RollCallScenariosTest {
@@ -15,9 +14,6 @@ class RollCallScenariosTest {
   private static final long EARLY_MS = 150;
 
   @Test
-  @ExpectedToFail(
-      value = "A question to a relay is not repeated, so a dead relay can count as silent",
-      withExceptions = AssertionError.class)
   void sendersThatDiedWithARelayHoldAWindowForThreeSecondsAtMost() {
     Seeds.silenceNodes();
     ClusterSettings settings =

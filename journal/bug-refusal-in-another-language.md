@@ -1,0 +1,24 @@
+# A dead node counted as silent where errors are not in English
+
+Status: fixed.
+
+## How it showed
+
+Suspected by a reviewer, by reading. With `LC_ALL=C.utf8 LANGUAGE=de`, `NettyPeersTest.aPortAtWhichNobodyListensIsKnownToBeClosed` failed.
+On such a system windows would wait up to 8 s for the senders of a dead node, where the documents give 3.5 s.
+
+## Cause
+
+[The roll call](bug-stranded-senders-redated.md) knew a closed port by the words "Connection refused". They come from the C library, which translates them.
+
+## Fix
+
+`PeerLink` goes by the type of the exception, and with Netty's native transport also by the error's number. The type alone would not do there, since a route that is prohibited gives the same one, and that node may be alive.
+
+## Cost
+
+None.
+
+## Test
+
+`PeerLinkTest` has the failures that both transports gave in German. The test above was run in German again by hand, and passes.
