@@ -51,4 +51,4 @@ A second engineer simulated 200 stuttering owners, most with patient standbys an
 A third engineer only read the second part. It cannot lose or double an event, but it also ends the wait where all nodes pause twice in a row, which [was a bug](bug-second-pause-ends-wait.md). So that part has been taken out.
 
 A fourth engineer attacked the deadline with 400 random runs of one faulty node, with other windows and graces, slow disks, links and folds, and stranded senders. That and directed runs found [an escape from it](bug-reopened-log-escapes-deadline.md) and [needless takeovers](bug-common-stall-moves-logs.md), both now fixed.
-Still open are [an heir that is not calm](bug-troubled-heir-seals-late.md), and [the backlog that the deadline redates](bug-deadline-cuts-backlog.md).
+So are [an heir that was not calm](bug-troubled-heir-seals-late.md) and [a longer grace](bug-grace-puts-deadline-off.md). Still open is [the backlog that the deadline redates](bug-deadline-cuts-backlog.md).

@@ -9,7 +9,3 @@ Those who tried to break [the fixes](bugs.md) noted these by reading, or saw the
 
 ## Seen, but not traced
 
-- In one of 400 random simulations with one faulty node, a result took 12.57 s, with a grace of 2 s. P60 promises 11 s. Those runs came before most of the last fixes to the failover, and were not repeated.
-- In twelve of the same runs a log changed hands three or four times. P61 allows two takeovers for each group, but that count included the planned moves back, so it may have been kept.
-- On real nodes at 172362dd, with seed 8102, different nodes were paused in turn, ten times and each for under 2 s. A result took 13.3 s, and one group was taken over three times; at 72bdd788 it was 7.2 s and twice.
-  Other work took a fifth of the processors. That is more than one node at fault, so the checker did not judge it by P60. It may be [the heir that stalled earlier](bug-troubled-heir-seals-late.md). [The sixth check](../audit/checks/2027-01-05-sixth.md) has more.

@@ -26,6 +26,7 @@ import dev.magpie.server.shard.session.Awaited;
 import dev.magpie.server.shard.session.NewSpans;
 import dev.magpie.server.shard.session.SessionUsage;
 import dev.magpie.server.shard.session.Sessions;
+import dev.magpie.server.takeover.ResultDeadline;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;
 import java.util.ArrayDeque;
@@ -66,12 +67,6 @@ final class GroupOwner {
   private static final long TURN_MS = 100;
 
   private static final long TURN_STEP_MS = 10;
-
-  /** While one node is at fault, a result is promised this long after the grace: 11 s in all. */
-  private static final long PROMISED_MS = 10_500;
-
-  /** What a seal needs to become durable, and to be folded and published. */
-  private static final long PUBLISHING_MS = 1000;
 
   /** A log has stalled once none of its appends has become durable for this long. */
   private static final long STALL_MS = 400;
@@ -359,6 +354,8 @@ final class GroupOwner {
     private boolean unmarked;
     // Whether the log came here in time for its next result to be as early as promised.
     private final boolean cameInTime;
+    // The end of that result's window, by the loop's time.
+    private final long firstEndMs;
     private long trimmedAtMs;
     private CompletableFuture<Void> trim = CompletableFuture.completedFuture(null);
 
@@ -369,7 +366,9 @@ final class GroupOwner {
       this.policy =
           new SealPolicy(
               context.settingsInForce(), state.oldestOpen(), state.lastEntryMs(), context.timeMs());
-      this.cameInTime = context.timeMs() < dueMs(state.oldestOpen()) + PROMISED_MS;
+      this.cameInTime =
+          context.timeMs() < dueMs(state.oldestOpen()) + ResultDeadline.shownMs(context.graceMs());
+      this.firstEndMs = beganMs + layout.endOf(state.oldestOpen()) - context.timeMs();
       this.served = new ServedTime(loop, context.clock(), state.stamp());
       this.ration =
           new Ration(
@@ -449,14 +448,21 @@ final class GroupOwner {
       }
       long sealAtMs =
           policy.sealAtMs(window, awaited, !awaited.established() && marksAreUsed.getAsBoolean());
-      return followsLoneFault()
-          ? Math.min(sealAtMs, dueMs(window) + PROMISED_MS - PUBLISHING_MS)
-          : sealAtMs;
+      long deadlineMs = dueMs(window) + ResultDeadline.sealedMs(context.graceMs());
+      return Math.min(sealAtMs, Math.max(deadlineMs, deadlineAppliesFromMs(nowMs)));
     }
 
-    /** Then the promised time of a result comes before the wait for a backlog. */
-    private boolean followsLoneFault() {
-      return cameInTime && tenure.isCalm() && loop.nowMs() - beganMs < context.maxWaitMs();
+    /**
+     * After the fault of one node, the promised time of a result comes before the wait for a
+     * backlog. Other trouble that had ended before the window did keeps its own time for that.
+     */
+    private long deadlineAppliesFromMs(long nowMs) {
+      return tenure
+          .trouble()
+          .filter(trouble -> cameInTime && trouble.endedMs() < firstEndMs)
+          .filter(trouble -> loop.nowMs() - beganMs < context.maxWaitMs())
+          .map(trouble -> nowMs + trouble.caughtUpMs() - loop.nowMs())
+          .orElse(Long.MAX_VALUE);
     }
 
     private long dueMs(long window) {

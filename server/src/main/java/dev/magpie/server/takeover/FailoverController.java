@@ -229,7 +229,9 @@ public final class FailoverController {
     if (overdueMs > SLOW_RESULT_MS) {
       duties.rememberSlowCompute();
     }
-    owned.noteCalm(detector.isCalm());
+    if (detector.isAwake()) {
+      owned.noteTrouble(detector.trouble());
+    }
   }
 
   private boolean isReady() {

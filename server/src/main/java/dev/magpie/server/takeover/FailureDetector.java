@@ -90,11 +90,9 @@ final class FailureDetector {
   private long heardAnyMs;
   private long heardMostMs;
   private long unsteadyMs = Long.MIN_VALUE / 2;
-  // When this node last stalled, and when it last saw any trouble that one owner does not explain.
-  private long stalledAtMs = Long.MIN_VALUE / 2;
-  private long troubledMs;
-  // Results have caught up with any trouble before this.
-  private long settledMs = Long.MIN_VALUE / 2;
+  // This node's stalls, and all trouble that it has seen and that one owner does not explain.
+  private Setback stalls = Setback.NONE;
+  private Setback trouble;
   // When most owners had last been free of stalls for as long as those are remembered.
   private long calmMs;
   private boolean crowdedNow;
@@ -105,7 +103,8 @@ final class FailureDetector {
     this.settings = settings;
     this.startedMs = loop.nowMs();
     this.tickedMs = startedMs;
-    this.troubledMs = startedMs;
+    // The whole cluster may have been down.
+    this.trouble = Setback.NONE.plus(settings.memoryMs(), startedMs);
     this.ownDelay = new Troubles();
     this.ownStall = new Troubles();
     this.commonStall = new Troubles();
@@ -139,8 +138,8 @@ final class FailureDetector {
     long lateMs = loop.nowMs() - tickedMs - settings.heartbeatMs();
     tickedMs = loop.nowMs();
     if (Math.max(stalledMs, lateMs) > settings.longestStepMs()) {
-      stalledAtMs = tickedMs;
-      noteTrouble();
+      stalls = stalls.plus(Math.max(stalledMs, lateMs), tickedMs);
+      trouble = trouble.plus(Math.max(stalledMs, lateMs), tickedMs);
     }
     noteStalls(stalledMs, idle, Math.max(lateMs, crowded ? settings.longestStepMs() : 0));
     for (Member node : watched) {
@@ -169,6 +168,7 @@ final class FailureDetector {
     ownDelay.add(Math.max(leastMs, delayMs));
     if (delayMs >= settings.timeoutMs()) {
       unsteadyMs = loop.nowMs();
+      trouble = trouble.plus(delayMs, unsteadyMs);
     }
     for (Peer peer : peers.values()) {
       peer.slowReplies.add(Math.min(peer.slowestSinceTickMs, settings.timeoutMs()));
@@ -193,7 +193,7 @@ final class FailureDetector {
         reachedByMost(LongStream.concat(LongStream.of(stalledMs), LongStream.of(others)).toArray());
     commonStall.add(commonMs);
     if (Math.max(ownMs, commonMs) > settings.longestStepMs()) {
-      noteTrouble();
+      trouble = trouble.plus(Math.max(ownMs, commonMs), loop.nowMs());
     }
     if (MARGIN * commonStall.worstMs <= settings.longestStepMs()) {
       calmMs = loop.nowMs();
@@ -230,21 +230,28 @@ final class FailureDetector {
     this.crowdedNow = crowdedNow;
   }
 
-  /** This node has met something that the fault of one other node does not explain. */
+  /**
+   * This node has waited for seconds for something that one other node's fault does not explain.
+   */
   void noteTrouble() {
-    troubledMs = loop.nowMs();
+    trouble = trouble.plus(settings.replyTimeoutMs(), loop.nowMs());
   }
 
   /** No result is overdue, and the window of the last one ended this long ago. */
   void noteSettled(long agoMs) {
-    settledMs = loop.nowMs() - agoMs;
+    trouble = trouble.settledBy(loop.nowMs() - agoMs);
+    stalls = stalls.settledBy(loop.nowMs() - agoMs);
+  }
+
+  Setback trouble() {
+    return trouble;
   }
 
   /**
    * Not if results have caught up since, for the nodes that stalled with it are then calm again.
    */
   boolean hasStalledLately() {
-    return stalledAtMs >= settledMs && loop.nowMs() - stalledAtMs < settings.memoryMs();
+    return !stalls.wasOverBy(loop.nowMs(), settings.memoryMs());
   }
 
   /**
@@ -253,9 +260,13 @@ final class FailureDetector {
    * together.
    */
   boolean isCalm() {
-    long forgottenMs = loop.nowMs() - settings.memoryMs() - settings.replyTimeoutMs();
-    return loop.nowMs() - tickedMs <= settings.longestStepMs()
-        && Math.max(troubledMs, unsteadyMs) < Math.max(settledMs, forgottenMs);
+    return isAwake()
+        && trouble.wasOverBy(loop.nowMs() - settings.replyTimeoutMs(), settings.memoryMs());
+  }
+
+  /** False after a pause of this node that it has yet to note. */
+  boolean isAwake() {
+    return loop.nowMs() - tickedMs <= settings.longestStepMs();
   }
 
   /** See {@link LogState#overdueMs}. The owner must be watched. */

@@ -28,8 +28,6 @@ final class OwnedLogs {
     long servedMs;
     // Whether the log's last owner could not open it in time either.
     boolean secondTry;
-    // Whether this node has been calm ever since it got the log.
-    boolean calm = true;
     // When the log was last fenced already, or its storage nodes were within reach.
     long inReachMs;
 
@@ -134,12 +132,9 @@ final class OwnedLogs {
         .anyMatch(owned -> isSlowToAppend(owned.tenure) || stuckMs(owned) > settings.openingMs());
   }
 
-  /** See {@link Tenure#isCalm}. To be called at each heartbeat. */
-  void noteCalm(boolean calm) {
-    for (Owned owned : logs.values()) {
-      owned.calm &= calm;
-      owned.tenure.setCalmFor(owned.calm ? settings.longestStepMs() : -1);
-    }
+  /** See {@link Tenure#trouble}. To be called at each heartbeat. */
+  void noteTrouble(Setback trouble) {
+    logs.values().forEach(owned -> owned.tenure.setTrouble(trouble, settings.longestStepMs()));
   }
 
   List<LogState> states(boolean stalledLately) {

@@ -119,7 +119,9 @@ final class Standby {
     // Work that is slow on every node would otherwise go round for ever.
     return overdueMs <= 0 || duties.hasComputeBeenSlow() || isLateAnyway()
         ? 0
-        : overdueMs - settings.longestHoldMs() + detector.patienceMs(owner);
+        : overdueMs
+            - ResultDeadline.takenOverMs(context.graceMs(), settings)
+            + detector.patienceMs(owner);
   }
 
   /** A move would then save no promise, and would throw away the work on a long backlog. */

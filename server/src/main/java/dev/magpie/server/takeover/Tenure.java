@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -46,7 +47,8 @@ public final class Tenure {
   private volatile long hinderedSinceMs;
   private volatile long ownedSinceMs;
   private volatile long dueMs = Long.MAX_VALUE;
-  private volatile long calmUntilMs = Long.MIN_VALUE;
+  private volatile Setback trouble = Setback.NONE;
+  private volatile long troubleKnownUntilMs = Long.MIN_VALUE;
   private volatile long endedMs;
   private volatile int copies;
   private volatile @Nullable String hindrance;
@@ -161,11 +163,11 @@ public final class Tenure {
   }
 
   /**
-   * Whether this node has seen no trouble since well before the tenure, apart from that of the last
-   * owner.
+   * What this node has met that the fault of one other node does not explain. Empty if that is not
+   * known, as just after a pause.
    */
-  public boolean isCalm() {
-    return loop.nowMs() <= calmUntilMs;
+  public Optional<Setback> trouble() {
+    return loop.nowMs() <= troubleKnownUntilMs ? Optional.of(trouble) : Optional.empty();
   }
 
   public long nextIndex() {
@@ -344,8 +346,9 @@ public final class Tenure {
   }
 
   /** It runs out by itself, since a pause of the process may be over before anyone has noted it. */
-  void setCalmFor(long ms) {
-    calmUntilMs = loop.nowMs() + ms;
+  void setTrouble(Setback trouble, long knownForMs) {
+    this.trouble = trouble;
+    troubleKnownUntilMs = loop.nowMs() + knownForMs;
   }
 
   long appendDelayMs() {

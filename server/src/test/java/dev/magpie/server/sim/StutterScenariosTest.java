@@ -4,7 +4,10 @@ import static dev.magpie.server.sim.Scenario.assertCompleteFor;
 import static dev.magpie.server.sim.Scenario.settled;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Readiness;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,23 @@ class StutterScenariosTest {
     assertCompleteFor(world, 15_000, PROMISED_MS);
   }
 
+  @RepeatedTest(1)
+  void aLongerGraceDoesNotPutTheDeadlineOff() {
+    for (long graceMs : new long[] {2000, 5000}) {
+      ClusterSettings settings =
+          new ClusterSettings(new Layout(10_000, 16, 2, 8), "auto", "auto", graceMs, 8000, 60_000);
+      Simulation patient = settled(1, new Plan(5, 5, settings, 600_000, Readiness.EARLY, 5));
+      patient.sources.get(0).sendWatermarks(20_000);
+      patient.hosts.forEach(host -> host.busyPerLog = 0.6);
+      patient.scheduler.runFor(20_000 + Math.floorMod(-patient.scheduler.timeOfDayMs(), 10_000));
+      Host owner = patient.ownerOf(Context.groupLog(0));
+      owner.groupsHang.lastFor(4000);
+      patient.scheduler.after(4300, () -> owner.groupsHang.lastFor(3000));
+      patient.scheduler.after(7600, () -> owner.groupsHang.lastFor(60_000));
+      assertCompleteFor(patient, 13_000, PROMISED_MS);
+    }
+  }
+
   /** Its writer fails at that moment instead, and it cannot open the log again. */
   @RepeatedTest(1)
   void aLateFailureOfItsWriterHoldsNoWindowForLong() {
@@ -73,10 +93,20 @@ class StutterScenariosTest {
 
   @RepeatedTest(1)
   void troubleThatResultsHaveGotOverDoesNotLiftTheBound() {
+    assertTheBoundHoldsAfterACommonStallOf(1100);
+  }
+
+  /** By its length alone, senders could still be catching up with it. */
+  @RepeatedTest(1)
+  void norDoesLongTroubleThatResultsHaveGotOver() {
+    assertTheBoundHoldsAfterACommonStallOf(3000);
+  }
+
+  private static void assertTheBoundHoldsAfterACommonStallOf(long stallMs) {
     Simulation brisk = settled(1, Plan.onOwnMachines(5, 1000));
     brisk.hosts.forEach(host -> host.busyPerLog = 0.33);
-    brisk.hosts.forEach(host -> host.groupsHang.lastFor(1100));
-    brisk.scheduler.runFor(4000);
+    brisk.hosts.forEach(host -> host.groupsHang.lastFor(stallMs));
+    brisk.scheduler.runFor(stallMs + 2900);
     Host owner = brisk.ownerOf(Context.groupLog(0));
     owner.groupsHang.lastFor(4000);
     brisk.scheduler.after(5500, () -> owner.groupsHang.lastFor(60_000));
@@ -97,30 +127,53 @@ class StutterScenariosTest {
    */
   @RepeatedTest(1)
   void aCommonStallThatResultsHaveGotOverCostsNoOwnerItsLogs() {
-    Simulation brisk = withPunctualSenders(1000);
-    Source sender = brisk.sources.get(0);
-    brisk.hosts.forEach(host -> host.groupsHang.lastFor(1100));
-    brisk.scheduler.runFor(3000);
-    Host silent = brisk.hosts.get((brisk.ownerOf(Context.RESULTS_LOG).index + 1) % 5);
-    long claims = brisk.metadata.claims() + brisk.logsServedBy(silent);
+    assertOnlyASilentNodeLosesLogsAfterACommonStall(withPunctualSenders(1000), 1100, 1900);
+  }
+
+  @RepeatedTest(1)
+  void norDoesALongCommonStallThatResultsHaveGotOver() {
+    assertOnlyASilentNodeLosesLogsAfterACommonStall(withPunctualSenders(1000), 3000, 1900);
+  }
+
+  @RepeatedTest(1)
+  void norDoesACommonStallEarlierInTheWindow() {
+    Simulation steady = withPunctualSenders(10_000);
+    steady.scheduler.runFor(Math.floorMod(5500 - steady.scheduler.timeOfDayMs(), 10_000));
+    assertOnlyASilentNodeLosesLogsAfterACommonStall(steady, 1100, 2900);
+  }
+
+  private static void assertOnlyASilentNodeLosesLogsAfterACommonStall(
+      Simulation cluster, long stallMs, long quietMs) {
+    Source sender = cluster.sources.get(0);
+    cluster.hosts.forEach(host -> host.groupsHang.lastFor(stallMs));
+    cluster.scheduler.runFor(stallMs + quietMs);
+    Host silent = cluster.hosts.get((cluster.ownerOf(Context.RESULTS_LOG).index + 1) % 5);
+    long claims = cluster.metadata.claims() + cluster.logsServedBy(silent);
     silent.paused.lastFor(20_000);
     sender.strandAt(silent, 12_000);
-    assertCompleteFor(brisk, 12_000, PROMISED_MS);
-    assertThat(brisk.metadata.claims()).isEqualTo(claims);
+    assertCompleteFor(cluster, 12_000, PROMISED_MS);
+    assertThat(cluster.metadata.claims()).isEqualTo(claims);
   }
 
   /** One node at a time is at fault, and the first fault has long ceased to matter. */
-  @Test
-  @ExpectedToFail(
-      value = "A node that has stalled since the last window's end does not apply the deadline",
-      withExceptions = AssertionError.class)
+  @RepeatedTest(1)
   void anHeirThatStalledEarlierInTheWindowSealsInTimeToo() {
+    assertAnHeirSealsInTimeAfterItsOwnStall(1100);
+  }
+
+  /** When it takes the log, senders may still be catching up with that stall. */
+  @RepeatedTest(1)
+  void soDoesOneThatStalledForLong() {
+    assertAnHeirSealsInTimeAfterItsOwnStall(3000);
+  }
+
+  private static void assertAnHeirSealsInTimeAfterItsOwnStall(long stallMs) {
     Simulation steady = withPunctualSenders(10_000);
     steady.hosts.forEach(host -> host.busyPerLog = 0.33);
     steady.scheduler.runFor(1000 + Math.floorMod(3000 - steady.scheduler.timeOfDayMs(), 10_000));
     String log = Context.groupLog(15);
     Host owner = steady.ownerOf(log);
-    FailoverScenariosTest.standby(steady, log, 0).groupsHang.lastFor(1100);
+    FailoverScenariosTest.standby(steady, log, 0).groupsHang.lastFor(stallMs);
     steady.scheduler.runFor(5000);
     steady.sources.forEach(sender -> sender.strandAt(owner, 15_000));
     steady.scheduler.after(1400, () -> owner.groupsHang.lastFor(4300));
