@@ -232,6 +232,7 @@ public final class MagpieClient implements AutoCloseable {
     private long batchIntervalMs = DEFAULT_BATCH_INTERVAL.toMillis();
     private long minTimeoutMs = 400;
     private boolean discover = true;
+    private @Nullable String clusterId;
     private BatchListener listener = (batch, outcome) -> {};
     private Credentials credentials = Credentials.fromEnvironment();
     private InstantSource clock = InstantSource.system();
@@ -281,6 +282,15 @@ public final class MagpieClient implements AutoCloseable {
       return this;
     }
 
+    /**
+     * The id of the only cluster to send to, as in the header {@code Magpie-Cluster}. With null,
+     * the default, it is the cluster that greets first.
+     */
+    public Builder cluster(@Nullable String id) {
+      clusterId = id;
+      return this;
+    }
+
     /** For {@code https} URLs. By default, {@link Credentials#fromEnvironment}. */
     public Builder credentials(Credentials given) {
       credentials = given;
@@ -308,7 +318,8 @@ public final class MagpieClient implements AutoCloseable {
     public MagpieClient build() {
       String session = BatchId.STAMPED + HexFormat.of().toHexDigits(SESSIONS.nextLong());
       Settings settings =
-          new Settings(source, session, urls, discover, batchIntervalMs, minTimeoutMs, listener);
+          new Settings(
+              source, session, urls, clusterId, discover, batchIntervalMs, minTimeoutMs, listener);
       Dialer dialer = new Dialer(urls, credentials);
       ClientThreads used = threads == null ? new ClientThreads(1) : threads;
       MagpieClient client = new MagpieClient(settings, bufferBytes, used.next(), dialer, clock);

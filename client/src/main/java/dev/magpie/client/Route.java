@@ -39,8 +39,9 @@ final class Route {
   private @Nullable Link previous;
   private @Nullable Link oldest;
   private long keepOldestUntilMs;
-  // That of the first greeting, which comes from a given URL. Any address can later pass to a node
-  // of another cluster, whose receipts would be for events that our results never count.
+  // Unless it is given, that of the first greeting, which comes from a given URL. Any address can
+  // lead to a node of another cluster, whose receipts would be for events that our results never
+  // count.
   private @Nullable String clusterId;
   private long connectAtMs;
   private long hintsFromMs;
@@ -52,12 +53,13 @@ final class Route {
       NodeBook nodes,
       Patience patience,
       RandomGenerator random,
-      boolean discover) {
+      Settings settings) {
     this.random = random;
     this.connect = connect;
     this.nodes = nodes;
     this.patience = patience;
-    this.discover = discover;
+    this.discover = settings.discover();
+    this.clusterId = settings.clusterId();
   }
 
   @Nullable Link current() {

@@ -90,7 +90,7 @@ final class Sender implements Host.Guest, EventLoop.Client {
     rhythm = new Rhythm(settings.batchIntervalMs(), random);
     sentMarkMs = host.wallClockMs();
     NodeBook nodes = new NodeBook(settings.urls(), random);
-    route = new Route(url -> host.connect(url, this), nodes, patience, random, settings.discover());
+    route = new Route(url -> host.connect(url, this), nodes, patience, random, settings);
   }
 
   /** Safe from any thread. */

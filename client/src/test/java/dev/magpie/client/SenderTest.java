@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The timing of batches, retries and moves, in simulated time. */
@@ -38,9 +39,13 @@ class SenderTest {
     long recorded;
 
     World(long seed, long intervalMs) {
+      this(seed, intervalMs, List.of("a"), null);
+    }
+
+    World(long seed, long intervalMs, List<String> urls, @Nullable String clusterId) {
       BatchListener listener = (batch, outcome) -> outcomes.add(outcome);
       Settings settings =
-          new Settings("s", "stamped:x", List.of("a"), true, intervalMs, 600, listener);
+          new Settings("s", "stamped:x", urls, clusterId, true, intervalMs, 600, listener);
       sender = new Sender(settings, host, outbox, new SplittableRandom(seed));
       sender.advance();
     }
@@ -354,6 +359,20 @@ class SenderTest {
             .isGreaterThan(before);
         assertThat(world.host.openLinks()).isLessThanOrEqualTo(4);
       }
+    }
+  }
+
+  @Test
+  void aClientThatIsToldItsClusterSendsNothingToAnotherThatGreetsFirst() {
+    for (int seed = 0; seed < 10; seed++) {
+      World world = new World(seed, 100, List.of("a", "b", "c"), "theirs");
+      world.host.kill("c");
+      world.load(1_000);
+      world.c.cluster = "theirs";
+      world.c.state = State.UP;
+      world.load(1_000);
+      world.assertAllSavedOnce();
+      assertThat(world.a.batches + world.b.batches).isZero();
     }
   }
 

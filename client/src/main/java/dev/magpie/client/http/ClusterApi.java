@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads from any node of a cluster, and turns to another when one fails. It never turns to another
@@ -28,6 +29,7 @@ public final class ClusterApi {
   // The node that failed last is at the end.
   private final List<NodeApi> nodes;
   private final long patienceMs;
+  private final ClusterPin pin;
 
   /** Allows a node ten seconds of silence, and {@link #read} half a minute. */
   public ClusterApi(List<URI> urls) {
@@ -41,6 +43,7 @@ public final class ClusterApi {
   private ClusterApi(List<URI> urls, int silenceMs, long patienceMs, ClusterPin pin) {
     nodes = new ArrayList<>(urls.stream().map(url -> new NodeApi(url, silenceMs, pin)).toList());
     this.patienceMs = patienceMs;
+    this.pin = pin;
   }
 
   /**
@@ -57,6 +60,11 @@ public final class ClusterApi {
       }
     }
     return new ClusterApi(List.copyOf(all), SILENCE_MS, PATIENCE_MS, pin);
+  }
+
+  /** Null until a node has named its cluster. */
+  public @Nullable String clusterId() {
+    return pin.clusterId();
   }
 
   public List<URI> urls() {

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterPin {
   private @Nullable String clusterId;
 
+  synchronized @Nullable String clusterId() {
+    return clusterId;
+  }
+
   /** Has a node of any other cluster refuse the request. */
   synchronized void nameIn(HttpURLConnection request) {
     if (clusterId != null) {

@@ -63,6 +63,7 @@ public final class Bench {
         Fleet fleet =
             new Fleet(
                 target.ingestUrls(),
+                target.clusterId(),
                 plan.load().mix().sources(),
                 plan.load().batchInterval(),
                 both(both(times, stalls), tally));

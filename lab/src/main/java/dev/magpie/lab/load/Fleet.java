@@ -23,6 +23,7 @@ public final class Fleet implements AutoCloseable {
   private static final int POLL_MS = 2;
 
   private final List<String> urls;
+  private final @Nullable String clusterId;
   private final Duration batchInterval;
   private final BatchListener listener;
   private final ClientThreads threads;
@@ -32,8 +33,14 @@ public final class Fleet implements AutoCloseable {
   private final long connectDeadline =
       System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CONNECT_WITHIN_MS);
 
-  public Fleet(List<URI> nodes, int sources, Duration batchInterval, BatchListener listener) {
+  public Fleet(
+      List<URI> nodes,
+      @Nullable String clusterId,
+      int sources,
+      Duration batchInterval,
+      BatchListener listener) {
     urls = nodes.stream().map(URI::toString).toList();
+    this.clusterId = clusterId;
     this.batchInterval = batchInterval;
     this.listener = listener;
     int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
@@ -55,6 +62,7 @@ public final class Fleet implements AutoCloseable {
     long bufferBytes = (long) (share * Runtime.getRuntime().maxMemory() / 4);
     MagpieClient client =
         Keyring.client(source, urls)
+            .cluster(clusterId)
             .threads(clock.stallMs() > 0 ? stallingThread() : threads)
             .clock(clock)
             .batchInterval(batchInterval)

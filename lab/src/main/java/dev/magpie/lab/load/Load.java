@@ -33,7 +33,7 @@ public final class Load {
   private Load(Target target, int sources, Duration batchInterval, Consumer<String> progress) {
     layout = target.settings().layout();
     times = new AckTimes(batchInterval);
-    fleet = new Fleet(target.ingestUrls(), sources, batchInterval, times);
+    fleet = new Fleet(target.ingestUrls(), target.clusterId(), sources, batchInterval, times);
     this.progress = progress;
   }
 

@@ -9,27 +9,37 @@ import java.net.URI;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster to send load to.
  *
  * @param given the URLs by which it was found
+ * @param clusterId for its senders, since a member's own URL may lead elsewhere from this machine
  * @param nodes its members at that time
  */
-public record Target(List<URI> given, ClusterSettings settings, List<ClusterStatus.Node> nodes) {
+public record Target(
+    List<URI> given,
+    @Nullable String clusterId,
+    ClusterSettings settings,
+    List<ClusterStatus.Node> nodes) {
   private static final long FIND_WITHIN_MS = 10_000;
   private static final int SILENCE_MS = 3_000;
 
   /** Asks these nodes in turn, for some seconds, until one describes the cluster. */
   public static Target discover(List<URI> urls) throws IOException, InterruptedException {
-    ClusterStatus status =
-        new ClusterApi(urls, SILENCE_MS, FIND_WITHIN_MS).read(NodeApi::joinedStatus);
-    return new Target(List.copyOf(urls), Objects.requireNonNull(status.settings()), status.nodes());
+    ClusterApi cluster = new ClusterApi(urls, SILENCE_MS, FIND_WITHIN_MS);
+    ClusterStatus status = cluster.read(NodeApi::joinedStatus);
+    return new Target(
+        List.copyOf(urls),
+        cluster.clusterId(),
+        Objects.requireNonNull(status.settings()),
+        status.nodes());
   }
 
   /**
-   * A client trusts the URLs that it is given. So a node that is down is left out if there is any
-   * other, unless the user named it: its address may have passed to another cluster.
+   * A node that is down is left out if there is any other, unless the user named it. If this
+   * cluster is a copy, such a node's address may be that of the real one, which has the same id.
    */
   public List<URI> ingestUrls() {
     List<URI> down =

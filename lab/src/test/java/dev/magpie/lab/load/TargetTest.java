@@ -19,7 +19,7 @@ class TargetTest {
         new ClusterSettings(Layout.of(10_000, 16, 16), "auto", "auto", 500, 8000, 3_600_000);
     List<URI> given = List.of(URI.create("http://a:1"));
 
-    Target target = new Target(given, settings, List.of(node("a", true), node("b", false)));
+    Target target = new Target(given, null, settings, List.of(node("a", true), node("b", false)));
 
     assertThat(target.ingestUrls()).isEqualTo(given);
   }

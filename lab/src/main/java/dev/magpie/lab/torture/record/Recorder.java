@@ -54,7 +54,11 @@ public final class Recorder implements AutoCloseable {
     List<URI> seedNodes = shuffled(target.ingestUrls(), seed).stream().limit(SEED_NODES).toList();
     fleet =
         new Fleet(
-            seedNodes, plan.mix().sources() / plan.part().count(), plan.batchInterval(), receipts);
+            seedNodes,
+            target.clusterId(),
+            plan.mix().sources() / plan.part().count(),
+            plan.batchInterval(),
+            receipts);
     pacer = new Pacer(plan, fleet, layout.windowMs());
     Duties.Span span = duties.span();
     long startMs = span == null ? notebook.nowMs() : awaitStart(span.startMs());
