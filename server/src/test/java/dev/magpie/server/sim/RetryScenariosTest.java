@@ -19,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits that the short random runs never meet. The model objects if a batch is saved twice. */
 class RetryScenariosTest {
@@ -43,6 +45,19 @@ class RetryScenariosTest {
     owner.crash();
     assertThat(answerTo(batch)).isEqualTo(Refusal.TOO_OLD);
     assertThat(answerTo(batch(1, 1))).isEqualTo(SAVED);
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "A retry leaves no trace in the log, so its session counts as silent",
+      withExceptions = AssertionError.class)
+  void aSessionThatKeepsRetryingIsNotSilent() {
+    Batch batch = batch(0, 1);
+    for (int minute = 0; minute < 17; minute++) {
+      assertThat(answerTo(batch)).as("after %d minutes", minute).isEqualTo(SAVED);
+      world.scheduler.runFor(MINUTE_MS - FRESH_MS);
+    }
   }
 
   @Test
