@@ -16,11 +16,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,7 +35,7 @@ import picocli.CommandLine.Spec;
     name = "setup",
     description = {
       "Makes a folder for each host in a list: configurations, certificates, systemd units, and a script that installs them.",
-      "Run again with a changed list, it keeps the secrets that it has made."
+      "Run again with a changed list, it keeps the secrets that it has made, and deletes the folders of hosts that are gone."
     },
     footer = {"  magpie setup machines.toml --out fleet"})
 @SuppressWarnings("NullAway.Init")
@@ -83,6 +86,7 @@ public final class SetupCommand implements Callable<Integer> {
               .replace("@DATA_DIR@", dataDir.toString()));
       Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwxr-xr-x"));
     }
+    deleteFoldersOfFormerHosts(hosts.keySet());
     json.print(
         Map.of(
             "nodes",
@@ -97,6 +101,26 @@ public final class SetupCommand implements Callable<Integer> {
             "Copy each folder in %s, and the release archive, to its host. There, as root: ./install.sh ARCHIVE%n",
             out.resolve("hosts"));
     return 0;
+  }
+
+  /** Installed again, such a folder would bring a removed node back, with the tokens of its day. */
+  private void deleteFoldersOfFormerHosts(Set<String> hosts) throws IOException {
+    List<Path> former;
+    try (Stream<Path> folders = Files.list(out.resolve("hosts"))) {
+      former =
+          folders
+              .filter(folder -> !hosts.contains(folder.getFileName().toString()))
+              .filter(folder -> Files.isRegularFile(folder.resolve("install.sh")))
+              .toList();
+    }
+    for (Path folder : former) {
+      try (Stream<Path> files = Files.walk(folder)) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(file);
+        }
+      }
+      spec.commandLine().getErr().printf("Deleted %s, whose host is no longer listed.%n", folder);
+    }
   }
 
   private void writeNode(Inventory inventory, Inventory.Node node, Path folder) throws IOException {
