@@ -215,6 +215,24 @@ class FormerVotersTest {
     }
   }
 
+  /** The first step of a rolling restart, after all voters were given other ports in every file. */
+  @Test
+  @ExpectedToFail(
+      value = "A voter that has moved, and lists the others only elsewhere, looks like a copy",
+      withExceptions = AssertionError.class)
+  void aVoterRejoinsThoughItListsTheOthersAtTheirFutureAddresses() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.awaitNoted("v0", "v1");
+      cluster.stop("v0");
+      Stream.of(FOUNDERS).forEach(voter -> cluster.moveTo(voter, Rig.endpoint(voter)));
+      cluster.start("v0");
+
+      // The others would ignore its move for five seconds.
+      RunningTime.sleep(2 * OUT_OF_TOUCH_MS);
+      assertThat(cluster.node("v0").waitingFor()).isEmpty();
+    }
+  }
+
   @Test
   void aNodeThatHasAnotherNameForAVoterKeepsIt() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {

@@ -3,6 +3,7 @@ package dev.magpie.server.metadata.voter;
 import dev.magpie.server.metadata.DurableFiles;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -12,6 +13,7 @@ import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 
 /**
  * ZooKeeper's log and snapshots, which take no more writes once one has failed.
@@ -46,6 +48,16 @@ final class FailStopFiles extends FileTxnSnapLog {
       write.run();
     } catch (IOException e) {
       throw fail(e);
+    }
+  }
+
+  /** Writes to a log that was deleted succeed, so only looking shows it. Call while it serves. */
+  void checkStillThere() throws IOException {
+    boolean wasOpen = logOpen;
+    String[] logs = getSnapDir().list((folder, name) -> name.startsWith("log."));
+    boolean logIsGone = wasOpen && logOpen && logs != null && logs.length == 0;
+    if (logIsGone || Files.notExists(folder().resolve(QuorumPeer.CURRENT_EPOCH_FILENAME))) {
+      throw fail(new IOException("its files were deleted while it ran"));
     }
   }
 

@@ -524,6 +524,10 @@ public final class Voter implements AutoCloseable {
       running.renewProof();
       running.adjustPatience();
       passOnOverrule(running);
+      // A single voter's memory would then be the last copy.
+      if (running.serving() && !otherVoters.none()) {
+        database.files().checkStillThere();
+      }
       database.saveCommitted();
       otherVoters.attendance().save();
       noteMembership();
