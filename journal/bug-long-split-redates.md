@@ -18,6 +18,10 @@ The roll call now learns which groups are served. While one is not and all nodes
 
 A real attempt went further, and waited until `max_wait` whatever the deadline. The failing test then passed. But with an owner dead for 30 s and watermarks that lagged, no partial result came at all, and the first result took 33.5 s (P62). So it was taken back.
 
+Another attempt awaited a punctual sender without watermarks that had not been heard since the window's end, like one whose watermark is behind. Its failing test then passed. But such a sender mostly just has nothing to send.
+Results came a second late after a mere planned move, and three scenarios of one dead node missed their limits. When only faults of over 2 s counted, one of twelve seeds of a failover on full processors still took over 3 s.
+That breaks no promise, so this may be the way. It was taken back because it had not been tested enough.
+
 ## Why no fix is possible
 
 This covers only a sender that sends nothing until it has its receipt, while the results log is in reach. A healthy group must seal within 3 s of the deadline, or the partial result is late (P62), or lacks a group that is making progress (P53).

@@ -75,7 +75,7 @@ final class SealPolicy {
   /** For so long after a failover, a node may be busy with replays and the senders' backlogs. */
   private static final long RECOVERY_MS = 10_000;
 
-  /** A backlog has ended when none of it has come for this long. */
+  /** A backlog has not ended until none of it has come for at least this long. */
   private static final long BACKLOG_GAP_MS = 500;
 
   private record Outage(long beganMs, long lengthMs, boolean elsewhere) {
@@ -319,13 +319,26 @@ final class SealPolicy {
       long triedMs = Math.max(outage.endMs(), arrivalMs) + retryMs;
       awaitedMs = Math.max(awaitedMs, Math.min(triedMs, limitMs(outage, window)));
     }
-    long heldMs = Math.max(Math.min(resumedMs + retryMs, awaitedMs), arrivalMs + BACKLOG_GAP_MS);
+    long backlogEndMs = arrivalMs + backlogGapMs(window, awaited, arrivalMs);
+    long heldMs = Math.max(Math.min(resumedMs + retryMs, awaitedMs), backlogEndMs);
     heldMs = Math.min(heldMs, Math.min(catchUpEndMs, latestMs));
     long reroutedMs = Math.max(failoverMs, takenOverMs) + REROUTE_MS + graceMs;
     long punctualMs = Math.min(behindMs + BACKLOG_GAP_MS, punctualAwaitedMs(window));
     return awaited.late()
         ? Math.max(Math.max(heldMs, punctualMs), Math.min(reroutedMs, latestMs))
         : heldMs;
+  }
+
+  /**
+   * While the cluster answers slowly, a busy sender's batches are paced and come seconds apart. A
+   * watermark shows that more is to come. Without one, only a window that is late anyway bears such
+   * a gap.
+   */
+  private long backlogGapMs(long window, Awaited awaited, long arrivalMs) {
+    long promptUntilMs = layout.endOf(window) + MAX_RETRY_MS;
+    long lateMs = Math.max(arrivalMs, promptUntilMs) - promptUntilMs;
+    long gapMs = awaited.heldUp() ? MAX_RETRY_MS : Math.min(MAX_RETRY_MS, lateMs);
+    return Math.max(BACKLOG_GAP_MS, gapMs);
   }
 
   private long elsewhereLimitMs() {

@@ -8,6 +8,7 @@ import dev.magpie.server.shard.session.Awaited;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SealPolicyTest {
@@ -134,6 +135,19 @@ class SealPolicyTest {
       policy.noteStall(END_MS, END_MS + ms);
     }
     assertThat(waitWithOutagesOf(100, END_MS + 5100)).isEqualTo(5 * 5000);
+  }
+
+  /** While the cluster answers slowly, the pacer lets a busy source through only this often. */
+  @ParameterizedTest
+  @CsvSource({"1100, true", "2500, true", "1100, false", "2500, false"})
+  void aBacklogThatIsPacedIsAwaitedToItsEnd(long gapMs, boolean watermarks) {
+    Awaited behind = new Awaited(true, !watermarks, watermarks, watermarks, false, 1);
+    policy.noteOutage(END_MS - 5000, END_MS + 15_000);
+    for (long nowMs = END_MS + 15_000 + gapMs; nowMs < END_MS + 40_000; nowMs += gapMs) {
+      assertThat(policy.sealAtMs(WINDOW, behind, true)).isGreaterThan(nowMs);
+      policy.noteCatchingUp(WINDOW, WINDOW, nowMs);
+    }
+    assertThat(policy.sealAtMs(WINDOW, behind, true)).isLessThanOrEqualTo(END_MS + 43_000);
   }
 
   /** From the window's end to its seal, if the sender never comes. */
