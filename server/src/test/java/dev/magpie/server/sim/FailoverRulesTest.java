@@ -225,6 +225,12 @@ class FailoverRulesTest {
             "leavesRoom ?",
             "false ?"),
         new Rule(
+            "a node that is not calm declines offers while results are late",
+            "Stutter.aNodeThatRestarts",
+            CONTROLLER,
+            "!mayMissDeadline()",
+            "true"),
+        new Rule(
             "slow compute threads may hold a window only for so long",
             "SlowCompute.aSecondHang",
             OWNED,

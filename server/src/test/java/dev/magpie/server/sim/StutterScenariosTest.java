@@ -200,6 +200,18 @@ class StutterScenariosTest {
         .noneMatch(Model.Saved::redated);
   }
 
+  /** It is silent while it starts, so windows wait for punctual senders that have fallen behind. */
+  @RepeatedTest(1)
+  void aNodeThatRestartsAtOnceTakesNoLogBackWhileResultsAreLate() {
+    Simulation brisk = withPunctualSenders(1000);
+    Host owner = brisk.ownerOf(Context.groupLog(0));
+    brisk.sources.forEach(sender -> sender.sendWatermarks(20_000));
+    owner.crash();
+    brisk.start(owner);
+    owner.paused.lastFor(7000);
+    assertCompleteFor(brisk, 18_000, PROMISED_MS);
+  }
+
   /** Without the voters no log moves, and after so long an outage the senders need their time. */
   @RepeatedTest(1)
   void afterTwoFaultsANewOwnerWaitsBeyondThePromisedTime() {
