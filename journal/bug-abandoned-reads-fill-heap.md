@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A holder of a read token asked for a large series again and again, and hung up each time. `/v1/status` stopped answering at once, and the node later died for lack of heap (P63, P87).

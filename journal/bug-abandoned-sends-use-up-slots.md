@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading [the fix for abandoned requests](bug-abandoned-reads-fill-heap.md), and shown in a test. A node that is not secured ended up closing every new connection, also those for its status, its health and its results (P43, P66, P87).

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 The machine that ran a local cluster was suspended for 20 s. Afterwards results trailed the time of day and many events were redated, for five minutes instead of the 90 s in which Magpie promises to resume.

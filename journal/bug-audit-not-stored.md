@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 `audit/watch.py` failed a run in which all disks had been full, although the rollup's gap was documented and true.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 One judge's description ran over three lines of the report's table. And a run during which the machine was suspended was reported as a broken promise.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 The simulation had made folds up to five times cheaper with short windows, since a few seeds did not catch up in time after their faults. At

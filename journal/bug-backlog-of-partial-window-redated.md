@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 Two of five real nodes were killed, both voters, so nobody could take their logs for over 20 s. Three results were partial. When the groups were back, a quarter of the Java clients' events of two of those windows

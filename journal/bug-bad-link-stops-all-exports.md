@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading, and the test then showed it. The link between one node and the owner of group 0 was cut. That node answered an export with 503, although it owned the export's group itself (P60).

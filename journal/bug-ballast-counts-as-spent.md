@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 By reading the fix for [the spent reserve](bug-reserve-used-up.md), and then in a test. A large disk with 24 MB free called itself spent.

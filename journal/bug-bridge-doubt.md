@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Four partitions had a batch under way, two of them saved. After 16 minutes the bridge exited and named one partition. `--in-doubt skip` then lost two batches, and `resend` doubled two. A bridge that had all its receipts also stopped when Kafka came back from such a gap.

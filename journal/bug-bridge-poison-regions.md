@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 750 records with long regions of control characters made the bridge exit with "region names would take more than a megabyte together", at each start.

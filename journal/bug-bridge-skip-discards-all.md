@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A bridge whose clock was 20 minutes behind skipped all of 4,000 good records.

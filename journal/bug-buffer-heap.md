@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 With no node answering, the buffer of 32 MiB took 128 MiB of heap under G1, and `record` threw `OutOfMemoryError`.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 One caller sent 48 batches of 50,000 events in 1,000 regions just after a window's end, while 40 other sources of its own stayed behind. On a node with two cores the result came 8.7 s after the window.

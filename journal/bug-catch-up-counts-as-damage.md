@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 Real voters under writes were killed at a random sync of their folder, alone or all together, and half of them lost what was not synced.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A scenario for [the spent reserve](bug-reserve-used-up.md) failed with a retention of 150 s, and was given one of 90 s in the belief that the disks were simply too small. A trace of the first form showed more.

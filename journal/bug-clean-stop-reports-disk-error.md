@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It came with [the record of each node's progress](bug-two-bad-disks.md). In a rolling restart the other nodes logged errors that said that appends had failed on the stopping node's disk.

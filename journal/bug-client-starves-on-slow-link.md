@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In the client's simulation, the time for a receipt grew to 12 s. From then on no event got one. The fault was never released.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a reviewer of earlier fixes, and confirmed by the one who fixed it.
+
 ## How it showed
 
 The first half was suspected by a reviewer of [the fix for slow links](bug-client-starves-on-slow-link.md), and then shown in the client's simulation. Receipts had taken a second, and then one node or all of them greeted but gave none.

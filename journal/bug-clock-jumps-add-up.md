@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 `ClockRateScenariosTest.aClockSourceThatJumpsAgainAndAgainGainsNothingInAll` failed once other changes had given its seed another course. The node whose clock source jumped was 1.9 s ahead of the cluster's time, where a second is allowed.

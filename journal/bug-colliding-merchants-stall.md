@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A batch of 50,000 merchants with one hash code kept a group's thread busy for most of a minute. The log moved to a standby, the batch followed it,

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 On a secured cluster, a token with limits on its sources, regions and rate made results partial with one batch every five seconds.

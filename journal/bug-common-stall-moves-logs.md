@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In the simulation, with windows of a second, the groups of all five nodes stood still for 1.1 s. Three seconds later one node died and stranded a sender. Besides the dead node's logs, eight more were taken over (P61). The test now pauses that node, for which windows wait longer.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 `magpie regions --json` printed U+009B in a name, which some terminals obey.

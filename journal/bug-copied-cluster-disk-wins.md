@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A copy of a cluster was started a few times. One of its disks was later given to a node of the real cluster, which then took the lead, and the real history was dropped.

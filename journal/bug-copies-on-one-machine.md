@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Two storage nodes were replaced under their ids, one after the other, on a machine that had a third. `status` showed no short segments

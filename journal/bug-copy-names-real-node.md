@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 Three nodes of four were copied and started at other addresses, while the fourth ran on. The copy's greeting named the real node's URL. That node has the same cluster id, so a Java client that turned to it would have saved the copy's events in the real cluster.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 Cold copies of three of four nodes were started at other ports, as in a restore drill, while the real cluster ran. The copy gave 102 receipts, and 408 events that nobody had sent to the real cluster were in its replay and its results.
@@ -28,4 +30,4 @@ The frame of a request has one more field. A node that has just joined or moved 
 ## Review
 
 Someone else read it. A node that has just joined or moved starts no takeover by being refused, since it hears the owner through witnesses, or hears most of the panel no better.
-That a copy can still name a real node to its clients is [a suspicion](suspicions.md).
+That a copy could still name a real node to its clients was [shown and fixed later](bug-copy-names-real-node.md).

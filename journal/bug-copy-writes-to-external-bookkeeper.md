@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 By reading, and then in a test. A node with a copy of the metadata, and the real cluster's BookKeeper in its configuration, took over a real log. That fences the real writer, and puts the copy's segment into [the log's anchor](bug-external-old-metadata.md),

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading, and then shown in a browser whose node answered as it does for a result that expires while it is being read. The page said that a result was lost on disks that had been given up.

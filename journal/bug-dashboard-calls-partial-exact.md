@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 With 80 of 256 shards missing, the table of merchants still said "exact" beside each count whose bounds met (P54).

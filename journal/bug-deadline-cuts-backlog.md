@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In the simulation an owner on full processors stalled and then hung, and lost its logs about 7 s after a window's end. Its punctual senders needed four more seconds. Their events were redated, although P36 lets the window wait that long.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 Seed 1 of `FailoverScenariosTest.anOwnerThatOneOfFiveNodesCanStillReachForItsStandbyKeepsItsLogs` began to fail after unrelated changes, and so did 8 of its first 60 seeds. The results log was taken over once without need. Results stayed complete.

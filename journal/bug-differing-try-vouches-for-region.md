@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was suspected by reading, and the test then showed it. A batch that was made up after its region had been retired got a receipt, and its event in that region was saved (P30).

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Under one sequence number, merchant `11111111` with latency 101 and merchant `111111111` with latency 100 both got a receipt, but only the first was saved.

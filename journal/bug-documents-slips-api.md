@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 `docs/security.md` said that a token cannot be limited to a rate, and that open connections with large headers can fill the heap. `docs/monitoring.md` said that `magpie_published_windows_total`

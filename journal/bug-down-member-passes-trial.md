@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 By reading, and then in the simulation. Of the results log's three members one was paused and another's disk hung. With a `partial_after` of 2 s, a publisher without groups gave up every group,

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A storage node had restarted more than 64 times in a copy of the cluster. When the copy's metadata replaced the real one, the real node did not object, and would have deleted its ledgers by the copy's manifests.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A cluster was stopped and copied, and the copy was run, as for a rehearsal of an upgrade. The real cluster was then started with one of the copy's disks by mistake.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A node was given its disk from a restore drill after its bookie had started 64 times since the copy. It did not object, repair took the drill's ledger for a whole copy, and a reader got wrong bytes.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 By reading, and then in tests on real voters. A copy of the cluster had replaced a voter. Its file `voters` came to a node of the real cluster that has no vote, and the real holder of that seat gave up its vote.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A seat had been handed over. The voters' disks were copied and started on other machines, with configurations that listed only the copies. Within four seconds the real voters listed the copies' addresses, and real nodes were sent to a store without their last writes.

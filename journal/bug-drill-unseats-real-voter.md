@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A cluster was stopped and copied. In the copy, the seat of a voter whose node had not joined there was passed on. The real node of that voter was up, but had not served since the copy was made, because the other real voters were down.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A copy of two nodes ran beside the real cluster, and its metadata still had the address of the real third node. That node took the drill's entries, and the real log ended up with them in it.

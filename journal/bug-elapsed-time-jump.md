@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 One machine's elapsed time and time of day jumped an hour ahead. Its groups sealed the next hour, so that later results were complete without a third of the traffic. With one voter down, the whole cluster followed that machine.

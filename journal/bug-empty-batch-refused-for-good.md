@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 In a cluster that had been in use for a while, a new session's first batch was saved, but its watermark without events got 409, and so did all later ones.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Two of three nodes were paused for 21 s, and the third was the publisher. Afterwards the overdue windows appeared with all 256 shards

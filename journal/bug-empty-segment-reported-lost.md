@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading. A node holds an entry that was never acknowledged, in a segment that is then dropped as empty. While the node is away, 32 more segments of that log stay empty in a row.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A group's replay failed and began again for ever. No result had come 98 s after a window's end, although progress should count for 60 s at

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 It was found by reading. While a process and its replacement cannot reach each other, both run for up to 18 s, and both begin a tenure for

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading, and then shown in a test. An export had two entries with one span each. The spans had no ids, and the same merchant and times. The answer was 200, and only one was saved.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 The three founders had passed their seats on, and were erased and started again. They founded a new cluster at addresses that the real one still used. Its nodes later took up the real seats and the real metadata, and old results were deleted.

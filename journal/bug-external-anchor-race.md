@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 By reading, and then in a test with an external BookKeeper. A writer stood still between committing its segment and recording it in [the anchor](bug-external-old-metadata.md), and the manifest went back.

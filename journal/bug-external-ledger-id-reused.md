@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 By reading, and then in a test. BookKeeper's metadata was put back to before its first ledger, in which one log had ten entries. Another log then got three entries, and its next owner began at index 10: seven entries of the first log had become its own.

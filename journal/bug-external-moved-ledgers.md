@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 After each bookie of a ledger had been decommissioned and had returned empty, reads failed although BookKeeper held three intact copies elsewhere.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the authors, who had described it as a limit. The checks from outside of commit d1b29dd counted it as a bug.
+
 ## How it showed
 
 The documents admitted it. With the last ten entries on two bookies, one of them put back and the other away, a takeover ended the log ten entries early.

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 By reading, and then in a test. A log had ten entries in each of two segments, and its manifest was put back to the first. The next owner began at index 10, without a sign of the loss.

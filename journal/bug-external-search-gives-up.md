@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 By reading, and then in a test. BookKeeper's metadata and Magpie's had both [gone back](bug-external-old-metadata.md). One bookie had deleted the forgotten segment, and another was down. The takeover recorded a gap for good, although two bookies still had all ten entries.

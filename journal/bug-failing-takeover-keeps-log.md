@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In `audit/drills.py certificates --seed 5204`, at commit a0aa280e, a node's certificate ended just after it had been handed five groups. Its old connections lived on, and new ones failed.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In the simulation one machine's clock source ran at double speed. The cluster's time stayed right, but that machine trimmed its logs after little more than half their retention.

@@ -2,6 +2,8 @@
 
 Status: open for three machines, and fixed for more.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In the simulation one of three voters was down, and another's clock source ran 10% fast. The time of all nodes gained a tenth of a second each second. With all voters up it stayed right.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 One node's links went off and on for 22 s. It lost its logs, was offered some again after 15 s, and lost those too.

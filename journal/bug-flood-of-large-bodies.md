@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 `audit/drills.py glutton --seed 2105` confines three nodes to one core, while one source sends 64 JSON bodies of 700 KB at once. Results were partial or up to 18 s late, light batches waited for 12 s,

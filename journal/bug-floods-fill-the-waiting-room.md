@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a reviewer of earlier fixes, and confirmed by the one who fixed it.
+
 ## How it showed
 
 It was suspected by a reviewer of [the fix for one waiting flood](bug-waiting-flood-fills-the-port.md), and then shown in a test. Three sources sent bodies of 2 MB until they were refused.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 An application left half a megabyte of heap free for two seconds, and recorded 8,000 events meanwhile. `flush()` then completed with `lost() == 0`, although one event was saved. The others stayed `pending` for good.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 One voter was started with the data folder of a cluster that had held more elections. It became the leader, and the two good voters copied its database.

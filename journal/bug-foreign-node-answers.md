@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 The publisher was killed, and a node of a second cluster started at its address. A node of the first cluster then served that cluster's result, and after a restart it

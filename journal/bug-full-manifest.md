@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 With a manifest just under a megabyte, about 150,000 segments, every takeover failed with "would exceed 1000000 bytes". A store that keeps restarting

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Three nodes, each on one processor that busy loops shared, took 13 to 18 logs from each other in two minutes. One result was partial with

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 An operator gave up a voter that was running but could not open its files. That voter started empty and proven, and formed a quorum with one that lagged. The only good copy was overwritten when it returned.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 After a crash of all three nodes, one stayed away and another's clock was 2 s fast. `give-up` answered 503, and the nodes waited for the voters to agree on the time.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a reviewer of earlier fixes, and confirmed by the one who fixed it.
+
 ## How it showed
 
 Seen by a reviewer, in one of 400 random simulations with one faulty node: with a grace of 2 s, a result took 12.57 s, where 11 s are promised (P60).

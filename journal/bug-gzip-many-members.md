@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A valid batch behind 20,000 empty gzip members got 503 on every try, and the node logged a stack overflow (P24).

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 One follower was cut off from the leader, and the seat of the other was passed on all the same. That left one current copy. When its disk was lost, two empty voters and the lagging one elected a leader, and committed metadata was gone.

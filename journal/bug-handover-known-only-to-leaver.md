@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 All nodes were killed just after a handover was committed, when only the leaver had written down the new seats. After the restart the leaver did not vote, the heir did not know that it should, and the other two waited for the leaver.

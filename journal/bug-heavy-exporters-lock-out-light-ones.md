@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading, and the test then showed it. Some sources in turn sent spans until they got 429. After that a source with a single span got 429 too, for up to six minutes (P67).

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A voter was away for 258 elections, and then got a snapshot from the leader. One bit of that snapshot flipped. The voter fell back to its older snapshot and log, and served without 603 committed writes.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 With `host = "magpie_1"` the node ran, but `top`, `verify` and `drain` failed with "is not a URL", even when they were given its address.

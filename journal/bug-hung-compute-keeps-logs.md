@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A publisher whose compute threads were stopped published nothing for as long as we watched, and called itself ready. A standby in that state

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a repeated check of the promises, by someone who wrote none of the code.
+
 ## How it showed
 
 In seed 6302 of [the fourth check](../audit/checks/2027-01-05-fourth.md), the disks of all four nodes hung for 5.5 s, and no log changed hands. Of one window's 2,400 events from Java clients, 438 were redated to the next, and 73 of that one's to the one after.

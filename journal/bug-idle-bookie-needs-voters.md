@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 With the metadata out of reach, a bookie that got no append for 30 s refused all its ledgers, though every other bookie could be reached. So with windows longer than that, results and their stream would stop until the voters were back.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 Of 100,000 new seeds at commit 15be9cd1, seed 71053013 failed because a result came 0.7 s after the judge's limit, and 1.7 s after its window's end.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 One voter got the disk of a drill in which a seat had passed on. Another had been down since before the copy, so it conflicted with neither side. It believed the drill's handover and told the good voter, which gave up its seat.

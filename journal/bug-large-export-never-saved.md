@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 An idle cluster answered an export of 90,000 spans, which is within the limits, with 429 ten times in a row. Only a part of its spans was ever saved.

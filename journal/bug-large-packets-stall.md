@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Packets over 1,400 bytes from the voters' leader were dropped for 33 s, as by a wrong MTU. Results took up to 36 s. Cutting that node off

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A lawful result can have 15 MB. A node cut its reader off after a few megabytes, every time, if that was more than 2% of its heap (P7).

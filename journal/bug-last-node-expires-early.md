@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading [the fix that lets data expire without the first members](bug-nothing-expires-without-first-members.md), and then shown with a simulated clock.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A scenario pauses all five nodes for 3.8 s and one of them for 4.5 s, and demands that no log moves (P61). It passed with its two seeds until an unrelated change altered their stories. Of 30 seeds, 17 had failed before that change too.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Six seeds of the simulation gave a result too late after the faults had ended: 59120669, 770021968, 59070584, 59094576, 59114473 and

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A change to the publisher gave `CrowdScenariosTest.whenEveryNodeIsReadFewAskThePublisherAndNoneIsBehind` another story. With half of 200

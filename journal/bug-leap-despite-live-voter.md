@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Two voters' clocks were an hour fast, and the link from one of them to the third was cut. After five minutes the cluster's time leapt by an hour.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 One source flooded a slow cluster. A sender of batches with 2 and 20 events got `429 a shard has too much to save` too.

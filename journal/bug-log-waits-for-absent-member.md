@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 All five nodes lost power, and one that was no voter stayed away. The logs of which it was a member, the results among them, waited for it, and `status` said so. They went on once it was back. Otherwise it takes `magpie give-up`.

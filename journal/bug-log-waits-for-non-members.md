@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 Two of five storage machines were away for good. Then a log's writer ended, and two members of its open segment restarted before another took over, as they do in a restart of all. All three members were back, and yet the log waited until an operator gave up one of the absent machines. `status` names them.

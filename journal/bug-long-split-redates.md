@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by a repeated check of the promises, by someone who wrote none of the code.
+
 ## How it showed
 
 Five real nodes were split into two and three for 17 s, and clients reached all of them. Of 16 windows in a row, 23 to 49% were redated, in all groups (P36). That was before [the roll call](bug-stranded-senders-redated.md), and it was not traced. With it, one of two shorter splits still redated 11% of a window.

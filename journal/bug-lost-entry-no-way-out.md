@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 With one entry in the middle of a group's log damaged on all three copies, the group never served again, even after `give-up` for every node.

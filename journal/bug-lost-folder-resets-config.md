@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 With `n1` deleted, `cluster start` overwrote the other nodes' files with the defaults. With `n2` deleted, it said "Ready" without n2, and `cluster stop` left n3 running.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 The metadata goes back by less than a mark, and loses a segment whose members are all down. The log [goes on without it](bug-second-line.md). When the members return, they delete the segment's ledger and report nothing.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was suspected from reading, and the tests then showed it. Once thirty tokens had each taken all that they could, a batch with an event in the far future got 409 from any other token, and such a span was rejected.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was suspected by reading, and then shown in a test. Two of three voters were gone, and a member without a vote had the address of one. When its clock and the last voter's were set an hour ahead, the time leapt, though no quorum of voters had agreed.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A session's batch 0 never came. Its events were redated 0.23 s after a window's end, well within the grace, although a session is done only

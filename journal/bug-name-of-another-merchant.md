@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 `/v1/merchants?name=café` gave a complete answer with no events, although that merchant had some. `name=a;b` gave the count of `a` (P50).

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 The documented change of authority replaces the clients' file with one that holds both. A client that was already running never got in again once the nodes had their new certificates.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 All voters crashed when only the new leader had recorded its epoch. Its log then went back to an earlier copy. It won the next election, and the others dropped their later writes.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 The documents said that an alert warns before the memory for spans is full. In the test, one busy source got 429 while `magpie_sessions_fullness` was still under the alert's 0.7.

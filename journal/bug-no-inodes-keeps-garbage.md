@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 By reading the fix for [a stopped store's garbage](bug-stopped-store-keeps-garbage.md), and then in a test. A store that could not make its journal's folder stayed down and deleted nothing, if its disk had free bytes.

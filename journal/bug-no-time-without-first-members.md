@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 On real nodes, three members were drained and removed in favour of three new ones, and ZooKeeper was then restored from before that. The old members were listed again.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 The metadata went back while a node ran on. If that node had seen a lost segment, its takeover of the log never ended, although a fresh node listed the segment again at once.

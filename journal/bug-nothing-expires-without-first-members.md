@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading [the fix for fast clocks](bug-fast-clock-expires-early.md), which caused it, and then shown on real nodes. Two of three nodes were killed. The third served every log, but its data never expired (P57).

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 This is what was left of [the bug about straying clients](bug-strays-to-other-cluster.md). If an address that a client of 0.2 had learnt passed to a node of another cluster, the client could turn to it.

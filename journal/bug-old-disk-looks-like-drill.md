@@ -2,6 +2,8 @@
 
 Status: open, and narrowed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 One voter is restored from a backup, and another has been down since that backup was made. All three are then up, and the third has all the data. Yet they waited for `magpie give-up` (P59) in two cases:

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 All three founders had passed their seats on. Two were erased, and the third had died before it heard of that. Started together, they served the old metadata, took logs over, and published other results.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A developer's file with `storage.copies = 1` was pointed at a real cluster. The node joined, was given a group, and wrote it to its own

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Three nodes kept events for ever, and a fourth joined whose file had a short `retention`. It trimmed every log that it came to own.

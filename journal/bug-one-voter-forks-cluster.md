@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 One voter of three was restarted with only itself in `voters`. It led a store of its own, and both halves gave receipts. In the other direction, a single voter was accepted as one of three.

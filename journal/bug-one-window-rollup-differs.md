@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 With 400 regions of widely spread latencies, a result gave exact percentiles, and the rollup of that one window gave wider intervals. Both were true, but they should be the same (P47).

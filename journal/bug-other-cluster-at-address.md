@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A node died while it owned groups, and a node of a second cluster then started at its address. The first cluster forwarded batches to that

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a reviewer of earlier fixes, and confirmed by the one who fixed it.
+
 ## How it showed
 
 Suspected by a reviewer, by reading. A test of `SealPolicy` then showed it: after an outage of 20 s, a punctual sender's batches came every 1.1 s, and the window was sealed 3 to 5 s after the outage although they kept coming. The rest would be redated (P36).

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading [the fix for floods of large bodies](bug-flood-of-large-bodies.md), which caused it, and then shown in a test. While answers were slow, seven bodies of 70 KB from one source were taken one at a time.

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 One of three voters goes down for good. At about that time a second is paused or cut off for over five seconds. When it is back, the two do not elect a leader until an operator runs `magpie give-up`.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 After nodes of a second cluster had run at members' addresses, the first cluster's oldest results were trimmed, long before their retention had passed.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 It was found by reading the code. The test below then showed it: a store of one cluster read an entry from a storage node of another.

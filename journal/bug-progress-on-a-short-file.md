@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 `FileCommandsIT.foldPrintsOnlyResults` failed by chance, because `magpie fold` printed "folded 3 of 3 events".

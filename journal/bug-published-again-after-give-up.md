@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the authors, who had described it as a limit. The checks from outside of commit d1b29dd counted it as a bug.
+
 ## How it showed
 
 The documents admitted it. When the damaged last entries of a log were given up, the log ended before them. In the results log another result took the same place. In a group's log the events vanished, and the window was published as complete.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Only the publisher was cut off from the voters. It went on publishing, but `/v1/windows/latest` failed on every node for as long as the

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 By reading the change that [purges more often on full disks](bug-voter-log-takes-last-room.md), and then in a test of the database alone. A log that began during a purge was deleted, and the writes that followed were synced to a file without a name.

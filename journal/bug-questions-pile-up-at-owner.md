@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading, and shown in the simulation: an owner whose storage was out of reach kept every question that it was asked. A flood of batches with a refused region would have filled its heap in the end (P63). That was not tried on real nodes.

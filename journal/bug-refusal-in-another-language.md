@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a reviewer of earlier fixes, and confirmed by the one who fixed it.
+
 ## How it showed
 
 Suspected by a reviewer, by reading. With `LC_ALL=C.utf8 LANGUAGE=de`, `NettyPeersTest.aPortAtWhichNobodyListensIsKnownToBeClosed` failed.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 `WatermarkScenariosTest.aGroupThatWaitsForItsSendersIsNotMissing` failed in its sixth repetition once other changes had given it another story. After a pause of all nodes for 5 s, a group sealed

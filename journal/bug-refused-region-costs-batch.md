@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Under faults, 21 events with a refused region took 8,826 good ones with them. All counted as `unknown`, and none was saved.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 4,000 small batches with a refused region caused over 8,000 requests to the metadata store. In a flood of them, readers got 503 and takeovers were late (P67, P87).

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 With the list of regions fixed to one name, batches with 12,288 other regions got receipts. Their window was published partial, or was too large to read (P30, P85).

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A voter was restarted with a name for its host where its configuration had had a number. Both others refused its questions, so it waited for them for ever.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In one of 400 random simulations with one faulty node, a result took 11.06 s (P60). The node's way to storage was slow, the processors were full, and one of its writers gave up while the window was held.

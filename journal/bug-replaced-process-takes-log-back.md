@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 By reading, and then in the simulation. A process and its replacement that cannot reach each other both run for up to 18 s, under the same epochs. When the replacement fenced a log, the old process

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 `VoterSearchTest` with 120 new seeds failed three times in this way. A voter was replaced by an empty one at a new address while the old process still ran. After the other two had restarted, they waited for the replacement for ever,

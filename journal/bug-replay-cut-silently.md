@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A node was stopped while it sent a replay of 600,000 events. `curl -f --http1.0` exited with 0, and kept a part of the rows. So did plain `curl -f` behind nginx, which speaks HTTP/1.0 to the node unless it is told otherwise (P45).

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Three nodes had disks of 12 MB, windows of 100 ms and the default retention. No events were taken any more, but seals and empty results went on at about 4 KB a window, until

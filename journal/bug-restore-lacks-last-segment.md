@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 Ten entries were acknowledged in a new segment, of which no storage node had read yet. The metadata was put back and [restored from the disks](../docs/operations.md#when-the-metadata-does-not-fit-a-disk). The log went on ten entries early, and nothing reported a loss.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A review followed [the restore](../docs/operations.md#when-the-metadata-does-not-fit-a-disk) after a cluster had been mixed up with its drill, and lost acknowledged entries in three ways.

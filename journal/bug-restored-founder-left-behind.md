@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 `FormerVotersTest.restoredMachinesAskTheMembersThatTheyKnowBeforeTheyServe` timed out once on a busy machine, with a founder that neither served nor gave up its seat.

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 All three founders have passed their seats on. They are restored from backups that are older than that, and started together while the real voters are down or cut off, or after they were removed.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In `audit/drills.py trimming`, with retentions of 10 s, one node's ledgers grew from 8 to 17 MB in 70 s. Disk use should level off after one retention.

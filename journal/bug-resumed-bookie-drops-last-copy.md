@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 Members a and b acknowledged five entries that c lacked, and a's snapshot was taken before a mark had recorded them. Then a was resumed, and b lost its disk. The next takeover ended the log five entries early, although a's snapshot had them.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A writer rolls over after a snapshot of its machine's memory, before its next entry, and is then resumed from that snapshot. [The tail is meant to fence the old ledger](bug-resumed-writer-forgets-roll-over.md).

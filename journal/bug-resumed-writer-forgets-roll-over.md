@@ -1,6 +1,8 @@
 # A resumed writer added to a segment that it had closed
 
-Status: partly fixed.
+Status: fixed.
+
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A node that owned a group was put back to a snapshot with its memory. The voters [noticed and waited](bug-reverted-machine-stays-proven.md), and yet 784 of 2,144 events with a receipt were gone.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A reviewer noted it by reading. A test then showed that a node let a region be retired five minutes after the whole allowance was used up, although another member could keep a window open for 30 minutes.

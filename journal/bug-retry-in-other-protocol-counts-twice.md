@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A batch was saved through the binary protocol. Its session expired, and so many others expired after it that its tombstone was dropped. The same batch was then sent as JSON and was saved again.

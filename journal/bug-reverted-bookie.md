@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading, beside the same fault in the voters. A virtual machine that resumes from a snapshot is still in the same run, so it says "never had it" of entries that it acknowledged after the snapshot.

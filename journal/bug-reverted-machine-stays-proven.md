@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Voter B's memory and disk were saved. A was paused, and B and C committed more. Then C crashed, B was put back to the snapshot, and A woke.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In a simulated cluster of 256 nodes the busiest had 255 partners, where 96 are allowed. The fault was never released.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In the simulation the voters had no quorum, one owner could not write its logs, and the senders' watermarks lagged. A partial result came 13.6 s after its window, where 11 s are promised (P62).

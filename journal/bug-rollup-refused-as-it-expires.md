@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In the simulation's seed 71020222, at commit 15be9cd1, a rollup of one window was refused with "the result has expired". A rollup must name what has expired among what it lacks, and is never refused for that.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 On a cluster that was not secured, `POST /v1/clock/leap` got 200 with the header `Sec-Fetch-Site: same-site` (P86).

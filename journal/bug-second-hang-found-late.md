@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 By reading `WatchedExecutor`, and then in a unit test. After a task that hung for 30 s and then ended, a second hang a minute later was

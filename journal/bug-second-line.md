@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Several faults made the voters adopt an older history, or that of a copy of the cluster. The manifests then lacked the newest segments. The next takeover

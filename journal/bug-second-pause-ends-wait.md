@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was suspected from reading, and then shown in the simulation. All nodes pause for 4 s just as a window is due, run for 100 ms, and pause for 4 s more. The groups sealed the window as they woke,

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading, and the test then showed it. Each export whose span was dated just before the end of [the schedule](bug-span-attributes-differ.md) moved that end five minutes on.

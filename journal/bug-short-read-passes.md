@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A fuzzer raised the size in a ledger's last slot. The entry read as intact until repair appended another to the file, and as damaged from then on, after repair had ended.

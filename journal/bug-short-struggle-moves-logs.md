@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 Two of three full machines had slow storage for 3.5 s, and the third took all their logs. Version 0.2 moved none. Its test had been replaced

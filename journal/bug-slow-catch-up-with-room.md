@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In the simulation, the disks were spent for 20 minutes with windows of one second, and were then given unlimited room. After 80 s the results were still over eight minutes late, although Magpie promises that they are on time within 90 s.

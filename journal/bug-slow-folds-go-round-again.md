@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In the simulation each fold of a result was made to take 7.5 s, on whichever node published. In six minutes logs changed hands 124 times among three nodes and 175 times among five, and results were up to 31 s late again and again (P61).

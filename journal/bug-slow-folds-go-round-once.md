@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In the simulation each fold of a result was made to take 6 or 7.5 s, on whichever node published. Logs changed hands 32 to 47 times before they came to rest, the results log more than twice, and a result was up to 28 s late (P61).

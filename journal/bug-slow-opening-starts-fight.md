@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 In the simulation each opening of a log was made to take 3.5 s or more, as it might with slow voters, and one of three nodes was paused once. Logs then changed hands 46 to 52 times in five minutes, with no end in sight (P61).

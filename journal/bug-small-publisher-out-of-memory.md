@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Eight small nodes took 11.5 million events in 4,096 regions. The publisher ran out of heap on that window, and so did its successors (P63).

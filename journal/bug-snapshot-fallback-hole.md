@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A voter got the leader's snapshot just as an epoch began. After a crash of all, that snapshot was damaged. The voter loaded the one before it, replayed its log

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A reading of every change to the tests since 0.2.0 found fourteen that made a check weaker or took one away.

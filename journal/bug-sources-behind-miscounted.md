@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 It was found by reading, and the tests then showed it. A source with both a session and trace exports counted twice. A session for whose progress a full group had no room did not count at all,

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Two sources with chosen names each sent a batch. The result said `"reporting": 1`, and `magpie verify` failed.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by going through every setting, and asking what one node's file could decide with it. Two nodes had different values of `source_attribute`.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading [the table of spans](bug-spans-in-other-company.md), and then measured. A sender filled a group's table with spans that were all dated two minutes ahead.

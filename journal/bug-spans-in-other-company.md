@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the authors, who had described it as a limit. The checks from outside of commit d1b29dd counted it as a bug.
+
 ## How it showed
 
 The documents admitted it, and the tests below showed it. An SDK sends an export to a Collector, misses the answer and sends it again. The Collector joins each copy to other exports, cuts it up or regroups it, and Magpie counted both.

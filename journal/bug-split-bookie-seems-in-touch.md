@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a reviewer of earlier fixes, and confirmed by the one who fixed it.
+
 ## How it showed
 
 A bookie that is out of touch for 30 s takes no more appends to its ledgers, because [a resumed writer](bug-resumed-writer.md) could otherwise use it to write over saved entries (P2). A reviewer suspected by reading that it may not notice a split.

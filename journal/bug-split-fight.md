@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 With the peer port cut between three nodes and two, logs changed hands about 15 times a second. With three single links cut among five

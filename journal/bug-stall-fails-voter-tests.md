@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a reviewer of earlier fixes, and confirmed by the one who fixed it.
+
 ## How it showed
 
 Of 60 seeds of `VoterSearchTest` from 91060, five failed in the same moment, with a voter "out of touch" beside one that was stopped. They passed when they were run again. Other work shared the processors.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 `FailoverScenariosTest.aPublisherWhoseComputeThreadsHangLosesItsLog` failed after an unrelated change. With 16 seeds, its latest result took 7.5 to 11.4 s, before that change as after it, and 11 s are promised (P60).

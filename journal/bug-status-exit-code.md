@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 With two of three nodes killed it printed "NOT READY" and exited with 0, so a script went on.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 The role `storage` was taken from three nodes by the documented rolling restart. After each, `status` was ready with no short segments.

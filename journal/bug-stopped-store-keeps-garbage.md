@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Another program filled one node's disk to the last byte, and left its file there. The store stopped. The other nodes went on and trimmed all events, but this one kept its

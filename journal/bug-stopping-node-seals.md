@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 All four real nodes were told to stop at once. After the restart, 47% of one window had been redated (P36), all of it in the groups of the two processes that were the last to exit.

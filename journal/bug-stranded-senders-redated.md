@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 On real nodes, one of three was cut off from the others while clients still reached it. Its logs moved within a second, yet 30% of the next

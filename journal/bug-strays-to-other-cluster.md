@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A node was removed, and a node of a second cluster got its address. When other nodes restarted, some clients turned to that address and stayed there. They reported every event as saved,

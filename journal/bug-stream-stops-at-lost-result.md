@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A reviewer found it by reading, and a test of the API then showed it. A stream broke off at a window whose result is lost. A reader that resumed after its last result

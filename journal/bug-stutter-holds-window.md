@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 One of five real nodes was stopped for 650 ms out of every 800 ms. It went on giving receipts, but one result came 15.1 s after its window, where 11 s are promised (P60). Its logs moved only after

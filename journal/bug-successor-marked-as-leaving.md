@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A node was cut off and replaced. The old process was stopped just as its network came back. The new one then got no log until it was

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 Three real nodes were put on one processor beside busy loops. In two of six runs a live node lost three logs, for a silence of 430 to 630 ms. In the run whose logs we read, that was one second after the load began.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 It was found by reading. A window could be `not_stored` in every range, although the disks had room and its summary was under 3 MiB (P48).

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading. The ledger counter [jumps at each start](bug-drill-ledger-has-same-id.md) of a storage node. After about 120,000 starts in a cluster, a bookie would no longer have loaded or deleted the tails of its earlier runs.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 In one full run the machine was suspended four times, and seven end-to-end tests failed. The torture reported a broken promise for the same reason.

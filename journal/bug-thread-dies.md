@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A full heap for 1.5 s, or one checked exception from a listener, ended the thread. Nothing was sent again, and `close()` never returned. An `Error` from a listener left the thread alive without a timer.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was found by reading, and then shown in a test. A voter had gone, and a new cluster was being founded at its address, on machines whose clocks were an hour fast.

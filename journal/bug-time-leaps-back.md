@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 All voters were suspended for a minute while three other nodes went on. When they woke, the others set their time back by that minute, and no result came until it had passed again.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 One token sent 350,000 batches of one event a second, on 300 connections to three nodes that had just started. Results reached a stream up to 9 s late, and 36 s late on an overloaded machine, although the publisher called none of them late (P60, P87).

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A wrong authority and a wrong host name were logged as "General OpenSslEngine problem", or as "the node closed the connection".

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Under Spring Boot 2.7.18 and 3.3.2, `build()` with an `https` URL threw `NoSuchMethodError`.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A copy of `tokens.toml` that ended after a token's scopes untied that token from its sources. An empty copy revoked every token (P85).

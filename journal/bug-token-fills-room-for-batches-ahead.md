@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 It was found by reading, and the test then showed it. After about a thousand batches with an event in the far future from one token, such a batch from any other token got 409, for good.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 A token that was limited to 1,000 events a second saved 1.2 million in two seconds, in 60 gzipped batches at once. Adding another token then forgave the debt (P85).

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It came with [tombstones](bug-lost-entry-no-way-out.md). Two nodes were given up, and the third stored tombstones for the entries that it lacked. Then one of the two returned with its disk.

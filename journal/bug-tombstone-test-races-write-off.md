@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 `DamagedCopiesTest.aTombstoneIsReplacedOnceItsEntryHasReturned` failed once on a busy machine. A node counted a segment as short for a minute, and named no problem.

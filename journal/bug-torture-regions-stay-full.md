@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 When `escaped-names` came before `long-latencies`, the run ended with `UNKNOWN`: the second attack never reached the cluster.

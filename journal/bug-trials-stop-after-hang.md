@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 By reading, and then in the simulation. Two disks of the results log hung for 12 to 24 s and recovered, and a group did not deliver. A publisher without groups then missed the deadline of the partial result (P62).

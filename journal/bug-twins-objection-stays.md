@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A second process was started under a node's id with a disk from a drill. It objected to the metadata, and was stopped. Much later one other disk was wiped while the real node was cut off, and the log ended five entries early.

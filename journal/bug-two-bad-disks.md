@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the authors, who had described it as a limit. The checks from outside of commit d1b29dd counted it as a bug.
+
 ## How it showed
 
 The documents admit it. Ten entries are acknowledged by two members while the third is away. Both disks are then put back, and the next takeover ends the log ten entries early.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 The page on storage said what `copies = 2` does. A node with it in its file refused to start.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was suspected by reading, and then shown. The metadata of a restore drill appeared under running nodes, which stopped before their next mark. The restore from their disks then put the drill's manifests back, and the log's true entries were gone.

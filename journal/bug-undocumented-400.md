@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 The routes under `/v1/nodes/{id}` answered 400 to an id that is not UTF-8, and `openapi.json` did not list that status for them.

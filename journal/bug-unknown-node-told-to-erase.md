@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 The metadata went back to before a node had joined. That node exited, saying that it had been removed and should be emptied. It could neither object nor restore the metadata, and to follow the advice would have erased acknowledged entries.

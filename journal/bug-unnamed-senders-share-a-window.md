@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was suspected by reading, and the tests then showed it. Ten services sent one large export each, without the source attribute and from one address, while their answers were held up.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Reads of one block of a ledger's index failed with EIO. Repair fetched the entries again, the store stopped, and every later start failed with

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 A node started on metadata that was too old to know it, and was killed after it had recorded its start and before it had registered. At its next start it was told that it had been removed, and should empty its folder.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 `VoterSearchTest.noChangeOfAVoterLosesACommittedWrite` failed for five of 120 new seeds, such as 91011. A voter got a new address, and the other voters were restarted with that address in their configurations before they had heard from it.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 For a range that reached a thousand windows into the future, it printed "ok" and exited with 0. By reading, a rollup that wrongly dropped a window under any reason passed too.

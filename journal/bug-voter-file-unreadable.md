@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 If an older snapshot of a voter could not be read, the voter served for two seconds, failed, and started again, for ever. If the bad block was in `identity`, `voters` or `voter-runs`, the node exited at every start.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 Three idle nodes with 128 groups had 9 MB free. Storage rationed its writes and took 1 MB. The voters took the other 8 MB within four minutes, failed for lack of space, and stayed so. Without the metadata nothing could be trimmed.

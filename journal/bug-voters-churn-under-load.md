@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the checks from outside of commit d1b29dd.
+
 ## How it showed
 
 Five nodes shared two cores under load, and all were killed and started again. No link was harmed, yet the leader resigned four times "because its links are poor",

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 All three seats had passed on. A new node listed today's voters by their hosts' names, while they themselves gave their numeric addresses. It never joined, since each voter took it for a node of a copy of the cluster (P70).

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
+
 ## How it showed
 
 It was suspected from reading, and a test then showed it. A node with an empty data folder listed a voter at an address where another cluster's voter now ran, and waited because it had just started. `give-up` on the first node made that voter trust its disk.

@@ -7,21 +7,17 @@ The README lists what is still broken, worst first, among its [known issues](../
 ## Open
 
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
-- [In a large cluster, the roll call can take a dead node for a silent one](bug-dead-relay-counts-as-silent.md)
 - [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
-- [A handover in a drill can unseat a real voter](bug-drill-unseats-real-voter.md)
-- [A segment that stayed empty can be reported as lost](bug-empty-segment-reported-lost.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
 - [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
 - [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
 - [A pause of one voter just as another is lost needs an operator](bug-pause-beside-lost-voter.md)
-- [Short outages of the results log that keep coming put a partial result off for as long](bug-short-outages-put-partial-result-off.md)
+- [New ports for all voters cannot be rolled out](bug-port-change-strands-voter.md)
+- [A session that only retries counts as silent](bug-retrying-session-counts-as-silent.md)
 - [When folds become slow on every node, the logs go round once](bug-slow-folds-go-round-once.md)
-- [An heir that stalled earlier in the window does not keep its deadline](bug-troubled-heir-seals-late.md)
-- [Two bad links can stop all of a node's exports](bug-two-bad-links-stop-exports.md)
-- [A node never learns a voter's address that was changed in all voters' configurations](bug-unseen-move.md)
+- [Without a quorum of voters, most nodes refuse results that they could reach](bug-stream-stops-without-quorum.md)
 
 ## Partly fixed
 
@@ -29,11 +25,8 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
-- [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
 - [Seals and results could use up the reserve](bug-reserve-used-up.md)
 - [Retired founders that all return from backups revive the past](bug-restored-founders-revive-past.md)
-- [A resumed writer can still add to a segment that it has closed](bug-resumed-writer-escapes-tail.md)
-- [A resumed writer added to a segment that it had closed](bug-resumed-writer-forgets-roll-over.md)
 - [A writer that was resumed from a snapshot wrote over its own entries](bug-resumed-writer.md)
 - [A bookie that was put back with its memory denied entries that it had taken](bug-reverted-bookie.md)
 - [A machine that is resumed from a snapshot stays trusted](bug-reverted-machine-stays-proven.md)
@@ -56,7 +49,9 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [After a gap of 15 minutes the Kafka bridge stopped, and the way on lost or doubled records](bug-bridge-doubt.md)
 - [A 502 or 504 from a proxy ended the Kafka bridge](bug-bridge-ends-on-502.md)
 - [Records with odd region names stopped the Kafka bridge at every start](bug-bridge-poison-regions.md)
+- [With `--since now`, a bridge that took over could skip records](bug-bridge-since-now-skips-records.md)
 - [With a wrong clock, --in-doubt skip discarded the whole topic](bug-bridge-skip-discards-all.md)
+- [The Kafka bridge took any 200 for a receipt](bug-bridge-takes-any-200-as-receipt.md)
 - [In an outage the client's buffer took four times its size](bug-buffer-heap.md)
 - [A sender could hold a window for long by keeping its group's thread busy](bug-busy-thread-earns-long-wait.md)
 - [A voter that stopped as it caught up counted as damaged](bug-catch-up-counts-as-damage.md)
@@ -64,6 +59,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A storage node that stopped cleanly reported a disk error](bug-clean-stop-reports-disk-error.md)
 - [Behind a very slow link, the Java client got no receipt any more](bug-client-starves-on-slow-link.md)
 - [The client's README gave its timeout as 600 ms](bug-client-timeout-in-readme.md)
+- [The Java client could wait 10 s for a silent node, and starved when the network became slow at once](bug-client-waits-ten-seconds.md)
 - [Repeated jumps of a clock source added up](bug-clock-jumps-add-up.md)
 - [One valid batch of colliding merchant names stopped a group's thread](bug-colliding-merchants-stall.md)
 - [A limited token could freeze a group's thread with colliding names](bug-colliding-names-stall-groups.md)
@@ -75,6 +71,8 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A copy of the cluster saved its events in the real one](bug-copy-sends-to-real-nodes.md)
 - [The dashboard called a result lost that had only expired](bug-dashboard-calls-expired-lost.md)
 - [The dashboard called the counts of a partial result exact](bug-dashboard-calls-partial-exact.md)
+- [The dashboard said "Live" while no result came, if its node's clock was behind](bug-dashboard-live-while-stalled.md)
+- [In a large cluster, the roll call can take a dead node for a silent one](bug-dead-relay-counts-as-silent.md)
 - [A publisher with two bad links lost its log for detours that led nowhere](bug-detour-through-silent-node.md)
 - [A try that may differ could vouch for a retired region](bug-differing-try-vouches-for-region.md)
 - [Different batches had the same digest, and the second got a false receipt](bug-digest-shared-by-construction.md)
@@ -86,10 +84,12 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A drill's disk served its own entries under the cluster's ledger id](bug-drill-ledger-has-same-id.md)
 - [Any node could pass the seats of a restore drill to the real voters](bug-drill-seats-from-another-node.md)
 - [A drill at other addresses took the seats of the running cluster](bug-drill-takes-running-seats.md)
+- [A handover in a drill could unseat a real voter](bug-drill-unseats-real-voter.md)
 - [A drill wrote into the real cluster's ledgers](bug-drill-writes-to-real-bookie.md)
 - [A jump of one clock source sealed the future](bug-elapsed-time-jump.md)
 - [Empty batches got 409 once a group had forgotten old sessions](bug-empty-batch-refused-for-good.md)
 - [A publisher that could store nothing gave up on every shard](bug-empty-results-after-outage.md)
+- [A segment that stayed empty could be reported as lost](bug-empty-segment-reported-lost.md)
 - [A group that always reported progress delayed results beyond the longest wait](bug-endless-progress.md)
 - [A replaced process could prove that it owned a log](bug-epoch-of-a-replaced-process.md)
 - [Equal entries of a trace export counted once if their spans had no ids](bug-equal-entries-without-ids.md)
@@ -104,6 +104,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A voter that listed five voters in a cluster of three exited](bug-five-voters-listed-exits.md)
 - [A node on a flapping link was given logs back](bug-flapping-link.md)
 - [One source's large bodies starved light senders and results](bug-flood-of-large-bodies.md)
+- [Several floods left a lighter source no room to wait](bug-floods-fill-the-waiting-room.md)
 - [After one failed allocation, flush() said that all was saved](bug-flush-says-saved.md)
 - [A voter with another cluster's disk replaced the metadata](bug-foreign-disk-replaces-metadata.md)
 - [A node served the result of another cluster as its own](bug-foreign-node-answers.md)
@@ -111,6 +112,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [On full processors live owners lost their logs](bug-full-processors.md)
 - [`give-up` made the damaged voter trust its own disk](bug-give-up-trusts-bad-disk.md)
 - [Giving up a voter could not revive two whose clocks disagreed](bug-give-up-with-clocks-apart.md)
+- [A longer grace put the deadline of a result off](bug-grace-puts-deadline-off.md)
 - [A gzip body with very many members got 503](bug-gzip-many-members.md)
 - [`replace-voter` took a lagging voter for one that had caught up](bug-handover-drops-needed-copy.md)
 - [A crash of all in the middle of a handover stopped the metadata for good](bug-handover-known-only-to-leaver.md)
@@ -131,13 +133,17 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [The launcher trusted a cache that other users could fill](bug-launcher-cache.md)
 - [The time leapt against a live voter whose clock was right](bug-leap-despite-live-voter.md)
 - [A light sender got 429 while another source flooded its group](bug-light-sender-refused-under-flood.md)
+- [`magpie load` sent most events to another cluster, and counted them as saved](bug-load-sends-to-other-cluster.md)
+- [A node that had just restarted took its logs back while results were late](bug-log-moves-back-too-soon.md)
 - [One lost entry stopped its group for good](bug-lost-entry-no-way-out.md)
 - [After the loss of a node's folder, cluster start turned TLS off and reset the retention](bug-lost-folder-resets-config.md)
 - [A segment that the metadata has lost was deleted without a sign](bug-lost-segment-deleted-silently.md)
 - [Many tokens, or one source, could use up the room for what is dated far ahead](bug-many-tokens-fill-room-ahead.md)
 - [A member at a voter's address counted as that voter's clock](bug-member-counts-as-a-voters-clock.md)
+- [With a long grace, `/metrics` never showed the answer](bug-metrics-hide-answer-with-long-grace.md)
 - [A session with a missing batch counted as done](bug-missing-batch-counts-as-done.md)
 - [A merchant's name in a URL could be taken for another](bug-name-of-another-merchant.md)
+- [Without a UTF-8 locale, commands took a name for another](bug-names-garbled-by-locale.md)
 - [Replacing the authority locked out every running client](bug-new-authority-locks-out.md)
 - [A voter with a new epoch and an old log overwrote the good voters](bug-new-epoch-old-log.md)
 - [Spans were refused before the alert that should warn of it](bug-no-alert-before-spans-are-refused.md)
@@ -146,13 +152,17 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A running node held on to manifests that the metadata had lost](bug-node-remembers-lost-manifest.md)
 - [With an external ZooKeeper, nothing expired while the first members were down](bug-nothing-expires-without-first-members.md)
 - [A retired founder's old disk revived the past under the cluster's id](bug-old-founder-revives-past.md)
+- [A new owner made the most overdue part last](bug-oldest-part-made-last.md)
 - [A node with one copy could join a cluster that keeps three](bug-one-copy-node-joins.md)
 - [One node's shorter retention deleted everybody's events](bug-one-node-shortens-retention.md)
 - [A configuration could change the number of voters](bug-one-voter-forks-cluster.md)
 - [A rollup of one window differed from its result](bug-one-window-rollup-differs.md)
 - [Receipts came from a node of another cluster](bug-other-cluster-at-address.md)
+- [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
+- [A backlog that came in paced steps was taken to have ended](bug-paced-backlog-cut-short.md)
 - [Pacing held up a light sender with several bodies](bug-pacing-refuses-light-sender.md)
 - [One machine could hold most of the failure detector's panel](bug-panel-on-one-machine.md)
+- [A batch that was saved in part lost its other events](bug-partly-withdrawn-batch-given-up.md)
 - [One peer's word could make the publisher delete all old results](bug-peer-expiry-trims-results.md)
 - [A read could return an entry of another cluster's log](bug-plain-reads-name-no-addressee.md)
 - [A slow machine made `fold` report progress on three events](bug-progress-on-a-short-file.md)
@@ -162,20 +172,25 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Questions piled up at an owner that could not write](bug-questions-pile-up-at-owner.md)
 - [status said "ready" while the cluster refused every event](bug-ready-while-full.md)
 - [record(null) threw](bug-record-null.md)
+- [A dead node counted as silent where errors are not in English](bug-refusal-in-another-language.md)
 - [Refusals that a group noticed on waking hid its pause](bug-refusals-hide-a-pause.md)
 - [One event with a refused region could cost its whole batch](bug-refused-region-costs-batch.md)
 - [Each batch with a refused region cost the voters a vote](bug-refused-region-floods-voters.md)
 - [A retry could save events in any region](bug-region-limit-bypass.md)
 - [A voter whose host got another name was taken for a copy](bug-renamed-voter-taken-for-copy.md)
 - [An owner that had to open its log again escaped the deadline of a result](bug-reopened-log-escapes-deadline.md)
+- [The status called a disk repaired while its voter was still empty](bug-repaired-before-voter.md)
 - [A replaced process took its logs back from its successor](bug-replaced-process-takes-log-back.md)
 - [A voter's replacement could stay unreachable for good](bug-replacement-loses-its-address.md)
+- [A node that woke from a pause answered 404 to the replay of a published window](bug-replay-404-after-pause.md)
 - [A replay that was cut short looked whole over HTTP/1.0](bug-replay-cut-silently.md)
 - [A restore of the metadata can lack the newest segment](bug-restore-lacks-last-segment.md)
 - [The documented restore could replace the true manifests](bug-restore-replaces-true-manifests.md)
 - [A restored founder that started last never found the cluster](bug-restored-founder-left-behind.md)
 - [With a short retention, results and summaries were trimmed late](bug-results-trimmed-late.md)
 - [A resumed bookie dropped the last copy of entries](bug-resumed-bookie-drops-last-copy.md)
+- [A resumed writer could still add to a segment that it had closed](bug-resumed-writer-escapes-tail.md)
+- [A resumed writer added to a segment that it had closed](bug-resumed-writer-forgets-roll-over.md)
 - [More regions could be retired in a window's life than a result has room for](bug-retiring-limit-by-own-file.md)
 - [A sender that tried the failed node again missed its window](bug-retry-after-failover-redated.md)
 - [A very old retry in the other protocol counted twice](bug-retry-in-other-protocol-counts-twice.md)
@@ -187,6 +202,8 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A second hang of the compute threads was found late](bug-second-hang-found-late.md)
 - [A second pause of all nodes used up the wait for the senders](bug-second-pause-ends-wait.md)
 - [A sender could put off a change of the span attributes for ever](bug-sender-freezes-span-attributes.md)
+- [A removed host was installed again, with its old tokens](bug-setup-keeps-removed-host.md)
+- [Short outages of the results log that keep coming put a partial result off for as long](bug-short-outages-put-partial-result-off.md)
 - [An entry with a damaged slot could pass its check](bug-short-read-passes.md)
 - [A short struggle of most machines moved all their logs](bug-short-struggle-moves-logs.md)
 - [A log waited for ever for a signpost that could not be written](bug-signpost-never-written.md)
@@ -201,7 +218,9 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [An export counted twice through nodes with different `[otlp]` settings](bug-span-attributes-differ.md)
 - [Spans that were dated ahead could stall a seal](bug-spans-dated-ahead-stall-a-seal.md)
 - [Spans that come again in other company count again](bug-spans-in-other-company.md)
+- [A bookie on the smaller side of a split believed that it was in touch](bug-split-bookie-seems-in-touch.md)
 - [Bad links made standbys take logs from healthy owners](bug-split-fight.md)
+- [A stall of the machine failed the tests of voters](bug-stall-fails-voter-tests.md)
 - [After a publisher had hung, standbys slowed the new owners down](bug-standbys-compete-with-heirs.md)
 - [magpie status always exited with 0](bug-status-exit-code.md)
 - [`status` showed no short segments while nodes gave up the role storage](bug-status-hides-dropped-storage.md)
@@ -227,7 +246,9 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A test of tombstones waited for a repair that needed a writer](bug-tombstone-test-races-write-off.md)
 - [The torture failed by its own fault for about half of all seeds](bug-torture-regions-stay-full.md)
 - [A publisher did not notice that hung disks worked again](bug-trials-stop-after-hang.md)
+- [An heir that stalled earlier in the window does not keep its deadline](bug-troubled-heir-seals-late.md)
 - [A twin's objection left the real node written off](bug-twins-objection-stays.md)
+- [Two bad links can stop all of a node's exports](bug-two-bad-links-stop-exports.md)
 - [The documents described `copies = 2`, which no node accepts](bug-two-copies-documented.md)
 - [A storage node copied another branch's manifests over its own](bug-unchecked-manifest-copy.md)
 - [Five routes gave a status that their description lacked](bug-undocumented-400.md)
@@ -235,8 +256,11 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Senders without a visible source waited for each other](bug-unnamed-senders-share-a-window.md)
 - [One unreadable block kept a node's store down for good](bug-unreadable-index.md)
 - [A node that the metadata had forgotten could still be told to empty its folder](bug-unregistered-node-told-to-erase.md)
+- [A node never learnt a voter's address that was changed in all voters' configurations](bug-unseen-move.md)
+- [`magpie verify` called a true result false after spans were retried in other company](bug-verify-fails-regrouped-spans.md)
 - [verify --rollup passed windows that it did not check](bug-verify-rollup-passes-unchecked.md)
 - [One bad block kept a voter from serving](bug-voter-file-unreadable.md)
+- [A voter went on voting into a log that was deleted](bug-voter-files-deleted-unnoticed.md)
 - [The voters' own log took the last room of full disks](bug-voter-log-takes-last-room.md)
 - [On busy processors the voters kept deposing their leader](bug-voters-churn-under-load.md)
 - [A new node was refused if it listed the voters under other names](bug-voters-listed-under-other-names.md)

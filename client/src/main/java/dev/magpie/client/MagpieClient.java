@@ -232,6 +232,9 @@ public final class MagpieClient implements AutoCloseable {
     private long batchIntervalMs = DEFAULT_BATCH_INTERVAL.toMillis();
     private long minTimeoutMs = 400;
     private boolean discover = true;
+    // With an id, not even the first greeting can come from a wrong cluster; there is no gain to
+    // measure. Off, since a caller rarely knows the id. Give it if a URL may lead elsewhere, as
+    // through a tunnel. See journal/bug-load-sends-to-other-cluster.md.
     private @Nullable String clusterId;
     private BatchListener listener = (batch, outcome) -> {};
     private Credentials credentials = Credentials.fromEnvironment();
