@@ -17,20 +17,25 @@ Of two voters' times the later one is followed, unless their clocks agree on the
 None is possible for three nodes. Each of the two sees just what it would see if the other machine's clock source ran slow, and then the later time is the right one. Any rule is wrong in one of the two cases.
 We looked at following the earlier time instead. A slow clock source would then hold all results back, so that only trades one fault for the other.
 
-In a larger cluster a node without a vote now decides it. When an even number of voters answer and no majority of their clocks agrees, each node also asks the first member that is up on a machine without a voter.
-It follows the median of the times, which always lies between the voters'. That member has no say if the voters' times are over a second apart. Such a step comes from a suspension, which it may have shared, and the time must not go back.
-So the time still gains about a second until the clocks disagree, and it gains what the fast voter has gained during a cut or a pause of the other, if that is over a second.
+In a larger cluster a node without a vote now decides it. When an even number of voters answer, each node also asks the first member that is up on a machine without a voter.
+It follows the median of the times, which always lies between the voters'. That member has no say if the voters' times are over two seconds apart. Such a step comes from a suspension, which it may have shared, and the time must not go back.
+So the time still gains up to a second or so until that member is asked, and it gains what the fast voter has gained during a cut or a pause of the other, if that is over two seconds.
+
+The first version of this fix failed for half of all seeds, in which the time gained up to 3.5 s in 20 s. A poll that waits for the absent voter is half a second old when it ends, and could undo a later one.
+The fast voter then got over a second ahead, which was the limit at first, and the others took that for a suspension. Now a node follows no poll that a later one has overtaken, and the limit is two seconds.
+The member was also asked only once the clocks disagreed, which gave a second away. In 120 runs of 40 seeds the time now leads by 1.3 s at most.
 
 With three machines nothing is lost or counted twice, but windows are sealed early and events are redated. [Nothing expires early](bug-fast-clock-expires-early.md). Stopping that machine, or starting the absent voter, should end the drift.
 
 ## Cost
 
-One more question in each poll, and only while a voter is down and the clocks of the others disagree.
+One more question in each poll, and only while a voter is down. If a voter and that member are then suspended together for under two seconds, the time can go back by as much.
 
 ## Test
 
 `ClockRateScenariosTest.aFastClockSourceDoesNotMoveTheTimeWhileAVoterIsDown`, which is expected to fail.
 `norDoesItIfAFourthMachineCanDecide` fails without the fix, and `norDoesAFourthMachineHoldTheTimeBackWithOneThatRunsSlow` has the opposite fault.
+`norDoesItWhenPollsEndOutOfOrder` fails with the first version. The test of the opposite fault was wrong at first: its machines gained a random 9.2 to 9.9 s where it assumed ten, so it failed for many seeds. They now gain exactly ten, and its limit is the same.
 
 ## Review
 

@@ -157,6 +157,8 @@ public final class ClusterClock implements TimeOfDay {
   // It has the stopwatch's gaps from when the poll that is being acted on was sent.
   private Reading polled = Reading.START;
   private int ticksToPoll;
+  // When the last poll was sent that the time has followed.
+  private long followedSentMs = Long.MIN_VALUE;
 
   /**
    * Starts at once.
@@ -325,6 +327,7 @@ public final class ClusterClock implements TimeOfDay {
 
   private void pollAndAdjust(long pauseMs) {
     Kept before = kept;
+    long sentMs = loop.nowMs();
     afterPoll(
         this::pollVoters,
         poll -> {
@@ -338,7 +341,11 @@ public final class ClusterClock implements TimeOfDay {
             }
           } else if (poll.hasQuorum() && before != null && before.timeline().isSameAs(timeline())) {
             // Polls overlap, and one from before a new timeline would undo it.
-            follow(poll);
+            if (sentMs >= followedSentMs) {
+              // Nor may one that waited for a silent voter undo a later one.
+              followedSentMs = sentMs;
+              follow(poll);
+            }
             if (!mayBeBehind()) {
               slew(poll);
               considerLeap(poll, pauseMs);

@@ -26,6 +26,12 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
   /** Times that are no further apart than this agree. */
   static final long TOLERANCE_MS = 1000;
 
+  /**
+   * How far a wrong clock source can take a node's time between two corrections. A poll that waits
+   * for a silent voter is half a second old when it ends, so this is more than the tolerance.
+   */
+  private static final long MAX_DRIFT_MS = 2 * TOLERANCE_MS;
+
   /** It was made at some moment between these two of this node's elapsed time. */
   record Reply(String address, Times times, long sentMs, long receivedMs) {
     long clock() {
@@ -91,9 +97,9 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
     this(replies, voters, null);
   }
 
-  /** Whether the voters that answer have no middle, and no majority of their clocks agrees. */
+  /** Whether the voters that answer are an even number, and so have no middle. */
   boolean isTied() {
-    return hasQuorum() && replies.size() % 2 == 0 && majorityClock().isEmpty();
+    return hasQuorum() && replies.size() % 2 == 0;
   }
 
   Poll withTieBreaker(Poll ofOneNode) {
@@ -256,7 +262,7 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
     if (tieBreaker == null
         || tieBreaker.times().gapMs() > 0
         || estimates.size() % 2 == 1
-        || offsets.getMax() - offsets.getMin() > TOLERANCE_MS) {
+        || offsets.getMax() - offsets.getMin() > MAX_DRIFT_MS) {
       return estimates;
     }
     Timeline theirs = estimates.get(0).earliest();

@@ -90,12 +90,24 @@ class ClockRateScenariosTest {
     assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 2000);
   }
 
-  /** It gains a second or so, until its clock disagrees with the other voter's. */
+  /** It gains up to a second or so between two polls, and no more in all. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
   void norDoesItIfAFourthMachineCanDecide(int fast) {
-    loseAVoterAmongFourMachines();
+    loseAVoterAmongFourMachines(1);
     runAtDoubleSpeed(world.hosts.get(fast));
+
+    world.scheduler.runFor(20_000);
+
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 2000);
+  }
+
+  /** Whether polls to the absent voter fail at once or late, and so their order, is by chance. */
+  @ParameterizedTest
+  @ValueSource(ints = {11, 20})
+  void norDoesItWhenPollsEndOutOfOrder(int seed) {
+    loseAVoterAmongFourMachines(seed);
+    runAtDoubleSpeed(world.hosts.get(0));
 
     world.scheduler.runFor(20_000);
 
@@ -105,21 +117,28 @@ class ClockRateScenariosTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
   void norDoesAFourthMachineHoldTheTimeBackWithOneThatRunsSlow(int right) {
-    loseAVoterAmongFourMachines();
+    loseAVoterAmongFourMachines(1);
     // To the nodes this is the same as a slow clock source on the remaining machine.
-    runAtDoubleSpeed(world.hosts.get(1));
-    runAtDoubleSpeed(world.hosts.get(right));
+    runAtExactlyDoubleSpeed(world.hosts.get(1));
+    runAtExactlyDoubleSpeed(world.hosts.get(right));
 
     world.scheduler.runFor(10_000);
 
     assertThat(world.clocks.leadsMs()).allMatch(ms -> ms > 9000);
   }
 
-  private void loseAVoterAmongFourMachines() {
+  private void loseAVoterAmongFourMachines(long seed) {
     Plan three = RetentionScenariosTest.plan(8000);
-    world = Scenario.settled(1, new Plan(4, 4, three.settings(), RETENTION_MS));
+    world = Scenario.settled(seed, new Plan(4, 4, three.settings(), RETENTION_MS));
     world.model.allowLead(Scenario.HOUR_MS);
     world.hosts.get(2).crash();
+  }
+
+  /** Without random pauses, so that two such machines keep the same time. */
+  private void runAtExactlyDoubleSpeed(Host host) {
+    requireNonNull(host.life).jump(10);
+    host.commonErrorMs += 10;
+    world.scheduler.after(10, () -> runAtExactlyDoubleSpeed(host));
   }
 
   private void runAtDoubleSpeed(Host host) {
