@@ -62,6 +62,7 @@ public final class Node implements AutoCloseable {
   private final NettyPeers peers;
   private final Seating seating;
   private final SeatKeeper seatKeeper;
+  private final TimeFile timeFile;
   private final ClusterClock clock;
   private final NodeBackend backend;
   private final ApiServer api;
@@ -84,6 +85,7 @@ public final class Node implements AutoCloseable {
       InnerPorts.confirm();
       lockDataDir();
       seating = new Seating(config);
+      timeFile = own(new TimeFile(config.dataDir()));
       clock =
           new ClusterClock(
               control,
@@ -92,6 +94,7 @@ public final class Node implements AutoCloseable {
               config.member(),
               config.settings().layout().windowMs(),
               TimeFile.read(config.dataDir()),
+              timeFile::announce,
               this::timeReferences,
               this::timeDeputies,
               () -> requireNonNull(metadata).storeClockMs(),
@@ -152,7 +155,7 @@ public final class Node implements AutoCloseable {
     backend.waitFor("the voters to agree on the time");
     clock.settleForQuorum();
     clock.whenAgreed().get();
-    own(new TimeFile(config.dataDir(), clock::timeMs));
+    timeFile.follow(clock::timeMs);
 
     int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
     OwnProcessors processors = new OwnProcessors(threads);

@@ -2,12 +2,16 @@ package dev.magpie.server.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.magpie.server.metadata.DurableFiles;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Threads;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Remembers the cluster's time across a restart, which limits how far a start of the whole cluster
- * must trust the clocks. No answer depends on it, so it may be old, damaged or absent.
+ * must trust the clocks. No answer depends on it, so it may be old, damaged or absent. But a leap
+ * waits until most voters have it here. Thread-safe.
  */
 final class TimeFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TimeFile.class);
@@ -24,18 +29,44 @@ final class TimeFile implements AutoCloseable {
   private static final String NAME = "time";
   private static final long MAX_AGE_MS = 5000;
 
+  /** For how long a leap that was announced is waited for. It may have failed. */
+  private static final long NOTICE_LIFE_MS = 60_000;
+
   private final ScheduledExecutorService writer = Threads.scheduler("time-file");
+  private final Path dataDir;
   private final Path file;
-  private final LongSupplier clock;
+  // The rest belongs to the writer.
   private long writtenMs;
+  private long announcedMs;
+  private long announcedAtNanos;
+
+  TimeFile(Path dataDir) {
+    this.dataDir = dataDir;
+    this.file = dataDir.resolve(NAME);
+  }
 
   /** Keeps the file current from now on. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  TimeFile(Path dataDir, LongSupplier clock) {
-    this.file = dataDir.resolve(NAME);
-    this.clock = clock;
-    // It looks more often than it writes, so that a leap is soon on the disk.
-    writer.scheduleWithFixedDelay(this::update, 0, 1, SECONDS);
+  void follow(LongSupplier clock) {
+    // It looks more often than it writes, so that a step of the time is soon on the disk.
+    writer.scheduleWithFixedDelay(() -> update(clock.getAsLong()), 0, 1, SECONDS);
+  }
+
+  /** Completes once the disk has the time of a coming leap. No earlier one replaces it soon. */
+  CompletableFuture<Void> announce(long timeMs) {
+    return CompletableFuture.runAsync(
+        () -> {
+          announcedMs = notBeforeAnnounced(timeMs);
+          announcedAtNanos = System.nanoTime();
+          try {
+            write(announcedMs);
+            DurableFiles.sync(dataDir);
+          } catch (IOException e) {
+            LOG.warn("Cannot write the time of a leap to {}: {}", file, e.toString());
+            throw new UncheckedIOException(e);
+          }
+        },
+        writer);
   }
 
   static @Nullable Long read(Path dataDir) {
@@ -48,20 +79,29 @@ final class TimeFile implements AutoCloseable {
     }
   }
 
-  private void update() {
-    long timeMs = clock.getAsLong();
+  private long notBeforeAnnounced(long timeMs) {
+    boolean awaited = Futures.millisSince(announcedAtNanos) < NOTICE_LIFE_MS;
+    return awaited ? Math.max(timeMs, announcedMs) : timeMs;
+  }
+
+  private void update(long nowMs) {
+    long timeMs = notBeforeAnnounced(nowMs);
     if (Math.abs(timeMs - writtenMs) < MAX_AGE_MS) {
       return;
     }
-    Path draft = file.resolveSibling(NAME + ".new");
     try {
-      Files.deleteIfExists(draft);
-      Files.writeString(draft, lineOf(timeMs), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-      writtenMs = timeMs;
+      write(timeMs);
     } catch (IOException e) {
       LOG.debug("Cannot write {} for now", file, e);
     }
+  }
+
+  private void write(long timeMs) throws IOException {
+    Path draft = file.resolveSibling(NAME + ".new");
+    Files.deleteIfExists(draft);
+    Files.writeString(draft, lineOf(timeMs), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    writtenMs = timeMs;
   }
 
   /** The time twice, so that damage shows. */

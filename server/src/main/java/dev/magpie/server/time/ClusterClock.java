@@ -14,6 +14,7 @@ import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.TimeOfDay;
 import dev.magpie.server.time.Stopwatch.Reading;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -100,6 +102,11 @@ public final class ClusterClock implements TimeOfDay {
   /** Passes an operator's order on to a voter. */
   record LeapOrder(long maxWindows) implements Peers.Request<Leapt> {}
 
+  /** Asks that voter to put the time of a coming leap on its disk. */
+  record LeapNotice(String voter, long timeMs) implements Peers.Request<Noted> {}
+
+  record Noted() {}
+
   /** How far the voters' clocks were ahead of the cluster's time when the order was carried out. */
   public record Leapt(long aheadMs) {}
 
@@ -117,6 +124,9 @@ public final class ClusterClock implements TimeOfDay {
   private static final String STORE = "the metadata store";
   private static final long POLL_MS = 250;
   private static final long MAX_ROUND_TRIP_MS = 500;
+
+  /** How long the voters may take to put a leap on their disks. */
+  private static final long NOTICE_MS = 3000;
 
   /** A clock that is further off than this is wrong rather than drifting, and draws no slew. */
   private static final long SLEW_REACH_MS = 10_000;
@@ -154,6 +164,7 @@ public final class ClusterClock implements TimeOfDay {
   private long agreedClock;
   private long startMs;
   private boolean settlesForQuorum;
+  private boolean leaping;
   // It has the stopwatch's gaps from when the poll that is being acted on was sent.
   private Reading polled = Reading.START;
   private int ticksToPoll;
@@ -164,6 +175,7 @@ public final class ClusterClock implements TimeOfDay {
    * Starts at once.
    *
    * @param rememberedMs the cluster's time when this node last ran, if it knows
+   * @param remember completes once this node would remember at least that time after a crash
    * @param voters an odd number of nodes, the same on every node
    * @param deputies those that measure the {@link #pace} while no quorum of the voters answers, if
    *     the cluster can work without one. They start the time if no node keeps it, and have no
@@ -179,6 +191,7 @@ public final class ClusterClock implements TimeOfDay {
       Member self,
       long windowMs,
       @Nullable Long rememberedMs,
+      LongFunction<CompletableFuture<Void>> remember,
       Supplier<List<Voter>> voters,
       Supplier<List<Voter>> deputies,
       Supplier<CompletableFuture<Long>> storeClock,
@@ -199,8 +212,14 @@ public final class ClusterClock implements TimeOfDay {
         LeapOrder.class,
         order -> {
           long gapsMs = stopwatch.read().gapsMs();
-          return pollVoters().thenApplyAsync(poll -> obey(order, poll, gapsMs), loop);
+          return pollVoters().thenComposeAsync(poll -> obey(order, poll, gapsMs), loop);
         });
+    peers.serve(
+        LeapNotice.class,
+        notice ->
+            notice.voter().equals(self.id()) && peers.hasCluster()
+                ? remember.apply(notice.timeMs()).thenApply(done -> new Noted())
+                : CompletableFuture.failedFuture(Refusal.unavailable("this is not that voter")));
     loop.repeat(
         POLL_MS,
         () -> {
@@ -270,7 +289,9 @@ public final class ClusterClock implements TimeOfDay {
     Poll poll = lastPoll;
     return poll.hasQuorum()
         ? peers.ask(
-            poll.replies().get(0).address(), new LeapOrder(maxWindows), 4 * MAX_ROUND_TRIP_MS)
+            poll.replies().get(0).address(),
+            new LeapOrder(maxWindows),
+            4 * MAX_ROUND_TRIP_MS + NOTICE_MS)
         : CompletableFuture.failedFuture(noQuorum());
   }
 
@@ -602,31 +623,68 @@ public final class ClusterClock implements TimeOfDay {
       agreedForMs = forMs;
       // Another voter may hear one that this one does not. Two quorums always share a voter.
       if (voter
+          && !leaping
           && Math.min(forMs, poll.agreedForMs()) > AGREEMENT_MS
           && !isTooFar(aheadMs(clock.getAsLong()))) {
-        leapBy(aheadMs(clock.getAsLong()));
+        leaping = true;
+        loop.after(
+            leapTo(clock.getAsLong(), poll), done -> leaping = false, failure -> leaping = false);
       }
     }
   }
 
-  private Leapt obey(LeapOrder order, Poll poll, long gapsMs) {
+  private CompletableFuture<Leapt> obey(LeapOrder order, Poll poll, long gapsMs) {
     if (!poll.hasQuorum() || kept == null || !isUnbrokenSince(gapsMs)) {
       throw noQuorum();
     }
     follow(poll);
-    long aheadMs =
-        aheadMs(
-            poll.majorityClock()
-                .orElseThrow(() -> Refusal.conflict("no majority of the voters' clocks agrees")));
+    long clock =
+        poll.majorityClock()
+            .orElseThrow(() -> Refusal.conflict("no majority of the voters' clocks agrees"));
+    long aheadMs = aheadMs(clock);
     if (aheadMs / windowMs > order.maxWindows()) {
       throw Refusal.conflict(
           "a leap of %s would publish %d empty windows; if that is meant, raise max_windows"
               .formatted(Durations.roughly(aheadMs), aheadMs / windowMs));
     }
     if (aheadMs > 0 || (aheadMs < -TOLERANCE_MS && !timeline().halfSpeed())) {
-      leapBy(aheadMs);
+      return leapTo(clock, poll).thenApply(done -> new Leapt(aheadMs));
     }
-    return new Leapt(aheadMs);
+    return CompletableFuture.completedFuture(new Leapt(aheadMs));
+  }
+
+  /**
+   * Groups seal by the new time at once. So a quorum of the voters must have it on their disks
+   * before, or a crash of all could start the cluster far behind its own seals.
+   */
+  private CompletableFuture<Void> leapTo(long clock, Poll poll) {
+    if (aheadMs(clock) <= TOLERANCE_MS) {
+      leapBy(aheadMs(clock));
+      return CompletableFuture.completedFuture(null);
+    }
+    long gapsMs = stopwatch.read().gapsMs();
+    long timeMs = loop.nowMs() + clock;
+    return Futures.valuesOf(poll.replies().stream().map(voter -> announce(voter, timeMs)).toList())
+        .thenAcceptAsync(
+            noted -> {
+              if (Collections.frequency(noted, true) <= poll.voters() / 2) {
+                throw Refusal.unavailable("too few voters can put the new time on their disks");
+              }
+              if (!isUnbrokenSince(gapsMs)) {
+                throw noQuorum();
+              }
+              // Another voter may have leapt meanwhile.
+              if (aheadMs(clock) > TOLERANCE_MS) {
+                leapBy(aheadMs(clock));
+              }
+            },
+            loop);
+  }
+
+  private CompletableFuture<Boolean> announce(Poll.Reply voter, long timeMs) {
+    return peers
+        .ask(voter.address(), new LeapNotice(voter.times().node(), timeMs), NOTICE_MS)
+        .handle((noted, failure) -> failure == null);
   }
 
   private void leapBy(long ms) {

@@ -159,7 +159,10 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
     return near.length == 0 ? OptionalLong.empty() : OptionalLong.of(near[(near.length - 1) / 2]);
   }
 
-  /** The median of the times that the voters remember from before they started. */
+  /**
+   * The median of the times that the voters remember from before they started. Those that tell none
+   * count as later, so that a leap is found if most voters had it on their disks.
+   */
   OptionalLong rememberedMs() {
     List<Long> times =
         replies.stream()
@@ -167,7 +170,9 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
             .filter(Objects::nonNull)
             .sorted()
             .toList();
-    return times.isEmpty() ? OptionalLong.empty() : OptionalLong.of(times.get(times.size() / 2));
+    return times.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(times.get(Math.min(voters / 2, times.size() - 1)));
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.magpie.server.node.Core;
 import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.runtime.HeapShares;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,8 @@ final class Host {
   long commonErrorMs;
   // The cluster's time, as its disk has it.
   @Nullable Long rememberedMs;
+  boolean cannotRemember;
+  private long announcedMs;
   @Nullable Life life;
 
   long entriesRead;
@@ -188,5 +191,22 @@ final class Host {
   @Override
   public String toString() {
     return id;
+  }
+
+  /** As {@code TimeFile} does. A leap that was announced outlasts one regular write. */
+  CompletableFuture<Void> rememberLeap(long timeMs) {
+    if (cannotRemember) {
+      return CompletableFuture.failedFuture(new Outage("the disk is full"));
+    }
+    rememberedMs = timeMs;
+    announcedMs = timeMs;
+    return CompletableFuture.completedFuture(null);
+  }
+
+  void remember(long timeMs) {
+    if (!cannotRemember) {
+      rememberedMs = Math.max(timeMs, announcedMs);
+    }
+    announcedMs = 0;
   }
 }

@@ -135,6 +135,42 @@ class LeapScenariosTest {
     assertCompleteFor(world, MINUTE_MS, FRESH_MS);
   }
 
+  /** On an order, and unasked. The nodes crash as soon as one of them has the new time. */
+  @RepeatedTest(2)
+  void aCrashOfAllJustAfterALeapDoesNotTakeTheTimeBack() {
+    Simulation world = cluster(3);
+    world.model.allowLead(10 * MINUTE_MS);
+    world.clocks.setError(10 * MINUTE_MS);
+    if (seed % 2 == 1) {
+      world.clocks.order(MAX_LEAP_WINDOWS);
+    }
+    for (long ms = 0; world.clocks.leadsMs().allMatch(lead -> lead < MINUTE_MS); ms++) {
+      assertThat(ms).isLessThan(AGREEMENT_MS + MINUTE_MS);
+      world.scheduler.runFor(1);
+    }
+    world.hosts.forEach(Host::crash);
+    world.clocks.setError(0);
+    world.hosts.forEach(world::start);
+    world.scheduler.runFor(10_000);
+
+    assertThat(world.clocks.leadsMs()).isNotEmpty().allMatch(ms -> ms > 10 * MINUTE_MS - 5000);
+    assertThat(disagreementOf(world)).contains("behind the cluster's time");
+  }
+
+  @RepeatedTest(1)
+  void aLeapNeedsTheDisksOfMostVoters() {
+    Simulation world = cluster(3);
+    world.clocks.setError(MINUTE_MS);
+    world.hosts.subList(0, 2).forEach(host -> host.cannotRemember = true);
+    assertThatThrownBy(() -> order(world, MAX_LEAP_WINDOWS)).hasMessageContaining("their disks");
+    assertTimeLeadsBy(world, 0);
+
+    world.hosts.get(1).cannotRemember = false;
+    world.model.allowLead(MINUTE_MS);
+    order(world, MAX_LEAP_WINDOWS);
+    assertTimeLeadsBy(world, MINUTE_MS);
+  }
+
   @RepeatedTest(2)
   void clocksThatAreYearsAheadNeedAnOperatorWhoMeansIt() {
     Simulation world = cluster(3);

@@ -176,6 +176,7 @@ final class Simulation {
             host.member,
             plan.layout().windowMs(),
             host.rememberedMs,
+            host::rememberLeap,
             () -> voters,
             List::of,
             CompletableFuture::new,
@@ -187,7 +188,7 @@ final class Simulation {
             () -> {
               life.clock = clock;
               clocks.noteStart();
-              control.repeat(5000, () -> host.rememberedMs = clock.timeMs());
+              control.repeat(5000, () -> host.remember(clock.timeMs()));
               life.later(0, () -> join(life, control, peers, clock));
             });
   }

@@ -102,6 +102,7 @@ class StrangersTimeTest {
               self,
               1000,
               null,
+              timeMs -> CompletableFuture.completedFuture(null),
               () ->
                   voters.stream()
                       .map(
