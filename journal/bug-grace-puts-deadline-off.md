@@ -17,7 +17,7 @@ Both rules of [the deadline](../docs/failover.md#the-deadline-of-a-result) count
 
 `ResultDeadline` counts both times back from 11 s after the window's end. In the same 160 runs the latest result took 10.05 s.
 
-That goes for a grace of up to 7 s. With a longer one, a healthy cluster may already need more than 11 s, since a window waits for the grace (P34) and then up to 3 s for senders that were held up (P36). A hurry would then only redate events, so the times still count from the grace.
+That goes for a grace of up to 7 s. With a longer one, a healthy cluster may already need more than 11 s, since a window waits for the grace (P34) and then up to 3 s for senders that were held up (P36). A hurry would then only redate events, so the times still count from the grace. That is [an open bug](bug-long-grace-misses-deadline.md).
 
 ## Cost
 

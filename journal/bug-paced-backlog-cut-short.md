@@ -20,7 +20,7 @@ We first let it grow from the window's end, but that took a result after an ordi
 
 ## Cost
 
-After a long outage a window can be sealed up to 2.5 s later, if a sender has died or sends no watermarks. Without watermarks, a backlog that is under six seconds behind can still be cut short by a longer gap, since nothing shows that it goes on.
+After a long outage a window can be sealed up to 2.5 s later, if a sender has died or sends no watermarks. Without watermarks, a backlog that is under six seconds behind can [still be cut short](bug-young-backlog-cut-short.md) by a longer gap, since nothing shows that it goes on.
 
 ## Test
 

@@ -25,7 +25,7 @@ Our first attempt only made the heir calm sooner. That left a stall of three sec
 ## Cost
 
 More heirs keep the deadline, so more can [cut a backlog short](bug-deadline-cuts-backlog.md). In 120 random runs with a short fault and then a failing owner, 19,545 events were redated, against 19,539 before.
-A result can still take over 11 s while senders may be catching up with the heir's own earlier trouble. The effects of two faults then overlap, and P36 asks for that wait.
+A result can [still take over 11 s](bug-heir-waits-out-own-stall.md) while senders may be catching up with the heir's own earlier trouble. The effects of two faults then overlap, and P36 asks for that wait.
 
 ## Test
 

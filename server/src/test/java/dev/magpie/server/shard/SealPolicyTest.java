@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SealPolicyTest {
   private static final long WINDOW = 100;
@@ -148,6 +149,21 @@ class SealPolicyTest {
       policy.noteCatchingUp(WINDOW, WINDOW, nowMs);
     }
     assertThat(policy.sealAtMs(WINDOW, behind, true)).isLessThanOrEqualTo(END_MS + 43_000);
+  }
+
+  /** All of it comes within four times the outage. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "Without watermarks, a gap of half a second ends a backlog that is only a little late",
+      withExceptions = AssertionError.class)
+  void soIsOneWithoutWatermarksAfterAShortOutage() {
+    Awaited unmarked = new Awaited(true, true, false, false, false, 1);
+    policy.noteOutage(END_MS - 1000, END_MS + 1000);
+    for (long nowMs = END_MS + 1100; nowMs < END_MS + 6000; nowMs += 1100) {
+      assertThat(policy.sealAtMs(WINDOW, unmarked, true)).isGreaterThan(nowMs);
+      policy.noteCatchingUp(WINDOW, WINDOW, nowMs);
+    }
   }
 
   /** From the window's end to its seal, if the sender never comes. */

@@ -39,6 +39,9 @@ final class Host {
   /** The same, but without an error. */
   boolean takeoversHang;
 
+  /** The logs whose takeovers hang in any case. */
+  Predicate<String> cannotOpen = log -> false;
+
   /** How much longer each takes, as when the voters are slow. */
   long takeoverDelayMs;
 

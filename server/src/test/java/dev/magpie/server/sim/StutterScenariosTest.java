@@ -58,18 +58,30 @@ class StutterScenariosTest {
   @RepeatedTest(1)
   void aLongerGraceDoesNotPutTheDeadlineOff() {
     for (long graceMs : new long[] {2000, 5000}) {
-      ClusterSettings settings =
-          new ClusterSettings(new Layout(10_000, 16, 2, 8), "auto", "auto", graceMs, 8000, 60_000);
-      Simulation patient = settled(1, new Plan(5, 5, settings, 600_000, Readiness.EARLY, 5));
-      patient.sources.get(0).sendWatermarks(20_000);
-      patient.hosts.forEach(host -> host.busyPerLog = 0.6);
-      patient.scheduler.runFor(20_000 + Math.floorMod(-patient.scheduler.timeOfDayMs(), 10_000));
-      Host owner = patient.ownerOf(Context.groupLog(0));
-      owner.groupsHang.lastFor(4000);
-      patient.scheduler.after(4300, () -> owner.groupsHang.lastFor(3000));
-      patient.scheduler.after(7600, () -> owner.groupsHang.lastFor(60_000));
-      assertCompleteFor(patient, 13_000, PROMISED_MS);
+      assertALateHangHoldsNoWindowForLongWithAGraceOf(graceMs);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With a grace of over 7 s, the deadline counts from the end of the grace",
+      withExceptions = AssertionError.class)
+  void norDoesAGraceOfOverSevenSeconds() {
+    assertALateHangHoldsNoWindowForLongWithAGraceOf(7500);
+  }
+
+  private static void assertALateHangHoldsNoWindowForLongWithAGraceOf(long graceMs) {
+    ClusterSettings settings =
+        new ClusterSettings(new Layout(10_000, 16, 2, 8), "auto", "auto", graceMs, 8000, 60_000);
+    Simulation patient = settled(1, new Plan(5, 5, settings, 600_000, Readiness.EARLY, 5));
+    patient.sources.get(0).sendWatermarks(20_000);
+    patient.hosts.forEach(host -> host.busyPerLog = 0.6);
+    patient.scheduler.runFor(20_000 + Math.floorMod(-patient.scheduler.timeOfDayMs(), 10_000));
+    Host owner = patient.ownerOf(Context.groupLog(0));
+    owner.groupsHang.lastFor(4000);
+    patient.scheduler.after(4300, () -> owner.groupsHang.lastFor(3000));
+    patient.scheduler.after(7600, () -> owner.groupsHang.lastFor(60_000));
+    assertCompleteFor(patient, 13_000, PROMISED_MS);
   }
 
   /** Its writer fails at that moment instead, and it cannot open the log again. */
@@ -165,6 +177,17 @@ class StutterScenariosTest {
   @RepeatedTest(1)
   void soDoesOneThatStalledForLong() {
     assertAnHeirSealsInTimeAfterItsOwnStall(3000);
+  }
+
+  /**
+   * The stall is over before the other node's fault begins, but its time for catching up is not.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "An heir puts its deadline off by up to four times its own earlier stall",
+      withExceptions = AssertionError.class)
+  void soDoesOneWhoseStallEndedJustBeforeTheOwnerFailed() {
+    assertAnHeirSealsInTimeAfterItsOwnStall(4000);
   }
 
   private static void assertAnHeirSealsInTimeAfterItsOwnStall(long stallMs) {

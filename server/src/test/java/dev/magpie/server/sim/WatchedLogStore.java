@@ -52,7 +52,7 @@ final class WatchedLogStore implements LogStore {
     if (life.host.takeoversFail) {
       return LogException.failed("no new connection");
     }
-    if (life.host.takeoversHang) {
+    if (life.host.takeoversHang || life.host.cannotOpen.test(log)) {
       return new CompletableFuture<>();
     }
     if (life.host.takeoverDelayMs > 0) {

@@ -1,0 +1,26 @@
+# An heir that has just had a long stall seals after the deadline
+
+Status: open.
+
+## How it showed
+
+Left open by [the fix for shorter stalls](bug-troubled-heir-seals-late.md), and then shown by the author in the simulation. On full processors, one node's groups stood still for 4 s. A second after that, another node stranded the senders, stalled, and then died.
+The first node took one of its logs. In all of 20 seeds the result took 11.4 to 11.5 s, although only one node at a time was at fault (P60).
+
+## Cause
+
+An heir puts [its deadline](../docs/failover.md#the-deadline-of-a-result) off while senders may be catching up with its own earlier trouble, which is for four times that trouble's length. It does not know whether they really are.
+By reading, a longer stall makes the result later still.
+
+## Fix
+
+None yet, and none was tried. The heir could keep the deadline whatever came before the window's end. But P36 promises the senders of the first fault that very time, so it would [cut more backlogs short](bug-deadline-cuts-backlog.md).
+It would have to tell which of the two faults a sender is catching up with.
+
+## Cost
+
+None.
+
+## Test
+
+`StutterScenariosTest.soDoesOneWhoseStallEndedJustBeforeTheOwnerFailed`, which is expected to fail.

@@ -1,0 +1,25 @@
+# With a grace of over 7 s, one node's fault makes a result late
+
+Status: open.
+
+## How it showed
+
+Left open by [the fix for shorter graces](bug-grace-puts-deadline-off.md), and then shown by the author in the simulation. With a grace of 7.5 s, one owner stalled twice and then hung.
+In all of 20 seeds the result took 17 s. P60 promises 11 s, and names no limit on the grace.
+
+## Cause
+
+Any owner may hold a window for 3 s beyond its grace, and a result needs up to a second more. With a grace of over 7 s that leaves no time for a takeover, so `ResultDeadline` counts [its two times](../docs/failover.md#the-deadline-of-a-result) from the end of the grace.
+
+## Fix
+
+None yet, and none was tried. With a grace of 11 s or more none is possible, since a window must wait that long for a sender that is not done (P34).
+Below that, a standby would have to take the log during those 3 s or even during the grace, when an owner that seals nothing may be quite well. That risks the fight that P61 forbids.
+
+## Cost
+
+None.
+
+## Test
+
+`StutterScenariosTest.norDoesAGraceOfOverSevenSeconds`, which is expected to fail.

@@ -1,0 +1,28 @@
+# A new publisher begins the wait for silent groups again
+
+Status: open.
+
+## How it showed
+
+Found by the author, by reading, and then shown in the simulation. No node could open one group's log, so the window was due as a partial result 8 s after its end. After 6 s the publisher stopped cleanly and handed its log over.
+In all of 20 seeds the result took over 14 s, where 11 s are promised (P62). Without the handover it took 8 s.
+
+## Cause
+
+Only the publisher's memory says for how long a group has been silent. A new publisher counts `partial_after` from its own start.
+
+## Fix
+
+None yet. We tried to treat every takeover as [a long outage of the results log](../docs/architecture.md#when-a-window-closes), after which silent groups get as much time as the next deadline leaves, and at least 2.5 s. The failing test then passed.
+But a restart of all nodes is a takeover too, and then the groups are silent only because they are still opening their logs. Of 20 such restarts with slow takeovers and windows of 1 s, two now had partial results, against none before.
+A partial result stays partial for ever, while this bug only delays one. So we took the change back.
+
+The nodes would have to tell a new publisher for how long each group has been silent. That needs a new message, and has not been tried.
+
+## Cost
+
+None.
+
+## Test
+
+`NewPublisherScenariosTest.soItIsIfThePublisherHandsItsLogOverMeanwhile`, which is expected to fail. `aGroupThatNoNodeCanOpenIsGivenUpByTheDeadline` is the same case without the handover.
