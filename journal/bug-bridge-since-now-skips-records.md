@@ -26,3 +26,8 @@ A later `--since` no longer skips anything in a group that has begun, even in a 
 ## Test
 
 Three tests of `BeginningTest` failed before the fix, and the fourth checks that no history is read. The tester's two cases now save 120 of 120 and 110 of 110 records, where they saved 20 and 10.
+
+## Review
+
+A tester who did not write the fix ran it with a real broker and real nodes. Every record was saved after partitions were added while no bridge ran, after a first bridge that never reached the cluster, and when an older and a newer build took turns in one group.
+But an added partition still began by the producers' timestamps. Where those were older than the group's beginning, 100 of 120 records were skipped without being counted, in two runs of two. With fresh timestamps all were saved.

@@ -23,3 +23,8 @@ The bridge and the commands no longer work through a proxy that redirects them. 
 ## Test
 
 `DeliveryTest.theAnswerBehindARedirectIsNoReceipt` and `norIsAProxysOwnPage`. That test's scripted node now gives a true receipt in place of `{}`.
+
+## Review
+
+A tester who did not write the fix repeated the case with the redirect on real nodes, and all 120 records were saved. Two bridges behind nginx also saved or set aside each of 4,251 records once, through cut connections, pauses and restarts of nodes.
+A proxy's own page with status 200 was only read. So was the change to `DeliveryTest`, which is as strict as before, since only its scripted node's answer changed.

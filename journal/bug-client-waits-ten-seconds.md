@@ -39,3 +39,8 @@ The simulation delays receipts, and does not limit the bandwidth. No real networ
 ## Test
 
 `SenderTest.aClientThatHasTimedOutAgainAndAgainStillLooksElsewhereWhileItsWindowWaits` and `soDoesOneWhoseReceiptsBecomeThatSlowAtOnce` both failed before the fix.
+
+## Review
+
+A tester who did not write the fix ran the old and the new client side by side against real nodes, once for each setting. When a proxy suddenly delayed receipts by 12 s, the old client got none in 90 s, and the new one got them for 39,000 of 45,000 events. Round trips of 10 and 18 s made no difference between the two.
+On links that were throttled to 100, 50 and 10 kbit/s they did about equally well. At 25 kbit/s, half of what the load needed, the new client got receipts for 12,000 events and the old for 16,550; that was not repeated. In the end every event was saved once.

@@ -21,3 +21,7 @@ The stream has one more header. A page that connects to a node whose time is beh
 ## Test
 
 `ResultsTest.aStreamTellsTheClustersTime` failed before the fix. The page's part was checked only with the tester's case, in which it now says that results are overdue.
+
+## Review
+
+A tester who did not write the fix read it and repeated the first case with real nodes and a browser. The page said that results were overdue. A clock that is ahead was not tried.

@@ -60,3 +60,5 @@ Someone else only read the first fix, and found nothing beyond what is left abov
 A third engineer checked the argument, and built nothing. It passes over one choice: a group could forget the heaviest source's spans early, and answer 429 to every span of that source that is no newer, be it a retry or not.
 That counts nothing twice and refuses the heaviest first. But a retry would no longer be "recognised, and answered with success" for six minutes, as [the documents](../docs/opentelemetry.md#retries) promise, and a late span of that source would never be saved (P25).
 A token could also shut out another's source by flooding under its name (P68). So that only moves the break, and the conclusion stands. It also stands if a lighter source is owed no more than an equal share.
+
+A tester who did not write the reserve filled one group of real nodes, on heaps of 200 MB, from 60 sources in turn. Ten light sources then had their spans saved, five of them after a crash of all nodes, where the build before refused all ten. Every retry was recognised, and each span counted once.

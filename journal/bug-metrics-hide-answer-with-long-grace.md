@@ -21,3 +21,7 @@ After results stop, the last answer stays for one grace longer, which by default
 ## Test
 
 `HttpTest.aScrapeHasTheAnswerUntilTheNextIsThirtySecondsBeyondItsGrace` failed before the fix. In the tester's case all 20 scrapes now had the answer.
+
+## Review
+
+A tester who did not write the fix read it and repeated the first case on real nodes, in which all 20 scrapes had the answer. The withdrawal after a long grace was only read.

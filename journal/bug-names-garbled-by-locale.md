@@ -23,3 +23,7 @@ None. A file's name outside ASCII still needs a locale that has its letters.
 ## Test
 
 `ArgumentsTest` starts the command under three locales. It fails without the fix under the two that are ASCII or not installed.
+
+## Review
+
+A tester who did not write the fix ran `rollup --merchant` against real nodes under the locales C, POSIX, C.UTF-8 and one that is not installed. Names with accents, with Chinese characters and with a true U+FFFD were kept. Under C, `regions fix` stored the right name too.

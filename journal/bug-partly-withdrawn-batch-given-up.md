@@ -25,3 +25,8 @@ The refusal has new fields at its end, which only a stamped session gets. Listen
 ## Test
 
 `RegionScenariosTest.theRetryOfAStampedBatchThatIsSavedInPartIsToldWhichEventsAreWithdrawn` and `SenderTest.ofABatchThatIsSavedInPartOnlyTheWithdrawnEventsAreSentAgain`. The way through a batch that is too large has no test of its own.
+
+## Review
+
+A tester who did not write the fix ran it on real nodes. With a region that came and went, and nodes that were paused and killed, nine batches were saved in part. No good event was given up, and the client's counts of saved and redated events equalled the replay's.
+With 128 groups and one node on a heap of 150 MB, one batch was saved in part because it was too large, and 38 were halved. All 350,014 events were saved once, in the windows that their receipts named. Nothing was found.

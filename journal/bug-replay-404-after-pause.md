@@ -22,3 +22,7 @@ A node whose time is behind can still give 404 for a window that is sealed but n
 ## Test
 
 `HttpTest.aReplayGets404OnlyIfThePublisherConfirmsThatItsWindowIsNotPublished` failed before the fix. In the tester's case with the pause and the cut, all nine requests now got 503.
+
+## Review
+
+A tester who did not write the fix paused each of three real nodes twice for 9 s, and asked it for replays as it woke. Seven got 200, five got 503 and none got 404; the other 90 met the limit on replays at once. Windows in the future still got 404.

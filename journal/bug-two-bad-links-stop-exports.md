@@ -23,3 +23,8 @@ The owner of group 0 gets up to three equal requests where it got one, and only 
 ## Test
 
 In `SpanAttributeScenariosTest`, `soDoesOneThatIsCutOffFromItsFirstRelayToo`, `itsFirstExportIsNotRefusedForThat` and `aNodeThatReachesOnlyItsLastRelayFindsIt` all failed before the fix. The links were cut only in the simulation.
+
+## Review
+
+A tester who did not write the fix cut one of five real nodes off from the owner of group 0 and from one more node, and sent it six spans that were dated ever further ahead. Three were saved, and two with the build before the fix, so the run does not tell the builds apart.
+The others got 503, because the owner of group 0 or of another group did not answer. So two bad links still cost some exports a retry. Those refusals were not traced.

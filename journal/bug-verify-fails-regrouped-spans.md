@@ -21,3 +21,7 @@ A batch of spans is named after its first span, and what is new of a retry is sa
 ## Test
 
 `GroupReplayTest.batchesOfSpansMayShareAName` failed before the fix. The tester's case now passes.
+
+## Review
+
+A tester who did not write the fix ran `verify` after a run on real nodes with faults, in which 15,000 spans were sent and regrouped in retries. It passed all 188 windows, and a separate check found no event twice.
