@@ -4,8 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.runtime.Retry;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +27,11 @@ public final class ResultTally {
   /** About as many as a node has at hand. Any before them are skipped. */
   static final int MOST_PER_SCRAPE = 64;
 
+  private static final long NOT_SCRAPED = Long.MIN_VALUE;
+
   private final Source source;
+  private final NavigableSet<Long> uncounted = new TreeSet<>();
+  private long expectedThrough = NOT_SCRAPED;
   private @Nullable WindowResult latest;
   private long complete;
   private long partial;
@@ -36,31 +44,54 @@ public final class ResultTally {
 
   /** Never fails, and gives up after a second: a node in trouble must still be scraped. */
   public CompletableFuture<?> catchUp(long oldest, long newest, Executor workers) {
-    WindowResult known = latest();
-    long from = known == null ? newest : Math.max(known.window() + 1, newest - MOST_PER_SCRAPE + 1);
-    return read(Math.max(from, oldest), newest, workers)
-        .orTimeout(1, SECONDS)
-        .exceptionally(unreadable -> null);
+    expect(oldest, newest);
+    return readNewest(workers).orTimeout(1, SECONDS).exceptionally(unreadable -> null);
   }
 
-  private CompletableFuture<Void> read(long from, long to, Executor workers) {
-    if (from > to) {
+  private synchronized void expect(long oldest, long newest) {
+    long first = Math.max(oldest, newest - MOST_PER_SCRAPE + 1);
+    long from = expectedThrough == NOT_SCRAPED ? newest : expectedThrough + 1;
+    for (long window = Math.max(from, first); window <= newest; window++) {
+      uncounted.add(window);
+      expectedThrough = window;
+    }
+    uncounted.headSet(first).clear();
+  }
+
+  /** The newest comes first, so that a result which cannot be read holds up no later one. */
+  private CompletableFuture<Void> readNewest(Executor workers) {
+    Long window = newestUncounted();
+    if (window == null) {
       return completedFuture(null);
     }
-    return completedFuture(from)
-        .thenCompose(first -> source.read(first, to))
-        .thenComposeAsync(
-            results -> {
-              results.forEach(json -> add(Json.read(json, WindowResult.class)));
-              return read(from + results.size(), to, workers);
-            },
-            workers);
+    return completedFuture(window)
+        .thenCompose(only -> source.read(only, only))
+        .thenAcceptAsync(
+            results -> add(window, Json.read(results.get(0), WindowResult.class)), workers)
+        .exceptionally(failure -> skipIfGone(window, failure))
+        .thenComposeAsync(done -> readNewest(workers), workers);
   }
 
-  private synchronized void add(WindowResult result) {
+  private synchronized @Nullable Long newestUncounted() {
+    return uncounted.floor(Long.MAX_VALUE);
+  }
+
+  /** After any other failure, the next scrape tries again. */
+  private synchronized @Nullable Void skipIfGone(long window, Throwable failure) {
+    Refusal refusal = Retry.asRefusal(failure);
+    if (refusal.status() != Refusal.EXPIRED) {
+      throw refusal;
+    }
+    uncounted.remove(window);
+    return null;
+  }
+
+  private synchronized void add(long window, WindowResult result) {
     // Two scrapes at once read the same results.
-    if (latest == null || result.window() > latest.window()) {
-      latest = result;
+    if (uncounted.remove(window)) {
+      if (latest == null || window > latest.window()) {
+        latest = result;
+      }
       complete += result.complete() ? 1 : 0;
       partial += result.complete() ? 0 : 1;
       events += result.events();

@@ -10,6 +10,7 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.protocol.WindowResult.Merchant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +66,41 @@ class AnswerMetricsTest {
       tally.catchUp(0, 4, Runnable::run).join();
       assertThat(tally.latest()).isNull();
     }
+  }
+
+  @Test
+  void aResultThatCannotBeReadHoldsUpNoLaterOneAndIsCountedOnceItCan() {
+    AtomicBoolean readable = new AtomicBoolean();
+    ResultTally tally =
+        new ResultTally(
+            (from, to) ->
+                from == 5 && !readable.get()
+                    ? CompletableFuture.failedFuture(Refusal.unavailable("no copy answers"))
+                    : completedFuture(List.of(Json.toBytes(result(from)))));
+    tally.catchUp(0, 4, Runnable::run).join();
+    tally.catchUp(0, 7, Runnable::run).join();
+    assertThat(tally.latest()).isEqualTo(result(7));
+    assertThat(linesOf(tally::writeTo)).contains("magpie_published_events_total 300.0");
+
+    readable.set(true);
+    tally.catchUp(0, 7, Runnable::run).join();
+    assertThat(tally.latest()).isEqualTo(result(7));
+    assertThat(linesOf(tally::writeTo)).contains("magpie_published_events_total 400.0");
+  }
+
+  @Test
+  void theResultsOnBothSidesOfALostOneAreCounted() {
+    ResultTally tally =
+        new ResultTally(
+            (from, to) -> {
+              if (from == 6) {
+                throw new Refusal(Refusal.EXPIRED, null, "the result of window 6 is lost");
+              }
+              return completedFuture(List.of(Json.toBytes(result(from))));
+            });
+    tally.catchUp(0, 4, Runnable::run).join();
+    tally.catchUp(0, 7, Runnable::run).join();
+    assertThat(linesOf(tally::writeTo)).contains("magpie_published_events_total 300.0");
   }
 
   /** Window 5 is partial. */
