@@ -6,6 +6,7 @@ import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.GroupEntry;
+import dev.magpie.server.shard.entry.SourcesBehind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -156,7 +157,7 @@ final class GroupLog {
     private long end;
     private long lastWindow;
     private long oldestBeyond = Long.MIN_VALUE;
-    private long behind;
+    private SourcesBehind behind = SourcesBehind.NONE;
     private long stride = FIRST_STRIDE;
 
     private Scan(long next, long end, long lastWindow) {
@@ -176,7 +177,7 @@ final class GroupLog {
     }
 
     /** How many sources were behind at that entry, which is the seal of the last window. */
-    long behind() {
+    SourcesBehind behind() {
       return behind;
     }
 
@@ -191,21 +192,26 @@ final class GroupLog {
       return logs.read(name, next, end).thenApplyAsync(read -> take(read, stepBytes), compute);
     }
 
+    /** Does not advance if it fails, or the next try would skip those entries. */
     private List<GroupEntry> take(List<byte[]> read, int stepBytes) {
       List<GroupEntry> entries = new ArrayList<>();
       int bytes = 0;
       for (byte[] stored : read) {
-        if (bytes >= stepBytes || !advanceOver(stored)) {
+        if (bytes >= stepBytes || endsAt(next + entries.size(), stored)) {
           break;
         }
         GroupEntry entry = GroupEntry.parse(stored);
         entries.add(entry);
         bytes += entry.itemBytes();
       }
+      next += entries.size();
       return entries;
     }
 
-    /** Visits the rest in order, off any loop. Only one entry is unpacked at a time. */
+    /**
+     * Visits the rest in order, off any loop. Only one entry is unpacked at a time. It reads ahead
+     * of the visitor, so after a failure this scan must not be used again.
+     */
     CompletableFuture<Void> forEach(Consumer<GroupEntry> visitor) {
       CompletableFuture<Void> done = new CompletableFuture<>();
       visit(readFrom(next), visitor, done);
@@ -246,16 +252,23 @@ final class GroupLog {
 
     /** Steps over the entry, or ends the scan at it. */
     private boolean advanceOver(byte[] entry) {
-      GroupEntry head = GroupEntry.parseHead(entry);
-      long oldest = head.open().oldest();
-      if (oldest > lastWindow) {
-        end = next;
-        oldestBeyond = oldest;
-        behind = head.behind();
+      if (endsAt(next, entry)) {
         return false;
       }
       next++;
       return true;
+    }
+
+    /** Ends the scan if the entry at this index lies beyond its windows. */
+    private boolean endsAt(long index, byte[] entry) {
+      GroupEntry head = GroupEntry.parseHead(entry);
+      long oldest = head.open().oldest();
+      if (oldest > lastWindow) {
+        end = index;
+        oldestBeyond = oldest;
+        behind = head.behind();
+      }
+      return oldest > lastWindow;
     }
   }
 }

@@ -11,6 +11,7 @@ import dev.magpie.server.retention.Ration;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
+import dev.magpie.server.shard.entry.SourcesBehind;
 import dev.magpie.server.shard.session.Sessions;
 import dev.magpie.summary.FoldSettings;
 import java.util.ArrayDeque;
@@ -18,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -46,6 +49,8 @@ final class GroupState {
   private final int group;
 
   private final NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
+  // For the sealed windows that are recorded: each seal's counts, by the first window after it.
+  private final NavigableMap<Long, SourcesBehind> seals = new TreeMap<>();
   // Invariant: the windows from this one on have all their durable events in the recorders.
   private long recordedFrom;
   private Sessions sessions;
@@ -235,7 +240,7 @@ final class GroupState {
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
     Columns columns = Columns.of(batches);
-    GroupEntry entry = newEntry(GroupEntry.Kind.BATCHES, open, 0, columns.items());
+    GroupEntry entry = newEntry(GroupEntry.Kind.BATCHES, open, SourcesBehind.NONE, columns.items());
     bytesSinceCheckpoint += entry.itemBytes();
     log.accept(entry);
     summarise(columns, entry);
@@ -245,7 +250,7 @@ final class GroupState {
   GroupEntry decide(AttributeSchedule schedule) {
     sessions.setSpanAttributes(schedule);
     byte[] item = schedule.writeTo(new ByteSink(128)).toBytes();
-    return newEntry(GroupEntry.Kind.ATTRIBUTES, openWindows(), 0, List.of(item));
+    return newEntry(GroupEntry.Kind.ATTRIBUTES, openWindows(), SourcesBehind.NONE, List.of(item));
   }
 
   /**
@@ -255,9 +260,9 @@ final class GroupState {
   Deque<GroupEntry> sealBelow(long window, long index, boolean hasRoom, long fittingBytes) {
     sessions.setBudget(sessionBudget());
     GroupEntry.Kind seal = GroupEntry.Kind.UNTIMELY_SEAL;
-    long behind = 0;
+    SourcesBehind behind = SourcesBehind.NONE;
     if (window > oldestOpen) {
-      behind = sessions.sourcesBehind(window - 1).filter(this::speaksFor).count();
+      behind = sourcesBehind(window - 1);
       noteSeal(window, behind);
       reached = Math.max(reached, window);
       // Windows are sealed in a burst when they are overdue, or lost. That must not pass for time.
@@ -299,6 +304,14 @@ final class GroupState {
     }
   }
 
+  /** For the open windows up to this one. */
+  private SourcesBehind sourcesBehind(long window) {
+    return SourcesBehind.of(
+        sessions.sourcesBehind(window).entrySet().stream()
+            .filter(source -> speaksFor(source.getKey()))
+            .mapToLong(source -> Math.max(oldestOpen, source.getValue())));
+  }
+
   /**
    * All groups of a row hear of each batch. The first counts the source, so that it counts once.
    */
@@ -306,18 +319,15 @@ final class GroupState {
     return context.layout().groupOf(context.layout().rowStartOf(source)) == group;
   }
 
-  private void noteSeal(long below, long behind) {
+  private void noteSeal(long below, SourcesBehind behind) {
     if (below > oldestOpen) {
-      if (behind > 0 && below > recordedFrom) {
-        recorders.computeIfAbsent(below - 1, this::newRecorder);
-      }
-      recorders.subMap(oldestOpen, below).values().forEach(one -> one.sources().noteBehind(behind));
+      seals.put(below, behind);
     }
     oldestOpen = below;
   }
 
   private GroupEntry newEntry(
-      GroupEntry.Kind kind, OpenWindows open, long behind, List<byte[]> items) {
+      GroupEntry.Kind kind, OpenWindows open, SourcesBehind behind, List<byte[]> items) {
     return new GroupEntry(kind, open, reached, checkpoint, stamp, context.timeMs(), behind, items);
   }
 
@@ -406,13 +416,19 @@ final class GroupState {
 
   /** Gives up the recorder of a window whose seal is durable. */
   WindowRecorder release(long window) {
-    WindowRecorder recorder = recorders.remove(window);
-    return recorder == null ? newRecorder(window) : recorder;
+    WindowRecorder recorder =
+        Objects.requireNonNullElseGet(recorders.remove(window), () -> newRecorder(window));
+    Map.Entry<Long, SourcesBehind> seal = seals.higherEntry(window);
+    if (seal != null) {
+      recorder.sources().noteBehind(seal.getValue().at(window));
+    }
+    return recorder;
   }
 
   void dropRecordersBelow(long window) {
     recordedFrom = Math.max(recordedFrom, window);
     recorders.headMap(window).clear();
+    seals.headMap(recordedFrom, true).clear();
   }
 
   WindowRecorder newRecorder(long window) {

@@ -10,6 +10,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
+import dev.magpie.server.shard.entry.SourcesBehind;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardTable;
@@ -105,7 +106,7 @@ public final class Rehearsal {
               0,
               Stamp.NONE,
               0,
-              0,
+              SourcesBehind.NONE,
               Columns.of(batches).items());
       long timeMs = LAYOUT.startOf(WINDOW) + LAYOUT.windowMs() * sequence / ENTRIES_PER_GROUP;
       recorder.add(GroupEntry.parse(entry.toBytes()).columns(), OPEN, timeMs);

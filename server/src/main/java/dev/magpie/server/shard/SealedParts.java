@@ -4,6 +4,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.entry.GroupEntry;
+import dev.magpie.server.shard.entry.SourcesBehind;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;
 import java.util.List;
@@ -33,9 +34,12 @@ final class SealedParts {
 
   static final String DEFERRED = "an older window comes first";
 
-  /** The windows in {@code [from, to)} have no events. An outage leaves thousands in a row. */
-  private record Gap(long from, long to) {
-    static final Gap NONE = new Gap(0, 0);
+  /**
+   * The windows in {@code [from, to)} have no events, and one entry sealed them all. An outage
+   * leaves thousands in a row.
+   */
+  private record Gap(long from, long to, SourcesBehind behind) {
+    static final Gap NONE = new Gap(0, 0, SourcesBehind.NONE);
 
     boolean contains(long window) {
       return from <= window && window < to;
@@ -242,9 +246,12 @@ final class SealedParts {
     if (made != null) {
       return CompletableFuture.completedFuture(new Rebuilt(made, gap));
     }
-    return gap.contains(window)
-        ? fold(state.newRecorder(window)).thenApply(part -> new Rebuilt(part, gap))
-        : replayWithLease(window, rebuild.end(), rebuild.wanted());
+    if (gap.contains(window)) {
+      WindowRecorder empty = state.newRecorder(window);
+      empty.sources().noteBehind(gap.behind().at(window));
+      return fold(empty).thenApply(part -> new Rebuilt(part, gap));
+    }
+    return replayWithLease(window, rebuild.end(), rebuild.wanted());
   }
 
   private CompletableFuture<Rebuilt> replayWithLease(
@@ -281,10 +288,7 @@ final class SealedParts {
         entry -> {
           reached.accumulateAndGet(entry.reached(), Math::max);
           long oldest = Math.max(sealed.get(), entry.open().oldest());
-          recorders
-              .subMap(sealed.getAndSet(oldest), oldest)
-              .values()
-              .forEach(recorder -> recorder.sources().noteBehind(entry.behind()));
+          noteSeal(recorders.subMap(sealed.getAndSet(oldest), oldest), entry.behind());
           recorders
               .tailMap(oldest)
               .values()
@@ -297,15 +301,17 @@ final class SealedParts {
                 scan.forEach(record.andThen(entry -> scan.stopAfter(recorders.lastKey())))
                     .thenApplyAsync(
                         done -> {
-                          recorders
-                              .tailMap(sealed.get())
-                              .values()
-                              .forEach(recorder -> recorder.sources().noteBehind(scan.behind()));
+                          noteSeal(recorders.tailMap(sealed.get()), scan.behind());
                           WindowPart part = recorders.pollFirstEntry().getValue().seal();
                           recorders.forEach((next, its) -> madeAlong.put(next, its.seal()));
-                          return new Rebuilt(part, new Gap(reached.get() + 1, scan.oldestBeyond()));
+                          return new Rebuilt(
+                              part, new Gap(reached.get() + 1, scan.oldestBeyond(), scan.behind()));
                         },
                         context.compute()));
+  }
+
+  private static void noteSeal(Map<Long, WindowRecorder> sealed, SourcesBehind behind) {
+    sealed.forEach((window, recorder) -> recorder.sources().noteBehind(behind.at(window)));
   }
 
   /** Lets the later windows go if they take too much, and fails if the first alone does not fit. */

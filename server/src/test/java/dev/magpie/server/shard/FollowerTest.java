@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
@@ -17,6 +18,7 @@ import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.runtime.DirectLoop;
 import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.shard.session.Sessions;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
@@ -25,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulated logs never lose a durable entry. Real ones can, if an operator gives up disks. */
 class FollowerTest {
@@ -133,6 +137,52 @@ class FollowerTest {
     log.lost = 0;
 
     assertThat(datingOf(takeOver(), "first")).isNotNull();
+  }
+
+  @Test
+  void aScanThatFailsToUnpackAnEntrySkipsNothingAtTheNextTry() {
+    save("second");
+    owner.sealBelow(1, log.start(), true, Long.MAX_VALUE).forEach(e -> log.append(e.toBytes()));
+    int last = log.entries.size() - 1;
+    byte[] whole = log.entries.get(last);
+    // Its head is intact, but a further item is cut short.
+    log.entries.set(last, Bytes.concat(whole, new byte[] {9}));
+    GroupLog.Scan scan = new GroupLog(context, 0).scan(0, log.start());
+    assertThat(scan.next(1 << 20)).isCompletedExceptionally();
+
+    log.entries.set(last, whole);
+    assertThat(scan.next(1 << 20).join()).hasSameSizeAs(log.entries);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void windowsThatAreSealedTogetherEachCountTheSourcesBehindThem(boolean byAnEarlierOwner) {
+    // The source "api" sends no watermarks. This one is done with the windows 0 and 1.
+    Batch marked =
+        Batch.of(new BatchId("web", "s", 0), List.of(new Event(0, "m", "r", 1)))
+            .withWatermark(20_000);
+    owner.append(List.of(marked), owner.openWindows(), entry -> log.append(entry.toBytes()));
+    if (byAnEarlierOwner) {
+      GroupState.Replayer earlier = new GroupState(context, 0, 0).new Replayer(0);
+      log.entries.forEach(entry -> earlier.apply(GroupEntry.parse(entry), -1));
+      earlier
+          .finish()
+          .sealBelow(99, log.start(), true, Long.MAX_VALUE)
+          .forEach(e -> log.append(e.toBytes()));
+    }
+    GroupState state = stateAfterTakeOver();
+    Tenure tenure = new Tenure("group-0", 4, new DirectLoop());
+    tenure.takeOver(log, () -> {});
+    GroupMemory memory = new GroupMemory(1 << 30, () -> 0, 0);
+    SealedParts parts = new SealedParts(context, tenure, new GroupLog(context, 0), state, memory);
+    state.sealBelow(99, log.start(), true, Long.MAX_VALUE).forEach(e -> log.append(e.toBytes()));
+    parts.sealBelow(99, log.start());
+
+    for (long window = 0; window < 99; window++) {
+      assertThat(parts.partOf(window).join().counts().behind())
+          .as("window %d", window)
+          .isEqualTo(window < 2 ? 1 : 2);
+    }
   }
 
   private void save(String session) {

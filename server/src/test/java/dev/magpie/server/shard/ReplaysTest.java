@@ -10,6 +10,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
+import dev.magpie.server.shard.entry.SourcesBehind;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
@@ -22,7 +23,14 @@ class ReplaysTest {
   void entriesThatAreSmallOnlyAsColumnsBecomeBatchesOneByOne() {
     GroupEntry checkpoint =
         new GroupEntry(
-            GroupEntry.Kind.CHECKPOINT_END, OpenWindows.ALL, 0, 0, Stamp.NONE, 0, 0, List.of());
+            GroupEntry.Kind.CHECKPOINT_END,
+            OpenWindows.ALL,
+            0,
+            0,
+            Stamp.NONE,
+            0,
+            SourcesBehind.NONE,
+            List.of());
     List<GroupEntry> entries = IntStream.range(0, 20).mapToObj(ReplaysTest::ofOneLongName).toList();
     Queue<List<GroupEntry>> reads =
         new ArrayDeque<>(List.of(List.of(checkpoint), entries, List.of()));
@@ -47,7 +55,7 @@ class ReplaysTest {
         0,
         Stamp.NONE,
         0,
-        0,
+        SourcesBehind.NONE,
         Columns.of(List.of(batch)).items());
   }
 }

@@ -309,7 +309,10 @@ final class Model {
     in.signed();
     skipStamp(in);
     long ownersTimeMs = in.signed();
-    in.unsigned(); // The sources that were behind.
+    for (long steps = in.unsigned(); steps > 0; steps--) {
+      in.signed(); // From this window on, so many sources were behind.
+      in.unsigned();
+    }
     serviceOf(groupLogs.get(number)).wrote(oldest);
     scheduler.check(
         oldest >= group.sealedBelow && (oldest == firstWindow || isOlderThan(oldest - 1, 0)),

@@ -29,7 +29,7 @@ public record GroupEntry(
     long checkpoint,
     Stamp stamp,
     long timeMs,
-    long behind,
+    SourcesBehind behind,
     List<byte[]> items) {
   /** The order is part of the format. */
   public enum Kind {
@@ -58,7 +58,7 @@ public record GroupEntry(
     ByteSink out = new ByteSink(128 + sizeOf(stored)).unsigned(VERSION).unsigned(kind.ordinal());
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
     stamp.writeTo(out);
-    out.signed(timeMs).unsigned(behind);
+    behind.writeTo(out.signed(timeMs));
     stored.forEach(out::sized);
     return out.toBytes();
   }
@@ -102,7 +102,7 @@ public record GroupEntry(
         in.signed(),
         Stamp.readFrom(in),
         in.signed(),
-        in.unsigned(),
+        SourcesBehind.readFrom(in),
         List.of());
   }
 

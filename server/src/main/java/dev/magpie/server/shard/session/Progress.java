@@ -45,6 +45,10 @@ final class Progress {
     return markMs >= timeMs;
   }
 
+  long doneBelow() {
+    return doneBelow;
+  }
+
   boolean isDoneWith(long window) {
     return doneBelow > window;
   }

@@ -128,9 +128,12 @@ final class Session {
     }
   }
 
-  /** Whether it is live, and not known to be done with the window. */
-  boolean isBehind(long window) {
-    return progress != null ? !progress.isDoneWith(window) : untrackedWindow != Sessions.NOT_LIVE;
+  /** The first window that it is not known to be done with. If it is not live, there is none. */
+  long behindFrom() {
+    if (progress != null) {
+      return progress.doneBelow();
+    }
+    return untrackedWindow == Sessions.NOT_LIVE ? Long.MAX_VALUE : Long.MIN_VALUE;
   }
 
   /** Returns how many seals have passed since the last batch. */

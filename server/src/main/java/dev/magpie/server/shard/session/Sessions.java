@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -611,15 +610,18 @@ public final class Sessions {
   }
 
   /**
-   * The names of the sources that have a live session which is not done with the window, or a live
-   * exporter, which never is.
+   * The sources that have a live session which is not done with the window, or a live exporter,
+   * which never is. Each name comes with the first window that its source is not done with.
    */
-  public Stream<String> sourcesBehind(long window) {
-    Stream<String> ofSessions =
-        sessions.values().stream()
-            .filter(session -> session.isBehind(window))
-            .map(session -> session.source.name);
-    return Stream.concat(ofSessions, fingerprints.liveSources()).distinct();
+  public Map<String, Long> sourcesBehind(long window) {
+    Map<String, Long> behind = new HashMap<>();
+    for (Session session : sessions.values()) {
+      if (session.behindFrom() <= window) {
+        behind.merge(session.source.name, session.behindFrom(), Math::min);
+      }
+    }
+    fingerprints.liveSources().forEach(source -> behind.put(source, Long.MIN_VALUE));
+    return behind;
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.magpie.server.retention.Stamp;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class GroupEntryTest {
@@ -27,20 +28,20 @@ class GroupEntryTest {
     byte[] noise = new byte[3 << 20];
     new Random(1).nextBytes(noise);
     GroupEntry entry = entryOf(noise);
-    assertThat(entry.toBytes()).hasSize(noise.length + 19);
+    assertThat(entry.toBytes()).hasSize(noise.length + 21);
     assertSame(GroupEntry.parse(entry.toBytes()), entry);
   }
 
   @Test
   void theStoredFormStaysAsItIs() {
-    byte[] stored = {5, 2, 14, 16, 16, 6, 9, 10, 0, 22, 2, 3, 2, 42, 43};
+    byte[] stored = {5, 2, 14, 16, 16, 6, 9, 10, 0, 22, 1, 12, 2, 3, 2, 42, 43};
     assertSame(GroupEntry.parse(stored), entryOf(new byte[] {42, 43}));
     assertThat(entryOf(new byte[] {42, 43}).toBytes()).isEqualTo(stored);
   }
 
   @Test
   void theHeadIsReadWithoutTheItems() {
-    assertSame(GroupEntry.parseHead(Arrays.copyOf(entryOf(NAMES).toBytes(), 11)), entryOf());
+    assertSame(GroupEntry.parseHead(Arrays.copyOf(entryOf(NAMES).toBytes(), 13)), entryOf());
   }
 
   @Test
@@ -64,7 +65,7 @@ class GroupEntryTest {
         3,
         new Stamp(9, 5),
         11,
-        2,
+        SourcesBehind.of(LongStream.of(6, 6)),
         List.of(items));
   }
 

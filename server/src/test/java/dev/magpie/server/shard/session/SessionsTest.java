@@ -474,7 +474,7 @@ class SessionsTest {
     offer(marked(0, 0, endMs - 1));
     offer(withdrawnFirst ? withdrawal : overtaking);
     offer(withdrawnFirst ? overtaking : withdrawal);
-    assertThat(sessions.sourcesBehind(10)).containsExactly("api-1");
+    assertThat(sessions.sourcesBehind(10)).containsOnlyKeys("api-1");
 
     offer(marked(3, 2, endMs));
     assertThat(sessions.sourcesBehind(10)).isEmpty();
@@ -610,11 +610,11 @@ class SessionsTest {
   void sessionsForWhoseProgressThereIsNoRoomAreBehindForAsLongAsTheyAreLive() {
     int sources = fill(i -> firstBatchOf("source-" + i, "s"), Reason.SESSIONS_FULL);
     reload();
-    assertThat(sessions.sourcesBehind(10).count()).isEqualTo(sources);
+    assertThat(sessions.sourcesBehind(10)).hasSize(sources);
     age(1);
-    assertThat(sessions.sourcesBehind(11).count()).isEqualTo(sources);
+    assertThat(sessions.sourcesBehind(11)).hasSize(sources);
     age(1);
-    assertThat(sessions.sourcesBehind(12).count()).isZero();
+    assertThat(sessions.sourcesBehind(12)).isEmpty();
   }
 
   private static Batch marked(long sequence, long markWindow) {
