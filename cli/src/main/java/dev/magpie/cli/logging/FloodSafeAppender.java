@@ -8,6 +8,7 @@ import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,8 @@ public final class FloodSafeAppender extends ConsoleAppender<ILoggingEvent> {
   private record Origin(String logger, Level level, @Nullable String exception) {}
 
   private final Map<Origin, Ration> rations = new ConcurrentHashMap<>();
+  private final LogOutput output = new LogOutput();
+  private final AtomicLong dropped = new AtomicLong();
 
   @Override
   protected void append(ILoggingEvent event) {
@@ -42,19 +45,33 @@ public final class FloodSafeAppender extends ConsoleAppender<ILoggingEvent> {
         return;
       }
       if (leftOut > 0) {
-        super.append(notice(origin, leftOut));
+        write(notice(origin.logger, origin.level, "({} lines left out)", leftOut));
       }
     }
-    super.append(event);
+    write(event);
   }
 
-  private ILoggingEvent notice(Origin origin, long leftOut) {
+  private void write(ILoggingEvent event) {
+    long before = dropped.getAndSet(0);
+    String template = "({} lines left out while the output was blocked)";
+    if (before > 0 && !offer(notice(getClass().getName(), Level.WARN, template, before))) {
+      dropped.addAndGet(before + 1);
+    } else if (!offer(event)) {
+      dropped.incrementAndGet();
+    }
+  }
+
+  private boolean offer(ILoggingEvent event) {
+    return output.write(getEncoder().encode(event), getOutputStream());
+  }
+
+  private ILoggingEvent notice(String logger, Level level, String template, long leftOut) {
     LoggerContext loggers = (LoggerContext) getContext();
     return new LoggingEvent(
         getClass().getName(),
-        loggers.getLogger(origin.logger),
-        origin.level,
-        "({} lines left out)",
+        loggers.getLogger(logger),
+        level,
+        template,
         null,
         new Object[] {leftOut});
   }

@@ -10,10 +10,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.net.SocketException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
@@ -112,6 +118,44 @@ class LoggingTest {
     assertThat(line.path("template").asText()).isEqualTo("{} took {} ms");
     assertThat(line.at("/values/1").intValue()).isEqualTo(7);
     assertThat(line.path("stack").asText()).contains("IOException: why", "LoggingTest");
+  }
+
+  @Test
+  void anOutputThatBlocksHoldsNobodyUpAndWhatIsLeftOutIsCounted() throws Exception {
+    CompletableFuture<Void> read = new CompletableFuture<>();
+    ByteArrayOutputStream written = new ByteArrayOutputStream();
+    OutputStream fullPipe =
+        new OutputStream() {
+          @Override
+          public void write(int value) {
+            read.join();
+            written.write(value);
+          }
+        };
+    int logged = 50;
+    PrintStream real = System.err;
+    System.setErr(new PrintStream(fullPipe, true, UTF_8));
+    try {
+      org.slf4j.Logger logger = LoggerFactory.getLogger("dev.magpie.Blocked");
+      Runnable logging =
+          () -> IntStream.range(0, 50).forEach(i -> logger.warn("line" + i + "x".repeat(50_000)));
+      assertThat(CompletableFuture.runAsync(logging)).succeedsWithin(Duration.ofSeconds(10));
+
+      read.complete(null);
+      while (logged < 500 && !written.toString(UTF_8).contains("afterwards")) {
+        LoggerFactory.getLogger("dev.magpie.Blocked" + logged).warn("afterwards {}.", logged++);
+        Thread.sleep(20);
+      }
+    } finally {
+      read.complete(null);
+      System.setErr(real);
+    }
+    String all = written.toString(UTF_8);
+    long kept = all.lines().filter(line -> line.contains("xxx")).count();
+    assertThat(all.replace("x", "")).containsSubsequence("line0", "line1", "output was blocked");
+    Matcher notice = Pattern.compile("(\\d+) lines left out while").matcher(all);
+    assertThat(notice.find()).isTrue();
+    assertThat(kept + Long.parseLong(notice.group(1))).isBetween(50L, logged - 1L);
   }
 
   private static io.github.merlimat.slog.Logger slog(String name) {
