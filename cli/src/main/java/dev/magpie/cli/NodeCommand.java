@@ -2,6 +2,7 @@ package dev.magpie.cli;
 
 import dev.magpie.cli.logging.LogEncoder;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.net.KnownAddresses;
 import dev.magpie.server.node.Node;
 import dev.magpie.server.runtime.Threads;
 import java.nio.file.Files;
@@ -34,6 +35,7 @@ final class NodeCommand implements Callable<Integer> {
     if (!Files.isReadable(config) || Files.isDirectory(config)) {
       throw new IllegalArgumentException("cannot read " + config);
     }
+    KnownAddresses.install();
     NodeConfig settings = NodeConfig.read(config);
     LogEncoder.speakFor(settings.id());
     Node node = Node.start(settings, InstantSource.system());
