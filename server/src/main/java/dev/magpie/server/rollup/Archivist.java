@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.log.LogStore;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.publish.SideLog;
-import dev.magpie.server.publish.SummaryWriter;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.takeover.Tenure;
@@ -90,12 +90,20 @@ final class Archivist {
                 return NOT_STORED;
               }
               try {
-                byte[] bytes = archive.make(block, children).toBytes();
-                return bytes.length > SummaryWriter.MAX_BYTES ? NOT_STORED : bytes;
+                return storedFormOf(archive.make(block, children));
               } catch (Refusal tooLarge) {
                 return NOT_STORED;
               }
             });
+  }
+
+  /**
+   * Eight blocks that are too large for an entry are also too large for {@link RangeMerger}. With a
+   * lower limit, a reader would have to make several levels anew, which takes longer than it may.
+   */
+  static byte[] storedFormOf(RangeSummary block) {
+    byte[] bytes = block.toBytes();
+    return bytes.length > LogStore.MAX_ENTRY_BYTES ? NOT_STORED : bytes;
   }
 
   /** If it fails, the next one makes up for it. */

@@ -11,6 +11,7 @@ import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardRecorder;
 import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RangeMergerTest {
@@ -32,6 +33,22 @@ class RangeMergerTest {
     assertThatThrownBy(() -> fold(Long.MAX_VALUE, window -> window))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining("too many regions");
+  }
+
+  @Test
+  @Tag("slow")
+  void aBlockThatCanBeFoldedFurtherIsAlsoStored() {
+    ShardRecorder shard = new ShardRecorder(context.foldSettings(), 0);
+    for (int region = 0; region < 3400; region++) {
+      String name = "r" + region;
+      for (double latencyUs = 1000; latencyUs < 1e12; latencyUs *= 1.008) {
+        shard.add("m", name, (long) latencyUs);
+      }
+    }
+    RangeSummary block = RangeSummary.of(shard.seal(0).withoutRanks(), 0);
+    assertThat(block.toBytes().length).isBetween(3 << 20, 15 << 18);
+
+    assertThat(Archivist.storedFormOf(block).length).isEqualTo(block.toBytes().length);
   }
 
   private RangeSummary fold(long windows, LongUnaryOperator listOf) {
