@@ -29,3 +29,8 @@ A log that is never written grows by one id for each takeover and roll-over, in 
 
 `ManifestTest.aSegmentThatWasDroppedAsEmptyIsNeverTakenForLost`. Beside it, `oneThatWasLostAmongManyEmptyOnesStillIs` shows that no loss is hidden, and `aTailStaysSmallAndAManifestThatItCompletesForgetsNoEmptySegment` covers the tail.
 `LongManifestTest.soDoesTheListOfEmptySegmentsThatOneHasReplaced` stores half a million ids in the real metadata store.
+
+## Review
+
+A tester who did not write the fix restarted the publisher 38 times on real nodes while a storage node was away, so that the results log dropped more than 32 empty segments. Each takeover worked, the tail named 32, and the returning node reported no loss.
+The old code reported none either, since that node held no entry of those segments. So this shows only that the stubs do no harm. The false report itself, and stubs in pages, were only read.

@@ -45,3 +45,15 @@ The protocol of the bookies has changed: the key of an append gives four of its 
 In `ResumedWriterTest`, `theMembersKnowOfARollOverBeforeTheManifestDoes` has a real writer roll over without sending its tail, and sends the resumed writer's entry by hand.
 `norToOneThatItClosedJustBeforeItWentDown` has a real resumed writer, and makes the roll-over by hand, which now includes the announcement.
 `itAnnouncesNoRollOverOfASegmentThatIsClosed` covers the read of the manifest, `aRollOverWaitsForItsPendingEntriesToReachTheNewLedger` the wait for pending entries, and `norThroughAMemberThatHasTheTailButNothingOfTheOldLedger` the second case.
+
+## Review
+
+A tester who did not write the fix showed the first case on real nodes. CRIU took a snapshot of a writer, a proxy killed it as it sent the next roll-over's tail, and it was resumed without the metadata.
+Before the fix, its next event got a receipt and was missing from the replay. With the fix it got no receipt. Each build ran once with a bookie on the writer's machine, and once without.
+
+No event was lost while segments rolled over every two seconds, under 145 random faults and recoveries on five nodes, and 69 with an external BookKeeper. The limit of 200 ms was only read.
+
+The change to the key did not raise `Version.FORMAT`. Builds from before and after it therefore joined one cluster and refused each other's appends, so a rolling upgrade between them stalled.
+
+`norToOneThatItClosedJustBeforeItWentDown` now sends the announcement itself, so it alone would not notice a writer that announces nothing. `theMembersKnowOfARollOverBeforeTheManifestDoes` would, and together they are as strict as before.
+`SimulatedBookie` counts no roll-overs, and so behaves as it did.

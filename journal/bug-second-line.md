@@ -71,3 +71,7 @@ The reading also found [a drill that is many runs ahead](bug-drill-ahead-by-many
 A second reviewer tried the wait with two of five machines away. A rolling restart does not meet it, and a restart of two members together with the writer does.
 That review also took out a false claim, that some logs begin only with the first large result. So to wait before a first segment costs little, and that wait was added since.
 A third engineer read the change that lets `aSegmentIsKeptThoughAllThatKnowOfItAreDown` try its takeover again. Each try must still fail, and the reason must still come to name d and e, so the test gives up nothing that a promise needs.
+
+A tester who did not write the fix tried the wait before a first segment on real nodes. A new cluster of 34 nodes, of which 20 stored, served nine seconds after its shard owners were started.
+A new cluster of five that had lost two storage machines waited and named them, and went on after one `give-up`. The lost first segment itself was only read.
+`soIsTheFirstSegmentOfALog` used to demand entries that only stopped nodes held. It now demands a refusal and then every entry, which gives up nothing that a promise needs.
