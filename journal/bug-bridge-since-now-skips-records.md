@@ -20,7 +20,7 @@ To begin every later partition at its start would need no new field. But if a fi
 
 ## Cost
 
-The mark has a new field, `since_ms`. Earlier marks are read as before, and get the time of the next bridge that opens them. With `--since`, a bridge reads all of the group's offsets at each rebalance.
+The mark has a new field, `beginning`, which [also holds the number of partitions](bug-bridge-added-partition-old-timestamps.md). Earlier marks are read as before, and get the time of the next bridge that opens them. With `--since`, a bridge reads all of the group's offsets at each rebalance.
 A later `--since` no longer skips anything in a group that has begun, even in a partition whose offset was deleted. A bridge that ends before it has joined the group has not begun it.
 
 ## Test

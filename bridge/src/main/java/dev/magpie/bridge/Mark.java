@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence when the plan was made, so that the cluster knows a retry of any age
  * @param refused a bit for each offset that is set aside for its region, in Base64
  * @param spent likewise for each that an earlier, withdrawn sequence has settled, saved or refused
- * @param sinceMs the time at which the group began to read, or 0 for the topic's start. A partition
- *     that is added later begins there too. Null if no bridge has noted it
+ * @param beginning that of the whole group, for partitions without a mark. Null until it is noted
  */
 record Mark(
     long offset,
@@ -36,7 +35,7 @@ record Mark(
     String refused,
     String spent,
     Counts counts,
-    @Nullable Long sinceMs) {
+    @Nullable Beginning beginning) {
   private static final String PREFIX = "magpie1 ";
 
   /** A plan spans no more, so that its bits fit the 4,096 characters that a broker takes. */
@@ -76,8 +75,8 @@ record Mark(
     return new OffsetAndMetadata(offset, PREFIX + new String(Json.toBytes(this), UTF_8));
   }
 
-  /** Notes when the group began, unless that is known. */
-  Mark withBeginning(long timeMs) {
+  /** Notes where the group began, unless that is known. */
+  Mark withBeginning(Beginning ofGroup) {
     return new Mark(
         offset,
         end,
@@ -86,7 +85,7 @@ record Mark(
         refused,
         spent,
         counts,
-        requireNonNullElse(sinceMs, timeMs));
+        requireNonNullElse(beginning, ofGroup));
   }
 
   boolean hasPlan() {
@@ -95,7 +94,7 @@ record Mark(
 
   Mark planning(long newEnd, long nowMs) {
     return new Mark(
-        offset, newEnd, session, Math.max(sequence, nowMs), refused, spent, counts, sinceMs);
+        offset, newEnd, session, Math.max(sequence, nowMs), refused, spent, counts, beginning);
   }
 
   /** The rest of the plan under the next name, or its first half if it was too large. */
@@ -110,7 +109,7 @@ record Mark(
     long newEnd = withdrawn.tooLarge() && rest.size() > 1 ? rest.get(rest.size() / 2) : end;
     Mark after =
         new Mark(
-            offset, newEnd, session, next, encode(nowRefused), encode(nowSpent), counts, sinceMs);
+            offset, newEnd, session, next, encode(nowRefused), encode(nowSpent), counts, beginning);
     return next - nowMs > MAX_AHEAD_MS ? after.renamed(nowMs) : after;
   }
 
@@ -133,13 +132,20 @@ record Mark(
         from(end, refused),
         from(end, spent),
         counts.plus(outcome),
-        sinceMs);
+        beginning);
   }
 
   /** Passes over offsets that hold no record, such as those of aborted transactions. */
   Mark movedTo(long later) {
     return new Mark(
-        later, later, session, sequence, from(later, refused), from(later, spent), counts, sinceMs);
+        later,
+        later,
+        session,
+        sequence,
+        from(later, refused),
+        from(later, spent),
+        counts,
+        beginning);
   }
 
   /** The same bits, counted from a later offset. */
@@ -149,7 +155,7 @@ record Mark(
 
   /** The same plan under a name that the cluster has never seen. */
   Mark renamed(long nowMs) {
-    return new Mark(offset, end, newSession(), nowMs, refused, spent, counts, sinceMs);
+    return new Mark(offset, end, newSession(), nowMs, refused, spent, counts, beginning);
   }
 
   private static String encode(BitSet bits) {

@@ -132,12 +132,12 @@ final class Membership implements AutoCloseable {
       return;
     }
     Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(Set.copyOf(unopened));
-    long sinceMs = beginningMs();
+    Beginning beginning = beginning();
     for (TopicPartition partition : unopened) {
       OffsetAndMetadata stored = committed.get(partition);
       Mark mark =
-          stored == null ? Mark.startingAt(firstOffsetOf(partition, sinceMs)) : Mark.of(stored);
-      mark = mark.withBeginning(sinceMs);
+          stored == null ? Mark.startingAt(firstOffsetOf(partition, beginning)) : Mark.of(stored);
+      mark = mark.withBeginning(beginning);
       consumer.seek(partition, mark.offset());
       lanes.put(partition, new Lane(partition, mark, settings.inDoubtFor(partition.partition())));
     }
@@ -146,23 +146,26 @@ final class Membership implements AutoCloseable {
   }
 
   /** "Now" is another time for each bridge, so the earliest that the group knows of holds. */
-  private long beginningMs() {
+  private Beginning beginning() {
     Long toldMs = settings.sinceMs();
     if (toldMs == null) {
-      return 0;
+      return Beginning.TOPIC_START;
     }
+    Beginning told =
+        new Beginning(toldMs, consumer.partitionsFor(settings.topic(), PATIENCE).size());
     return marksOf(consumer, settings.topic(), PATIENCE)
-        .mapToLong(mark -> requireNonNullElse(mark.sinceMs(), toldMs))
-        .reduce(toldMs, Math::min);
+        .map(mark -> requireNonNullElse(mark.beginning(), told))
+        .reduce(told, Beginning::earliest);
   }
 
-  private long firstOffsetOf(TopicPartition partition, long sinceMs) {
-    if (sinceMs == 0) {
+  private long firstOffsetOf(TopicPartition partition, Beginning beginning) {
+    if (beginning.isAtStartOf(partition.partition())) {
       return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
     }
     // In this order, so that a record that comes in between is not passed over.
     long end = requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
-    OffsetAndTimestamp first = consumer.offsetsForTimes(Map.of(partition, sinceMs)).get(partition);
+    OffsetAndTimestamp first =
+        consumer.offsetsForTimes(Map.of(partition, beginning.timeMs())).get(partition);
     return first == null ? end : first.offset();
   }
 

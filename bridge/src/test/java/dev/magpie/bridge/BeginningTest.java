@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
@@ -24,23 +25,24 @@ import org.junit.jupiter.api.Test;
 /** Where one bridge after another begins to read. The cluster is out of reach throughout. */
 class BeginningTest {
   private static final TopicPartition FIRST = new TopicPartition("t", 0);
-  private static final TopicPartition ADDED = new TopicPartition("t", 1);
+  private static final TopicPartition SECOND = new TopicPartition("t", 1);
 
   private final Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+  private int partitions = 2;
 
   /** In each partition, a record's offset is its time. */
   private final class Kafka extends MockConsumer<byte[], byte[]> {
     Kafka() {
       super("earliest");
-      updateBeginningOffsets(Map.of(FIRST, 0L, ADDED, 0L));
-      updateEndOffsets(Map.of(FIRST, 1000L, ADDED, 1000L));
+      updateBeginningOffsets(Map.of(FIRST, 0L, SECOND, 0L));
+      updateEndOffsets(Map.of(FIRST, 1000L, SECOND, 1000L));
     }
 
     @Override
     public List<PartitionInfo> partitionsFor(String topic, Duration patience) {
-      return List.of(
-          new PartitionInfo(topic, 0, null, null, null),
-          new PartitionInfo(topic, 1, null, null, null));
+      return IntStream.range(0, partitions)
+          .mapToObj(number -> new PartitionInfo(topic, number, null, null, null))
+          .toList();
     }
 
     @Override
@@ -71,22 +73,31 @@ class BeginningTest {
   }
 
   @Test
-  void anAddedPartitionBeginsAtTheTimeAtWhichTheGroupDid() throws Exception {
+  void anAddedPartitionBeginsAtItsStartHoweverOldItsRecordsAre() throws Exception {
+    partitions = 1;
+    beginningOf(FIRST, 100L);
+    partitions = 2;
+    beginningOf(FIRST, 300L);
+    assertThat(beginningOf(SECOND, 500L)).isZero();
+  }
+
+  @Test
+  void aPartitionThatNoBridgeHasOpenedBeginsAtTheTimeAtWhichTheGroupDid() throws Exception {
     beginningOf(FIRST, 100L);
     beginningOf(FIRST, 300L);
-    assertThat(beginningOf(ADDED, 500L)).isEqualTo(100);
+    assertThat(beginningOf(SECOND, 500L)).isEqualTo(100);
   }
 
   @Test
   void orAtItsStartIfTheGroupBeganAtTheTopicsStart() throws Exception {
     beginningOf(FIRST, null);
-    assertThat(beginningOf(ADDED, 500L)).isZero();
+    assertThat(beginningOf(SECOND, 500L)).isZero();
   }
 
   @Test
   void anOffsetThatWasSetFromOutsideBringsNoHistoryIn() throws Exception {
     offsets.put(FIRST, new OffsetAndMetadata(7));
-    assertThat(beginningOf(ADDED, 500L)).isEqualTo(500);
+    assertThat(beginningOf(SECOND, 500L)).isEqualTo(500);
   }
 
   /** Runs a bridge that has this partition for a moment. */
