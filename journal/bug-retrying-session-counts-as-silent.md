@@ -1,4 +1,4 @@
-# A session that only retries counts as silent
+# A retry just before a takeover does not end a session's silence
 
 Status: open.
 
@@ -9,17 +9,21 @@ By reading, it matters where a source spans groups and one of them refuses for o
 
 ## Cause
 
-A session's age is counted from its last new batch. A retry is answered from the table of sessions and leaves no trace in the log, from which that table is made.
+A session's age was counted from its last new batch. A retry is answered from the table of sessions and leaves no trace in the log, from which that table is made.
 
 ## Fix
 
-None has been tried. An owner could note retries in its table, and the next checkpoint would carry that to its heirs. But the table would then no longer follow from the log alone, unless a retry of an old session got an entry of its own.
-`RetryScenariosTest.aReceiptRepeatsForFifteenMinutesAndThenTheRetryIsRefused` expects the present behaviour, since it is refused soon after a retry, and would have to be replaced.
+The owner notes a retry in its table, which ends the session's silence. Checkpoints carry that to the next owner. A large table is written rarely, so a retry makes a checkpoint due five minutes after the last.
+An owner that has missed a retry only forgets sooner, which is always safe. A sender that keeps retrying now keeps its receipt, also through takeovers.
+
+What stays open is a takeover between a retry and the next checkpoint, which forgets that retry. It shows only if the session is otherwise silent for 15 minutes.
+To close it, a retry would need an entry of its own before it is answered, which is a new kind of entry in the log. A checkpoint at every seal would only shorten the gap, and would let a sender multiply what is written.
 
 ## Cost
 
-None.
+While retries come, a table of over about 1 MB is written every five minutes, which is more often than its size alone would allow. A session that keeps retrying does not expire.
 
 ## Test
 
-`RetryScenariosTest.aSessionThatKeepsRetryingIsNotSilent`, which is expected to fail.
+`RetryScenariosTest.aSessionThatKeepsRetryingIsNotSilent` and `CheckpointTest.retriesReachTheNextOwnerHoweverLargeTheTableIs` failed before the fix. `CheckpointTest.aRetryJustBeforeATakeoverCountsToo` shows what is left, and is expected to fail.
+`RetryScenariosTest.aReceiptRepeatsForFifteenMinutesAndThenTheRetryIsRefused` expected a refusal half a minute after a retry, which was this bug. It now checks the same two moments with two sessions.

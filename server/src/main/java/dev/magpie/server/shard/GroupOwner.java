@@ -640,6 +640,9 @@ final class GroupOwner {
             added = saveSpans(letter, open, hasRoom, mayBeBehind, answers);
           } else {
             OpenWindows earlier = state.sessions().datingOf(batch.id(), batch.label());
+            if (earlier != null) {
+              state.noteRetry(batch.id());
+            }
             OpenWindows dating =
                 earlier != null ? earlier : admit(batch, open, hasRoom, mayBeBehind);
             answers.add(() -> letter.answer().complete(dating));

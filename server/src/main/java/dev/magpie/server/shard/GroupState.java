@@ -2,6 +2,7 @@ package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.OpenWindows;
@@ -27,7 +28,7 @@ import java.util.function.Consumer;
 
 /**
  * What a group's log implies: the saved batches, the open windows and their summaries. It makes the
- * log's next entries, and whoever replays them gets the same state. Not thread-safe.
+ * log's next entries, and whoever replays them gets the same state, but for the retries since the last checkpoint. Not thread-safe.
  *
  * <p>An owner's state runs ahead with the entries that are being appended, so that appends can
  * overlap. That is safe because nothing is answered before those entries are durable, and the state
@@ -43,6 +44,9 @@ final class GroupState {
 
   /** While the disks are full, a checkpoint waits for this multiple of the sessions' heap bytes. */
   private static final int RARITY_WITHOUT_ROOM = 64;
+
+  /** A third of the silence after which the next owner would forget a session's batches. */
+  private static final long RETRIES_LOGGED_WITHIN_MS = 5 * 60_000;
 
   private final Context context;
   private final FoldSettings foldSettings;
@@ -62,6 +66,7 @@ final class GroupState {
   private long checkpointBytes;
   // The batches since the last checkpoint, and a small checkpoint's worth for each seal.
   private long bytesSinceCheckpoint;
+  private boolean retriedSinceCheckpoint;
   private long lastEntryMs;
   // The windows below this one may have had events in entries that are lost.
   private long lostBelow = Long.MIN_VALUE;
@@ -246,6 +251,15 @@ final class GroupState {
     summarise(columns, entry);
   }
 
+  /**
+   * A retry gets no entry, so the next owner learns of it from a checkpoint. One that does not may
+   * forget the session's batches sooner, which is always safe.
+   */
+  void noteRetry(BatchId id) {
+    sessions.noteRetry(id);
+    retriedSinceCheckpoint = true;
+  }
+
   /** The entry that makes this the schedule of the spans' attributes. */
   GroupEntry decide(AttributeSchedule schedule) {
     sessions.setSpanAttributes(schedule);
@@ -333,16 +347,20 @@ final class GroupState {
 
   /**
    * Senders decide how large a checkpoint is. So a large one waits until as much else has been
-   * logged, which at most doubles both what is written and what a new owner reads.
+   * logged, which at most doubles both what is written and what a new owner reads. Retries shorten that wait to five minutes.
    *
    * <p>The disks' reserve must last until events expire. So without room a checkpoint is written
    * only if the last one keeps them from being trimmed, or so rarely that it adds under 300 bytes
    * to each seal. A log's first checkpoint has no sessions, and is therefore always due.
    */
   private boolean isCheckpointDue(boolean hasRoom) {
+    long ageMs = stamp.servedMs() - checkpointServedMs;
+    if (hasRoom && retriedSinceCheckpoint && ageMs >= RETRIES_LOGGED_WITHIN_MS) {
+      return true;
+    }
     // The table's heap bounds the next checkpoint, and is the lesser once a flood has expired.
     long bytes = Math.min(checkpointBytes, sessions.heapBytes());
-    boolean holdsUpTrimming = stamp.servedMs() - checkpointServedMs > context.retentionMs();
+    boolean holdsUpTrimming = ageMs > context.retentionMs();
     return bytesSinceCheckpoint
         >= (hasRoom || holdsUpTrimming ? bytes : RARITY_WITHOUT_ROOM * sessions.heapBytes());
   }
@@ -351,6 +369,7 @@ final class GroupState {
     checkpointServedMs = stamp.servedMs();
     checkpointBytes = bytesOf(parts);
     bytesSinceCheckpoint = 0;
+    retriedSinceCheckpoint = false;
   }
 
   private static long bytesOf(Collection<byte[]> parts) {

@@ -8,6 +8,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.entry.GroupEntry;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sender decides how large the table of sessions is, so it must not be written at every seal. */
 class CheckpointTest {
@@ -123,6 +125,38 @@ class CheckpointTest {
       assertThat(owner.checkpoint() > checkpoint).isEqualTo(hasRoom);
     }
     assertThat(replay().sessions().usage().all()).isEqualTo(SESSIONS + 2);
+  }
+
+  @Test
+  void retriesReachTheNextOwnerHoweverLargeTheTableIs() {
+    Batch retried = batchOf("api");
+    save(List.of(retried));
+    // So many that their size alone would keep two checkpoints over 15 minutes apart.
+    for (int flood = 0; flood < 3; flood++) {
+      String name = flood + "%0127d";
+      save(IntStream.range(0, SESSIONS).mapToObj(i -> batchOf(name.formatted(i))).toList());
+    }
+    for (int i = 0; i < 100; i++) {
+      owner.noteRetry(retried.id());
+      seal(true);
+    }
+
+    assertThat(replay().sessions().hasSaved(retried.id(), retried.label())).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A retry reaches the log only with the next checkpoint",
+      withExceptions = Refusal.class)
+  void aRetryJustBeforeATakeoverCountsToo() {
+    Batch retried = batchOf("api");
+    save(List.of(retried));
+    IntStream.range(0, 80).forEach(i -> seal(true));
+    owner.noteRetry(retried.id());
+    owner = replay();
+    IntStream.range(0, 20).forEach(i -> seal(true));
+
+    assertThat(owner.sessions().hasSaved(retried.id(), retried.label())).isTrue();
   }
 
   private void save(List<Batch> batches) {

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits that the short random runs never meet. The model objects if a batch is saved twice. */
 class RetryScenariosTest {
@@ -38,9 +37,13 @@ class RetryScenariosTest {
   @Test
   void aReceiptRepeatsForFifteenMinutesAndThenTheRetryIsRefused() {
     Batch batch = batch(0, 1);
+    // A retry ends its session's silence, so each side of the limit needs a session of its own.
+    Batch twin = batch("twin", 0, 1);
+    CompletableFuture<Integer> twinsAnswer = send(other, twin);
     assertThat(answerTo(batch)).isEqualTo(SAVED);
+    assertThat(twinsAnswer).isCompletedWithValue(SAVED);
     world.scheduler.runFor(15 * MINUTE_MS - 2 * FRESH_MS);
-    assertThat(answerTo(batch)).isEqualTo(SAVED);
+    assertThat(answerTo(twin)).isEqualTo(SAVED);
     world.scheduler.runFor(MINUTE_MS / 2);
     owner.crash();
     assertThat(answerTo(batch)).isEqualTo(Refusal.TOO_OLD);
@@ -49,15 +52,14 @@ class RetryScenariosTest {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "A retry leaves no trace in the log, so its session counts as silent",
-      withExceptions = AssertionError.class)
   void aSessionThatKeepsRetryingIsNotSilent() {
     Batch batch = batch(0, 1);
     for (int minute = 0; minute < 17; minute++) {
       assertThat(answerTo(batch)).as("after %d minutes", minute).isEqualTo(SAVED);
       world.scheduler.runFor(MINUTE_MS - FRESH_MS);
     }
+    owner.crash();
+    assertThat(answerTo(batch)).as("from the next owner").isEqualTo(SAVED);
   }
 
   @Test
@@ -112,7 +114,11 @@ class RetryScenariosTest {
   }
 
   private Batch batch(long sequence, int size) {
-    BatchId id = new BatchId("api", "session", sequence);
+    return batch("session", sequence, size);
+  }
+
+  private Batch batch(String session, long sequence, int size) {
+    BatchId id = new BatchId("api", session, sequence);
     Event event = new Event(world.scheduler.timeOfDayMs(), SHOP, "eu", 1);
     return Batch.of(id, world.model.send(id, Collections.nCopies(size, event)).events());
   }

@@ -136,7 +136,11 @@ final class Session {
     return untrackedWindow == Sessions.NOT_LIVE ? Long.MAX_VALUE : Long.MIN_VALUE;
   }
 
-  /** Returns how many seals have passed since the last batch. */
+  void noteRetry() {
+    idleSeals = 0;
+  }
+
+  /** Returns how many seals have passed since the last batch or retry. */
   long age() {
     idleSeals = Math.min(idleSeals, Integer.MAX_VALUE - 1) + 1;
     return idleSeals;

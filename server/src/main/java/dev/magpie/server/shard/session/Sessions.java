@@ -179,6 +179,14 @@ public final class Sessions {
     return datings.get(session.datingAt(place));
   }
 
+  /** A session that repeats a known batch is not silent. */
+  public void noteRetry(BatchId id) {
+    Session session = sessions.get(new Key(id));
+    if (session != null) {
+      session.noteRetry();
+    }
+  }
+
   /** From now on a batch from before this time is too old to tell, unless it is known as saved. */
   public void noteLoss(long belowMs) {
     lostBelowMs = Math.max(lostBelowMs, belowMs);
