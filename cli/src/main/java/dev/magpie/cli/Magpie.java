@@ -28,9 +28,11 @@ import dev.magpie.protocol.Version;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 
@@ -78,7 +80,7 @@ public final class Magpie {
   private Magpie() {}
 
   public static void main(String[] args) {
-    CommandLine magpie = commandLine();
+    CommandLine magpie = commandLine().setOut(new StandardOutput());
     try {
       System.exit(magpie.execute(Arguments.asTyped(args)));
     } catch (IllegalArgumentException | Error beyondPicocli) {
@@ -96,9 +98,20 @@ public final class Magpie {
         // A merchant's name may begin with @.
         .setExpandAtFiles(false)
         .registerConverter(URI.class, Magpie::url)
+        .setExecutionStrategy(Magpie::run)
         .setParameterExceptionHandler((mistake, args) -> Failures.ofUsage(mistake))
         .setExecutionExceptionHandler(
             (failure, command, parsed) -> Failures.ofRun(failure, command));
+  }
+
+  /** A command whose output is not whole has failed, although it was left to finish its work. */
+  private static int run(ParseResult parsed) {
+    int status = new CommandLine.RunLast().execute(parsed);
+    List<CommandLine> commands = parsed.asCommandLineList();
+    CommandLine command = commands.get(commands.size() - 1);
+    return status == 0 && command.getOut().checkError()
+        ? Failures.ofRun(StandardOutput.failureOf(command.getOut()), command)
+        : status;
   }
 
   /** An address without its scheme is a common slip, which the JDK calls an illegal character. */

@@ -126,6 +126,25 @@ class VerifyCommandTest {
     assertThat(err.toString()).containsOnlyOnce("are lost").contains("windows 5 to 6 are lost");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"top", "top --once", "rollup --from 2 --to 2", "verify --from 2 --to 2"})
+  void aCommandFailsIfItsOutputCannotBeWritten(String command) throws IOException {
+    streamWithTwoLost();
+    documents.put("/v1/windows/latest", documents.get("/v1/windows/2"));
+    publishRollup(2, List.of());
+    PrintWriter broken = new PrintWriter(out);
+    broken.close();
+    String url = " --json --url http://127.0.0.1:" + node.getAddress().getPort();
+
+    int status =
+        Magpie.commandLine()
+            .setOut(broken)
+            .setErr(new PrintWriter(new StringWriter()))
+            .execute((command + url).split(" ", -1));
+
+    assertThat(status).isEqualTo(1);
+  }
+
   /** Windows 2 to 7, of which 5 and 6 are lost. */
   private void streamWithTwoLost() throws IOException {
     StringBuilder events = new StringBuilder();

@@ -76,7 +76,7 @@ public final class TopCommand implements Callable<Integer> {
                         + expected
                         + " to "
                         + (result.window() - 1)
-                        + " are lost.");
+                        + " are lost, or have expired.");
           }
           expected = result.window() + 1;
         } else {

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Results as they are published: each once, in order, and with a gap only where a node has said
- * that the results are lost. It listens to all the given nodes at once and takes whichever is
- * first, so a dead or paused node costs no time.
+ * that the results are lost, or no longer keeps them. It listens to all the given nodes at once and
+ * takes whichever is first, so a dead or paused node costs no time.
  */
 public final class ResultFeed implements AutoCloseable {
   /** A result, and the wall-clock time at which it first arrived. */
@@ -34,7 +34,6 @@ public final class ResultFeed implements AutoCloseable {
   private final List<Thread> listeners = new ArrayList<>();
   private volatile @Nullable Long lastWindow;
   private volatile String trouble = "";
-  private boolean begun;
 
   private ResultFeed(ClusterApi cluster, @Nullable Long lastWindow) {
     this.lastWindow = lastWindow;
@@ -102,10 +101,12 @@ public final class ResultFeed implements AutoCloseable {
     Map<String, String> resume = last == null ? Map.of() : Map.of("Last-Event-ID", last.toString());
     try (ResultStream stream =
         new ResultStream(node.exchange(node.connect("/v1/stream", resume), null))) {
-      for (String json; (json = stream.next()) != null; ) {
+      // A stream that is resumed begins later than asked only if the results between have expired.
+      boolean mayLeap = last != null;
+      for (String json; (json = stream.next()) != null; mayLeap = false) {
         long nowMs = System.currentTimeMillis();
         Arrival arrival = new Arrival(Json.MAPPER.readValue(json, WindowResult.class), nowMs);
-        if (!offer(arrival, stream.lostBefore())) {
+        if (!offer(arrival, stream.lostBefore(), mayLeap)) {
           return;
         }
       }
@@ -113,19 +114,19 @@ public final class ResultFeed implements AutoCloseable {
   }
 
   /** False if taking this result would leave a gap, so that its stream must start again. */
-  private synchronized boolean offer(Arrival arrival, long lostBefore) throws InterruptedException {
+  private synchronized boolean offer(Arrival arrival, long lostBefore, boolean mayLeap)
+      throws InterruptedException {
     long window = arrival.result().window();
     Long last = lastWindow;
     if (last != null && window <= last) {
       return true;
     }
-    if (begun && last != null && window - lostBefore > last + 1) {
+    if (!mayLeap && last != null && window - lostBefore > last + 1) {
       trouble = "a stream went from window " + last + " to " + window;
       return false;
     }
     arrivals.put(arrival);
     lastWindow = window;
-    begun = true;
     trouble = "";
     return true;
   }

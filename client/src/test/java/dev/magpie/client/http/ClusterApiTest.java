@@ -187,6 +187,24 @@ class ClusterApiTest {
     }
   }
 
+  /** As when its reader was paused for longer than results are kept. */
+  @Test
+  void aFeedGoesOnWithTheOldestResultThatIsKeptWhenItResumes() throws Exception {
+    URI node =
+        serve(
+            exchange -> {
+              boolean first = "6".equals(exchange.getRequestHeaders().getFirst("Last-Event-ID"));
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write(eventOf(first ? 7 : 50).getBytes(UTF_8));
+              exchange.close();
+            });
+
+    try (ResultFeed feed = ResultFeed.from(List.of(node), 7)) {
+      assertThat(feed.next(10_000).map(next -> next.result().window())).contains(7L);
+      assertThat(feed.next(10_000).map(next -> next.result().window())).contains(50L);
+    }
+  }
+
   private static String eventOf(long window) {
     String lists = "\"missing_shards\":[],\"top_merchants\":[],\"regions\":[]";
     return "id: %1$d\ndata: {\"window\":%1$d,%2$s}\n\n".formatted(window, lists);

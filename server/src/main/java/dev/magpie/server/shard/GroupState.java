@@ -28,7 +28,8 @@ import java.util.function.Consumer;
 
 /**
  * What a group's log implies: the saved batches, the open windows and their summaries. It makes the
- * log's next entries, and whoever replays them gets the same state, but for the retries since the last checkpoint. Not thread-safe.
+ * log's next entries, and whoever replays them gets the same state, but for the retries since the
+ * last checkpoint. Not thread-safe.
  *
  * <p>An owner's state runs ahead with the entries that are being appended, so that appends can
  * overlap. That is safe because nothing is answered before those entries are durable, and the state
@@ -347,7 +348,8 @@ final class GroupState {
 
   /**
    * Senders decide how large a checkpoint is. So a large one waits until as much else has been
-   * logged, which at most doubles both what is written and what a new owner reads. Retries shorten that wait to five minutes.
+   * logged, which at most doubles both what is written and what a new owner reads. Retries shorten
+   * that wait to five minutes.
    *
    * <p>The disks' reserve must last until events expire. So without room a checkpoint is written
    * only if the last one keeps them from being trimmed, or so rarely that it adds under 300 bytes
