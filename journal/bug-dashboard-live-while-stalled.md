@@ -20,7 +20,7 @@ The stream has one more header. A page that connects to a node whose time is beh
 
 ## Test
 
-`ResultsTest.aStreamTellsTheClustersTime` failed before the fix. The page's part was checked only with the tester's case, in which it now says that results are overdue.
+`ResultsTest.aStreamTellsTheClustersTime` failed before the fix. `DashboardIT.delaysAreJudgedByTheClustersTimeWhateverTheClocksSay` fails without the page's part. In the tester's case the page now says that results are overdue.
 
 ## Review
 

@@ -20,4 +20,4 @@ The client has one more setting. A copy of the cluster has the same id, and is n
 
 ## Test
 
-`SenderTest.aClientThatIsToldItsClusterSendsNothingToAnotherThatGreetsFirst` failed while the id was ignored. That `load` passes the id on was checked only with the tester's case, in which the named cluster now gets all 1,000 events.
+`SenderTest.aClientThatIsToldItsClusterSendsNothingToAnotherThatGreetsFirst` failed while the id was ignored. `LoadIT.loadSendsNothingToAnotherClusterAtAMembersUrl` fails if `load` does not pass the id on. In the tester's case the named cluster now gets all 1,000 events.

@@ -98,7 +98,10 @@ final class Browser implements AutoCloseable {
 
   /** For pages that are loaded from now on. */
   void skewClock(long byMs) {
-    String source = "{ const now = Date.now; Date.now = () => now() + " + byMs + "; }";
+    runBeforeEachPage("{ const now = Date.now; Date.now = () => now() + " + byMs + "; }");
+  }
+
+  void runBeforeEachPage(String source) {
     driver.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", source));
   }
 

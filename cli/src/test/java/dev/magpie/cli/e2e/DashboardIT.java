@@ -84,6 +84,34 @@ class DashboardIT {
     }
   }
 
+  /** The browser's clock and the node's are an hour ahead, and the node tells an old time. */
+  @Test
+  void delaysAreJudgedByTheClustersTimeWhateverTheClocksSay() throws Exception {
+    try (Rig rig = new Rig(3, 16);
+        Browser page = new Browser(rig.node(1).url())) {
+      rig.cluster.start();
+      rig.awaitWhole();
+      page.skewClock(HOUR_MS);
+      page.runBeforeEachPage(
+          """
+          const realGet = Headers.prototype.get;
+          Headers.prototype.get = function (name) {
+            if (name === "Date") return new Date(Date.now()).toUTCString();
+            return name === "Magpie-Time" ? realGet.call(this, name) - 600_000 : realGet.call(this, name);
+          };
+          """);
+      page.open("");
+      page.awaitWindowAfter(rig.now() + 2);
+      page.await("#connection", "Live");
+
+      rig.node(2).pause();
+      rig.node(3).pause();
+      page.await("#connection", "Delayed");
+      rig.node(2).resume();
+      rig.node(3).resume();
+    }
+  }
+
   @Test
   void aPartialWindowIsUnmistakable() throws Exception {
     try (Rig rig = new Rig(6, 16);

@@ -3,12 +3,20 @@ package dev.magpie.cli.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpServer;
 import dev.magpie.client.MagpieClient;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.bench.BenchReport;
 import dev.magpie.lab.csv.EventCsv.Row;
 import dev.magpie.lab.load.LoadReport;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Json;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +83,42 @@ class LoadIT {
           .containsExactlyInAnyOrder(
               new Row("a", new Event(5250 + shiftMs, "early", "good", 1)),
               new Row("b", new Event(6500 + shiftMs, "late", "good", 2)));
+    }
+  }
+
+  /** As through a tunnel, where a member's own URL leads to a cluster on the caller's machine. */
+  @Test
+  void loadSendsNothingToAnotherClusterAtAMembersUrl() throws Exception {
+    HttpServer tunnel =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    try (Rig ours = new Rig(1, 16)) {
+      ours.cluster.start();
+      try (Rig other = new Rig(1, 16)) {
+        other.cluster.start();
+        ObjectNode status = (ObjectNode) Json.MAPPER.readTree(ours.node(1).api().get("/v1/status"));
+        ArrayNode members = status.withArrayProperty("nodes");
+        ObjectNode misleading = members.get(0).deepCopy();
+        members.add(misleading.put("id", "n2").put("url", other.node(1).url().toString()));
+        ClusterApi readers = ours.readers();
+        readers.read(NodeApi::settings);
+        tunnel.createContext(
+            "/",
+            request -> {
+              try (request) {
+                request.getResponseHeaders().add(Headers.CLUSTER, readers.clusterId());
+                request.sendResponseHeaders(200, 0);
+                request.getResponseBody().write(Json.toBytes(status));
+              }
+            });
+        tunnel.start();
+
+        String url = "http://127.0.0.1:" + tunnel.getAddress().getPort();
+        LoadReport report = summary(run("load " + SMALL, "--url", url), 0, LoadReport.class);
+
+        assertThat(replayFrom(ours, report.firstWindow()).size()).isEqualTo(report.saved());
+      }
+    } finally {
+      tunnel.stop(0);
     }
   }
 
