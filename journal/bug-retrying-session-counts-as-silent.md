@@ -15,6 +15,7 @@ A session's age was counted from its last new batch. A retry is answered from th
 
 The owner notes a retry in its table, which ends the session's silence. Checkpoints carry that to the next owner. A large table is written rarely, so a retry makes a checkpoint due five minutes after the last.
 An owner that has missed a retry only forgets sooner, which is always safe. A sender that keeps retrying now keeps its receipt, also through takeovers.
+A try with other events under a used number does not count. The first version counted it, and `RegionScenariosTest` objected. The bridge sends such tries, but its timed sessions keep their last batch anyway.
 
 What stays open is a takeover between a retry and the next checkpoint, which forgets that retry. It shows only if the session is otherwise silent for 15 minutes.
 To close it, a retry would need an entry of its own before it is answered, which is a new kind of entry in the log. A checkpoint at every seal would only shorten the gap, and would let a sender multiply what is written.

@@ -13,7 +13,9 @@ A result that is not in a node's memory is read from the log. To read in the ope
 ## Fix
 
 One was built, and is not yet merged. The news of each result carried the publisher's mark, and relays passed it on. With it both tests below passed, and so did the tester's case.
-But it changes the course of every simulation, and two cases of `ClockRateScenariosTest` with a fourth machine then failed. Their cause must be found first.
+But it changes the course of every simulation, and two cases of `ClockRateScenariosTest` with a fourth machine then failed. Those have since been mended.
+With it, `FailingRecoveryScenariosTest.aNewOwnerThatItsStandbysNeverHeardGetsNoMoreThanTheTimeout` still fails, for 8 of 40 seeds and its own among them. Without it, 2 of 40 fail.
+Just after many claims the standbys rank themselves by different views, and can all leave the first place to another, which costs one more timeout. That must be mended first.
 
 ## Cost
 

@@ -641,7 +641,7 @@ final class GroupOwner {
           } else {
             OpenWindows earlier = state.sessions().datingOf(batch.id(), batch.label());
             if (earlier != null) {
-              state.noteRetry(batch.id());
+              state.noteRetry(batch);
             }
             OpenWindows dating =
                 earlier != null ? earlier : admit(batch, open, hasRoom, mayBeBehind);

@@ -2,7 +2,6 @@ package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
-import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.OpenWindows;
@@ -256,8 +255,8 @@ final class GroupState {
    * A retry gets no entry, so the next owner learns of it from a checkpoint. One that does not may
    * forget the session's batches sooner, which is always safe.
    */
-  void noteRetry(BatchId id) {
-    sessions.noteRetry(id);
+  void noteRetry(BatchHead batch) {
+    sessions.noteRetry(batch);
     retriedSinceCheckpoint = true;
   }
 

@@ -137,7 +137,7 @@ class CheckpointTest {
       save(IntStream.range(0, SESSIONS).mapToObj(i -> batchOf(name.formatted(i))).toList());
     }
     for (int i = 0; i < 100; i++) {
-      owner.noteRetry(retried.id());
+      owner.noteRetry(retried);
       seal(true);
     }
 
@@ -152,7 +152,7 @@ class CheckpointTest {
     Batch retried = batchOf("api");
     save(List.of(retried));
     IntStream.range(0, 80).forEach(i -> seal(true));
-    owner.noteRetry(retried.id());
+    owner.noteRetry(retried);
     owner = replay();
     IntStream.range(0, 20).forEach(i -> seal(true));
 

@@ -179,10 +179,14 @@ public final class Sessions {
     return datings.get(session.datingAt(place));
   }
 
-  /** A session that repeats a known batch is not silent. */
-  public void noteRetry(BatchId id) {
-    Session session = sessions.get(new Key(id));
-    if (session != null) {
+  /** A session that repeats a known batch, with the same events, is not silent. */
+  public void noteRetry(BatchHead batch) {
+    Session session = sessions.get(new Key(batch.id()));
+    if (session == null) {
+      return;
+    }
+    int place = session.find(batch.id().sequence());
+    if (place != Session.ABSENT && session.digestAt(place) == batch.label().digest()) {
       session.noteRetry();
     }
   }
