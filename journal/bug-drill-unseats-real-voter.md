@@ -41,3 +41,9 @@ A cluster whose voters all get new addresses or names at once looks like a copy.
 ## Test
 
 In `BranchTest`, `aHandoverInADrillUnseatsNoRealVoter`, `norDoesItMisleadARetiredFounder` and `norARealHeirThatADrillOfFiveVotersLeavesOut`. All three fail without the fix.
+
+## Review
+
+A tester who did not write the fix ran drills with handovers and restarts on real nodes. The real cluster was unharmed by a drill beside it as it ran, and by drills of three and of five voters that left out a voter which had moved. A real cluster whose nodes all moved at once went on.
+The first version of the fix left a hole, which the code before it had too. If a drill of five voters listed only the three that it had, the other seats kept their real addresses. A handover then captured a real voter, and the real cluster had no quorum afterwards.
+The tester also found that a drill cannot give up a left-out voter that has ever moved while the real one is up, since `give-up` asks the real one.

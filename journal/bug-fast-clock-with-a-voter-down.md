@@ -40,3 +40,6 @@ One more question in each poll, and only while a voter is down. If a voter and t
 ## Review
 
 Another engineer only read the argument, and found no hole in it for three nodes. That was before the fix for larger clusters.
+
+A tester who did not write the fix ran four real nodes with one voter down, and gave another a clock source that was 50% fast. For 55 s the time stayed within 0.1 s. It gained 3.7 s while the fourth node was paused for about 7 s, since only three machines were then left, and 1.5 s while the other voter was paused for 3 s. Nothing was lost.
+A slow clock source was not tried on real nodes. By reading, the test with exact speeds is as strict as the one that it replaces.

@@ -24,3 +24,7 @@ If such a leap fails halfway and the whole cluster restarts within a minute, it 
 ## Test
 
 `LeapScenariosTest.aCrashOfAllJustAfterALeapDoesNotTakeTheTimeBack` has both kinds of leap, and `aLeapNeedsTheDisksOfMostVoters` the refusal. Both fail without the fix. `TimeFileTest` covers the file, and `RememberedTimeTest` a start by three of five voters.
+
+## Review
+
+A tester who did not write the fix read it, and ran the case that first showed the bug once on real nodes. All three `time` files had the leap before the crash, and the time did not go back. A leap with a failing disk was not tried.

@@ -49,3 +49,5 @@ Until the operator has decided, the metadata has no quorum. [The table of confli
 ## Review
 
 Someone else only read the argument, and agrees that nothing tells the two runs apart. That was before the fix of the second case.
+
+A tester who did not write the fix tried the second case on real nodes. After 262 elections, with one voter down and another restored, the cluster started unaided and had lost nothing. The disk of a drill with 264 epochs was still kept out of the real cluster. Each was run once.

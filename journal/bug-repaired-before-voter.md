@@ -23,3 +23,7 @@ Each voter shows one short segment during an election, and for as long as there 
 ## Test
 
 `WaitingIT.aNewDiskIsNotCalledRepairedWhileItsVoterIsEmpty` fails without the fix.
+
+## Review
+
+A tester who did not write the fix read it, and ran the case that first showed the bug on real nodes, which passed. In other runs with handovers, drains, restarts and emptied folders, the short segments always went back to zero once the voters served.

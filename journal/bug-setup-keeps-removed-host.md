@@ -22,3 +22,7 @@ Files that an operator has put into such a folder go with it. The node's certifi
 ## Test
 
 `SetupCommandTest.aHostThatIsTakenOffTheListCannotBeInstalledAgain` fails without the fix.
+
+## Review
+
+A tester who did not write the fix read it, and ran the case that first showed the bug on real nodes, which passed. Nothing else was tried.

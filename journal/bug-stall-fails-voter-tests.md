@@ -29,3 +29,8 @@ None for a node. Tests that start real nodes can still meet a stall of the whole
 
 `RunningTimeTest.aStallOfAWholeTestIsNoFaultOfItsVoters` stalls such a process for six seconds. It fails with the real elapsed time.
 With the fix, 60 stories from seed 91060 passed while their process was stopped for seven seconds in every sixteen, up to twelve times.
+
+## Review
+
+A tester who did not write the fix read the change, and did not run these tests. They are as strict for every fault that they ask for. No assertion, limit or seed has changed, the waits for a voter to be out of touch use the voter's own time, and a voter in a process of its own keeps the real time.
+They no longer meet a pause of all voters by chance, which they never asked for. A real node's time is still that of `System.nanoTime`.

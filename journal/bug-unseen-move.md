@@ -29,3 +29,7 @@ A node asks each voter once a second for as long as a voter's entry has an addre
 
 In `FormerVotersTest`, `aNodeLearnsAnAddressThatWasChangedInTheConfigurationsOfAllVoters` fails without the fix. `soDoesOneThatHasJoined` has a node that uses the other two voters, and `aNodeThatHasAnotherNameForAVoterKeepsIt` shows what must not change.
 With the fix, that search passed for all 120 seeds from 91000.
+
+## Review
+
+A tester who did not write the fix changed a voter's address in the configurations of the three voters alone, on real nodes under load. The fourth node learnt it and took a seat, and nothing was lost. Other names for one host were only read.
