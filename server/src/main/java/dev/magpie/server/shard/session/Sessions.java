@@ -403,16 +403,21 @@ public final class Sessions {
     Account account = accountOrEmpty(token);
     Account.Exporter exporter = account.exporters.get(ForgottenTimes.hashOf(batch.id().source()));
     double room = SHARE_OF_EACH * budgetBytes;
-    double free = freeForSpansOf(account);
-    double spare = Math.max(0, free - RESERVE * room);
-    double share = EXPORTER_PER_FREE * free * Math.min(1, spare / (LITTLE_FREE * room));
     // However small the room is, an empty one takes any batch.
     double added = Math.min(FingerprintSet.BYTES_EACH * batch.size(), LITTLE_FREE * room);
-    if ((exporter == null ? 0 : exporter.bytes) + added > Math.max(share, LEAST_SHARE * room)) {
+    if ((exporter == null ? 0 : exporter.bytes) + added > shareOfExporter(account)) {
       throw Refusal.overloaded(
               "this source's spans have filled its share of a group's memory until old ones expire")
           .because(Reason.SOURCE_LIMIT);
     }
+  }
+
+  private double shareOfExporter(Account account) {
+    double room = SHARE_OF_EACH * budgetBytes;
+    double free = freeForSpansOf(account);
+    double spare = Math.max(0, free - RESERVE * room);
+    double share = EXPORTER_PER_FREE * free * Math.min(1, spare / (LITTLE_FREE * room));
+    return Math.max(share, LEAST_SHARE * room);
   }
 
   /**
@@ -436,6 +441,8 @@ public final class Sessions {
     }
     double free = Math.max(0, freeForSpansOf(account));
     double mostOfSource = (largest + free) * EXPORTER_PER_FREE / (EXPORTER_PER_FREE + 1);
+    // Near the reserve its share is less than that.
+    mostOfSource = Math.min(mostOfSource, shareOfExporter(account));
     return Math.max(largest / mostOfSource, account.exportBytes / (account.exportBytes + free));
   }
 
