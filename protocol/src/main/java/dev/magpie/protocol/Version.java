@@ -8,7 +8,7 @@ public final class Version {
    * Names all that nodes store and send each other. Nodes of one format can share a cluster and
    * each other's data, so any change that would mislead an earlier release must raise it.
    */
-  public static final int FORMAT = 6;
+  public static final int FORMAT = 7;
 
   /** That of Magpie 0.1, which did not write it down. */
   public static final int FIRST_FORMAT = 1;

@@ -1,0 +1,27 @@
+# A change to appends left the format as it was
+
+Status: fixed.
+
+Found by a tester of the fixes to storage.
+
+## How it showed
+
+Three nodes were restarted one at a time from a build before [roll-overs were announced](bug-resumed-writer-escapes-tail.md) to one after. Both said format 6, so the new node was let in.
+The cluster did not get well again, and after the second restart a group was not served (P69, P72). Nothing was seen to be lost. No build with format 6 had been released.
+
+## Cause
+
+The key of an append now carries a count of roll-overs, so old and new storage nodes refuse each other's appends. The format was left alone on purpose, because it was unreleased. But builds of it can still meet.
+The page on upgrades also still gave the format as 4.
+
+## Fix
+
+The format is 7, so such a node exits with the reason and changes nothing.
+
+## Cost
+
+There is no upgrade in place from builds with format 6.
+
+## Test
+
+`FormatShapesTest` now holds the messages against `format-7.txt`. It sees records only, so it did not notice the changed key, and no test fails without this fix.
