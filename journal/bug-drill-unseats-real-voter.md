@@ -29,6 +29,9 @@ A voter that merely moves never finds that, because it must list another that ha
 - Members at addresses that the configuration does not list lose the role of a voter, so no leader reminds them. A node registers its roles again when it joins.
 - The seat of a voter that is left out moves to an address in the copy's configuration.
 
+A tester of this fix found a hole in it. A drill that listed only three of five voters had no address for the other two seats, so they kept the real ones, and a handover in the drill captured a real voter.
+Such a seat now moves to ports of the copy's own host at which nobody answers. The seats are taken from the voter's own list if the metadata has none yet.
+
 We first thought of recording where a copy began, and of comparing each member's last start with that. The two edits need no new record, and no code that reads the metadata had to change.
 
 A copy whose configurations list a real voter still [looks like nodes that have moved](../docs/metadata.md#a-copy-of-the-cluster).
@@ -41,6 +44,7 @@ A cluster whose voters all get new addresses or names at once looks like a copy.
 ## Test
 
 In `BranchTest`, `aHandoverInADrillUnseatsNoRealVoter`, `norDoesItMisleadARetiredFounder` and `norARealHeirThatADrillOfFiveVotersLeavesOut`. All three fail without the fix.
+`norARealVoterIfADrillListsOnlyThreeOfFive` failed with its first version.
 
 ## Review
 

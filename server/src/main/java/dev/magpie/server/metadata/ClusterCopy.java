@@ -9,6 +9,7 @@ import dev.magpie.server.cluster.Role;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.config.Ports;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,17 +29,32 @@ import org.slf4j.LoggerFactory;
 final class ClusterCopy {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterCopy.class);
 
+  /** No service is registered for the 30 ports from here, and only root could open them. */
+  private static final int FIRST_UNASSIGNED_PORT = 920;
+
   private final Store store;
   private final Directory directory;
   private final NodeConfig config;
   private final List<Endpoint> usable;
+  private final List<Seat> known;
 
-  /** {@code usable}: today's voters, if the configuration lists them or they have answered. */
-  ClusterCopy(Store store, Directory directory, NodeConfig config, List<Endpoint> usable) {
+  /**
+   * Reads nothing yet.
+   *
+   * @param usable today's voters, if the configuration lists them or they have answered
+   * @param known all seats as this node knows them, since the metadata has none until one changes
+   */
+  ClusterCopy(
+      Store store,
+      Directory directory,
+      NodeConfig config,
+      List<Endpoint> usable,
+      List<Seat> known) {
     this.store = store;
     this.directory = directory;
     this.config = config;
     this.usable = usable;
+    this.known = known;
   }
 
   /**
@@ -101,25 +117,38 @@ final class ClusterCopy {
     }
   }
 
-  /** A voter that is left out gets its address in the configuration, or one that has no seat. */
+  /**
+   * A voter that is left out gets its address in the configuration, or else one there that has no
+   * seat, or else one at which nobody answers.
+   */
   private Guidance withOwnAddresses(Guidance old) {
+    List<Seat> before = old.seats().isEmpty() ? known : old.seats();
     List<Endpoint> vacant = new ArrayList<>(config.voters());
-    old.seats().forEach(seat -> vacant.removeIf(voter -> voter.id().equals(seat.node())));
+    before.forEach(seat -> vacant.removeIf(voter -> voter.id().equals(seat.node())));
     List<Seat> seats = new ArrayList<>();
-    for (Seat seat : old.seats()) {
+    for (Seat seat : before) {
       Endpoint now = Endpoint.of(seat);
       if (!isUsable(seat.node())) {
         Endpoint listed =
             config.voters().stream()
                 .filter(voter -> voter.id().equals(seat.node()))
                 .findAny()
-                .orElseGet(() -> vacant.isEmpty() ? Endpoint.of(seat) : vacant.remove(0));
+                .orElseGet(() -> vacant.isEmpty() ? nowhere(seats.size()) : vacant.remove(0));
         now = new Endpoint(seat.node(), listed.host(), listed.ports());
       }
       seats.add(
           now.equals(Endpoint.of(seat)) ? seat : now.inSeat(seat.handover(), seat.moves() + 1));
     }
-    return old.withSeats(seats);
+    return seats.equals(before) ? old : old.withSeats(seats);
+  }
+
+  /** Ports of this host that no voter has. Each seat gets others, and none gets a common one. */
+  private Endpoint nowhere(int seat) {
+    int first = FIRST_UNASSIGNED_PORT + 6 * seat;
+    return new Endpoint(
+        config.id(),
+        config.self().host(),
+        new Ports(first, first + 1, first + 2, first + 3, first + 4, first + 5));
   }
 
   private boolean isElsewhere(String address) {

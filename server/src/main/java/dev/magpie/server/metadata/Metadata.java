@@ -10,6 +10,7 @@ import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
@@ -86,10 +87,15 @@ public final class Metadata implements AutoCloseable {
    * Waits, for as long as it takes, until this node is a member and its view is loaded.
    *
    * @param voters where they are now
+   * @param seats all of them, also those of voters that this node may not use
    * @param firstWindow asked only if this node founds the cluster; it may block
    */
   public static Metadata join(
-      NodeConfig config, Peers peers, Supplier<List<Endpoint>> voters, LongSupplier firstWindow)
+      NodeConfig config,
+      Peers peers,
+      Supplier<List<Endpoint>> voters,
+      Supplier<List<Seat>> seats,
+      LongSupplier firstWindow)
       throws JoinRefused, IOException, InterruptedException {
     Optional<Identity> identity = Identity.of(config.dataDir());
     if (identity.isPresent() && !identity.get().nodeId().equals(config.id())) {
@@ -102,7 +108,7 @@ public final class Metadata implements AutoCloseable {
       Metadata metadata = new Metadata(config, peers, store, charter);
       metadata.stamped = identity.isPresent();
       store.admitSessionsBy(CHARTER, metadata::isOurCharter);
-      metadata.enter(voters);
+      metadata.enter(voters, seats);
       return metadata;
     } catch (JoinRefused | InterruptedException | RuntimeException e) {
       store.session().close();
@@ -211,7 +217,8 @@ public final class Metadata implements AutoCloseable {
     }
   }
 
-  private void enter(Supplier<List<Endpoint>> voters) throws JoinRefused, InterruptedException {
+  private void enter(Supplier<List<Endpoint>> voters, Supplier<List<Seat>> seats)
+      throws JoinRefused, InterruptedException {
     int firstStart = FirstStart.of(config.dataDir());
     if (stamped) {
       persist(this::ownEntry);
@@ -219,7 +226,10 @@ public final class Metadata implements AutoCloseable {
     persist(presence::hold);
     // On older metadata the starts are counted anew.
     stamped &= presence.start() >= firstStart;
-    persist(() -> new ClusterCopy(store, directory, config, voters.get()).detachFromOriginal());
+    persist(
+        () ->
+            new ClusterCopy(store, directory, config, voters.get(), seats.get())
+                .detachFromOriginal());
     persist(() -> directory.register(config.member()).get());
     stamp();
     tender.start();

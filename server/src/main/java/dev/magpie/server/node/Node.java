@@ -139,7 +139,14 @@ public final class Node implements AutoCloseable {
   public void serve() throws JoinRefused, IOException, InterruptedException, ExecutionException {
     WarmUp.giveWayTo(api::connections, () -> 0);
     backend.waitFor("the metadata store");
-    Metadata member = own(Metadata.join(config, peers, seatKeeper::servers, this::currentWindow));
+    Metadata member =
+        own(
+            Metadata.join(
+                config,
+                peers,
+                seatKeeper::servers,
+                seatKeeper.seating()::seats,
+                this::currentWindow));
     peers.belongTo(member.clusterId());
     metadata = member;
     seatKeeper.joined(member);

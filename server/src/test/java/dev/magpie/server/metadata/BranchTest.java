@@ -297,6 +297,33 @@ class BranchTest {
     }
   }
 
+  /** No address in its configurations is left over for v3 and v4, and no seat has moved before. */
+  @Test
+  void norARealVoterIfADrillListsOnlyThreeOfFive() throws Exception {
+    cluster = new VoterCluster(dir.resolve("real"), 5);
+    cluster.found().stopAll();
+    try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
+      for (String voter : ALL) {
+        Rig.copy(cluster.dataDir(voter), drill.dataDir(voter));
+      }
+      drill.start(ALL);
+      drill.overrule(ALL);
+      drill.awaitServing(ALL);
+      for (String voter : ALL) {
+        drill.node(voter).join();
+      }
+      drill.handOver("v3", "y");
+      cluster.start("v4");
+      await(
+          "v4 is up",
+          () -> Voter.hasDatabase(cluster.endpoint("v4"), cluster.node("v4").peers).get());
+
+      assertKnowsOnlyRealVoters("v4");
+      assertThat(drill.node("v0").seatKeeper.seating().holders())
+          .doesNotContain(cluster.endpoint("v4"));
+    }
+  }
+
   @Test
   void norAreItsSeatsTaken() throws Throwable {
     giveV2TheDiskOfADrillInWhichXReplacedV0();

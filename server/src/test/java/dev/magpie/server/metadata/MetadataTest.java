@@ -57,7 +57,8 @@ class MetadataTest {
   void laterNodesGetTheFoundersCharterAndAreSeen() throws Exception {
     TestNode node = rig.startOther("n");
     Metadata second =
-        rig.closeLater(Metadata.join(node.config, node.peers, node.config::voters, () -> 99));
+        rig.closeLater(
+            Metadata.join(node.config, node.peers, node.config::voters, List::of, () -> 99));
 
     assertThat(second.clusterId()).isEqualTo(first.clusterId());
     assertThat(second.firstWindow()).isEqualTo(TestNode.FIRST_WINDOW);
@@ -387,7 +388,8 @@ class MetadataTest {
     CompletableFuture<Void> woken = old.holdLaterAnswers();
     voted.complete(null);
     rig.closeLater(
-        Metadata.join(old.config, rig.startOther("n").peers, old.config::voters, () -> 0));
+        Metadata.join(
+            old.config, rig.startOther("n").peers, old.config::voters, List::of, () -> 0));
     woken.complete(null);
     announced.get();
 
@@ -437,7 +439,8 @@ class MetadataTest {
   private Metadata unreachableRun(String id) throws Exception {
     NodeConfig wrongAddress = rig.config(Rig.endpoint(id));
     return rig.closeLater(
-        Metadata.join(wrongAddress, rig.startOther(id).peers, wrongAddress::voters, () -> 0));
+        Metadata.join(
+            wrongAddress, rig.startOther(id).peers, wrongAddress::voters, List::of, () -> 0));
   }
 
   @Test

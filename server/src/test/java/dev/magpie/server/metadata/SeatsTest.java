@@ -54,7 +54,8 @@ class SeatsTest {
     }
 
     Node join() throws Exception {
-      metadata = Metadata.join(config, peers, seatKeeper::servers, () -> 0);
+      metadata =
+          Metadata.join(config, peers, seatKeeper::servers, seatKeeper.seating()::seats, () -> 0);
       seatKeeper.joined(metadata);
       await(config.id() + " serves", () -> seatKeeper.waitingFor().isEmpty());
       return this;

@@ -39,7 +39,7 @@ final class TestNode implements AutoCloseable {
 
   Metadata join() throws JoinRefused, IOException, InterruptedException {
     if (metadata == null) {
-      metadata = Metadata.join(config, peers, config::voters, () -> FIRST_WINDOW);
+      metadata = Metadata.join(config, peers, config::voters, List::of, () -> FIRST_WINDOW);
     }
     return metadata;
   }

@@ -66,7 +66,8 @@ final class VoterCluster implements AutoCloseable {
 
     Metadata join() throws Exception {
       if (metadata == null) {
-        metadata = Metadata.join(config, peers, seatKeeper::servers, () -> 0);
+        metadata =
+            Metadata.join(config, peers, seatKeeper::servers, seatKeeper.seating()::seats, () -> 0);
         seatKeeper.joined(metadata);
       }
       return metadata;

@@ -36,7 +36,7 @@ final class MetadataServer implements AutoCloseable {
         new NettyPeers(
             loops, new InetSocketAddress(self.host(), self.ports().peer()), self.peerAddress());
     voter = Voter.start(config, peers, () -> System.nanoTime() / 1_000_000);
-    metadata = Metadata.join(config, peers, config::voters, () -> 0);
+    metadata = Metadata.join(config, peers, config::voters, List::of, () -> 0);
   }
 
   Documents documents() {

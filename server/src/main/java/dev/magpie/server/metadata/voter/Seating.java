@@ -93,7 +93,7 @@ public final class Seating {
     return self;
   }
 
-  List<Seat> seats() {
+  public List<Seat> seats() {
     return seats;
   }
 
