@@ -119,7 +119,17 @@ def go_back(stage, ensemble, with_nodes):
     (stage.dir / "backup").rename(ensemble.dir)
     ensemble.start()
     stage.start()
-    said = stage.within(60, lambda: any("older than its disk" in json.dumps(stage.status(node)) for node in stage.nodes))
+    restarted = set()
+
+    def says_so():
+        # A node that ran through the restore stops once and asks to be started again, which its supervisor would do.
+        for node in stage.nodes:
+            if not with_nodes and node not in restarted and not stage.alive(node) and "start it again" in (stage.dir / node / "node.log").read_text():
+                restarted.add(node)
+                stage.start(node)
+        return any("older than its disk" in json.dumps(stage.status(node)) for node in stage.nodes)
+
+    said = stage.within(60, says_so)
     stage.expect("P66", said, "`status` does not say that the metadata has gone back", [stage.ask(node, "GET", "/v1/status") for node in stage.nodes])
     stage.wait(10, 12)
     stage.send(stage.nodes, SIGTERM)
