@@ -37,6 +37,7 @@ final class Handover {
     refuseIf(own >= 0, heir.id() + " is a voter already");
     refuseIf(seats.size() == 1, "a single voter has no others from which a new one could catch up");
     refuseIf(guidance.isDraining(heir.id()), heir.id() + " is being drained");
+    refuseIf(heir.small(), heir.id() + " has small = true, which is not for a voter");
     List<Seat> others = seats.stream().filter(seat -> !seat.node().equals(leaver)).toList();
     for (Seat other : others) {
       Member member = view.members().get(other.node());

@@ -37,6 +37,24 @@ class HandoverTest {
         .containsExactly("x", "y", "c", "d", "e");
   }
 
+  @Test
+  void aSmallNodeTakesNoSeat() {
+    List<Seat> founders = Stream.of("a", "b", "c").map(id -> node(id).self().inSeat(0, 0)).toList();
+    NodeConfig small =
+        NodeConfig.parse(
+            """
+            id = 'x'
+            data_dir = 'd'
+            roles = ['api']
+            small = true
+            voters = [{ id = 'a', host = '127.0.0.1', port = 8401 }]
+            """,
+            Path.of("."));
+
+    assertThatThrownBy(() -> Handover.of("a", small, founders, seat -> true, VIEW, Guidance.NONE))
+        .hasMessageContaining("not for a voter");
+  }
+
   private static NodeConfig node(String id) {
     return NodeConfig.parse(
         "id = '%s'\nmachine = '%s'\ndata_dir = 'd'".formatted(id, id), Path.of("."));
