@@ -4,6 +4,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.Context;
+import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.shard.entry.GroupEntry;
@@ -44,8 +45,19 @@ public final class Replays {
             PATIENCE_MS + context.graceMs(),
             loop,
             () -> sealedThrough(group, to).thenCompose(end -> log.scanWindows(first, to, end)))
-        .thenApply(scan -> new Reading(() -> scan.next(READ_BYTES), context.compute()))
+        .thenApply(
+            scan ->
+                new Reading(
+                    () -> scan.next(READ_BYTES).exceptionallyCompose(Replays::refuseIfLost),
+                    context.compute()))
         .thenApply(reading -> () -> Retry.within(PATIENCE_MS, loop, reading::next));
+  }
+
+  /** To try again would not help, so it is answered as a replay of events that have expired. */
+  private static <T> CompletableFuture<T> refuseIfLost(Throwable failure) {
+    LostEntries lost = LostEntries.in(failure);
+    return CompletableFuture.failedFuture(
+        lost == null ? failure : new Refusal(Refusal.EXPIRED, null, Retry.reasonOf(lost)));
   }
 
   private CompletableFuture<Long> sealedThrough(int group, long window) {

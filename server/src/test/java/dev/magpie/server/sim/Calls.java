@@ -14,6 +14,7 @@ import java.util.function.Function;
 final class Calls {
   private record Call(Life life, long startMs, CompletableFuture<?> answer) {}
 
+  private boolean muted;
   private final Scheduler scheduler;
   private final List<Host> hosts;
   private final Queue<Call> calls = new ArrayDeque<>();
@@ -23,10 +24,17 @@ final class Calls {
     this.hosts = hosts;
   }
 
+  /** From now on {@link #askAny} asks nobody, for a fault that the model knows nothing of. */
+  void mute() {
+    muted = true;
+  }
+
   /** Asks any node. If it is down or dies, no answer comes. */
   <T> void askAny(
       Function<Core, CompletableFuture<T>> request, Consumer<T> then, Consumer<Refusal> refused) {
-    ask(scheduler.pick(hosts), request, then, refused);
+    if (!muted) {
+      ask(scheduler.pick(hosts), request, then, refused);
+    }
   }
 
   <T> void ask(

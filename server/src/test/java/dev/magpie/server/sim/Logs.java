@@ -43,6 +43,9 @@ final class Logs {
   /** Some requests fail at once, before or after they take effect, and some writers fail. */
   final Spell flaky;
 
+  /** By log: readers are told that an operator has given up the entries below this index. */
+  final Map<String, Long> givenUpBelow = new HashMap<>();
+
   final LogChecker checker;
   final List<StorageMachine> machines;
 

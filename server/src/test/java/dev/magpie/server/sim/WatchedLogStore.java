@@ -4,6 +4,7 @@ import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.storage.manifest.Manifest;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -101,6 +102,10 @@ final class WatchedLogStore implements LogStore {
         0 <= from && from < to && to <= checker.committedIn(log),
         Promise.NO_SURPRISE,
         () -> log + " has no [" + from + ", " + to + ")");
+    long givenUpBelow = logs.givenUpBelow.getOrDefault(log, 0L);
+    if (from < givenUpBelow) {
+      return CompletableFuture.failedFuture(new LostEntries(log, from, givenUpBelow));
+    }
     long end = scheduler.chance(0.5) || to <= from ? to : scheduler.between(from + 1, to);
     return flaky(store.read(log, from, end))
         .thenCompose(

@@ -1,0 +1,23 @@
+# A replay of lost events asked to be tried again
+
+Status: fixed.
+
+## How it showed
+
+Found by a tester of the operator's tasks. After two disks were lost and given up, a replay of the lost windows took five seconds and got 503, so a client would try again for ever.
+
+## Cause
+
+`Replays` treated the loss like any other failure of a read.
+
+## Fix
+
+It now gives 410 at once, as a read of a lost result does. A replay that has sent bytes before it reaches the loss is still broken off.
+
+## Cost
+
+None.
+
+## Test
+
+`GivenUpScenariosTest.theReplayOfLostEventsIsRefusedForGood` got 503 without the fix.
