@@ -10,7 +10,9 @@ import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.RegionRegistry.Listing;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -93,10 +95,13 @@ public final class RegionsCommand implements Callable<Integer> {
   }
 
   private void replace(boolean fixed) throws IOException {
-    Listing now = list();
-    Listing wanted =
-        new Listing(
-            names.isEmpty() ? now.regions() : names, limit == null ? now.limit() : limit, fixed);
+    Map<String, Object> wanted = new HashMap<>();
+    wanted.put("regions", names.isEmpty() ? list().regions() : names);
+    wanted.put("fixed", fixed);
+    // A limit that is sent takes the place of the configured one for good.
+    if (limit != null) {
+      wanted.put("limit", limit);
+    }
     url.named().readOnce(node -> node.send("PUT", PATH, Json.toBytes(wanted)));
   }
 

@@ -2,6 +2,7 @@ package dev.magpie.server.cluster;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the number of regions in the cluster, and with it the size of every summary. Thread-safe,
@@ -32,5 +33,10 @@ public interface RegionRegistry {
   /** Frees the region's place. Its saved events and published results stay. */
   CompletableFuture<Listing> retire(String region);
 
-  CompletableFuture<Listing> replace(Listing listing);
+  /**
+   * What is null stays as it is. So until a limit is given here, the configured one goes on
+   * counting.
+   */
+  CompletableFuture<Listing> replace(
+      List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed);
 }

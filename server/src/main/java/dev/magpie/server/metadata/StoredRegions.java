@@ -164,15 +164,20 @@ final class StoredRegions implements RegionRegistry {
   }
 
   @Override
-  public CompletableFuture<Listing> replace(Listing listing) {
+  public CompletableFuture<Listing> replace(
+      List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed) {
     return change(
         old -> {
-          listing.regions().forEach(name -> Names.check("regions", name));
+          regions.forEach(name -> Names.check("regions", name));
           Regions next =
               new Regions(
-                  listing.regions(), listing.limit(), listing.fixed(), Map.of(), old.retired());
+                  regions,
+                  limit == null ? old.limit() : limit,
+                  fixed == null ? old.fixed() : fixed,
+                  Map.of(),
+                  old.retired());
           int least = Math.max(1, next.names().size());
-          if (listing.limit() < least || listing.limit() > NodeConfig.MAX_REGION_LIMIT) {
+          if (limitOf(next) < least || limitOf(next) > NodeConfig.MAX_REGION_LIMIT) {
             throw Refusal.invalid(
                 "limit", "must lie between " + least + " and " + NodeConfig.MAX_REGION_LIMIT);
           }

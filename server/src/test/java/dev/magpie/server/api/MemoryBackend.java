@@ -263,12 +263,17 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public CompletableFuture<Listing> retire(String region) {
     List<String> rest = listing.regions().stream().filter(name -> !name.equals(region)).toList();
-    return replace(new Listing(rest, listing.limit(), listing.fixed()));
+    return replace(rest, null, null);
   }
 
   @Override
-  public CompletableFuture<Listing> replace(Listing replacement) {
-    listing = replacement;
+  public CompletableFuture<Listing> replace(
+      List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed) {
+    listing =
+        new Listing(
+            regions,
+            limit == null ? listing.limit() : limit,
+            fixed == null ? listing.fixed() : fixed);
     return list();
   }
 }

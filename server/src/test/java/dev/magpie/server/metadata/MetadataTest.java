@@ -111,7 +111,7 @@ class MetadataTest {
   @Test
   void racingNodesNeverPassTheRegionLimit() throws Exception {
     List<RegionRegistry> nodes = List.of(first.regions(), rig.startOther("n").join().regions());
-    first.regions().replace(new Listing(List.of(), 21, false)).get();
+    first.regions().replace(List.of(), 21, false).get();
     List<CompletableFuture<List<String>>> tries = new ArrayList<>();
     for (int i = 0; i < 200; i++) {
       List<String> pair = List.of("a" + i, "b" + i);
@@ -143,6 +143,21 @@ class MetadataTest {
   }
 
   @Test
+  void theConfiguredRegionLimitStillCountsAfterTheListWasReplacedWithoutOne() throws Exception {
+    first.regions().replace(List.of("eu"), null, true).get();
+
+    for (String id : List.of("a", "b")) {
+      String toml = rig.config(Rig.endpoint(id)).toToml();
+      rig.closeLater(start(toml.replace("region_limit = 1024", "region_limit = 2000"))).join();
+    }
+
+    await("the limit has risen", () -> first.regions().list().get().limit() == 2000);
+    assertThat(first.regions().replace(List.of("us"), 7, null).get())
+        .isEqualTo(new Listing(List.of("us"), 7, true));
+    assertThat(first.regions().replace(List.of(), null, false).get().limit()).isEqualTo(7);
+  }
+
+  @Test
   void moreRegionsThanAnyClusterAllowsAreRefusedWithoutAskingTheVoters() {
     List<String> names = IntStream.range(0, 50_000).mapToObj(i -> "r" + i).toList();
     CompletableFuture<Void> registered = first.regions().register(names, "", Integer.MAX_VALUE);
@@ -154,17 +169,13 @@ class MetadataTest {
   @Test
   void regionsCannotBeReplacedWithoutEndWhileAWindowIsOpen() throws Exception {
     RegionRegistry regions = first.regions();
-    IntFunction<Listing> listing =
-        list ->
-            new Listing(
-                IntStream.range(0, 4096).mapToObj(i -> "%064d%064d".formatted(list, i)).toList(),
-                4096,
-                false);
+    IntFunction<List<String>> names =
+        list -> IntStream.range(0, 4096).mapToObj(i -> "%064d%064d".formatted(list, i)).toList();
     for (int list = 0; list < 4; list++) {
-      regions.replace(listing.apply(list)).get();
+      regions.replace(names.apply(list), 4096, false).get();
     }
 
-    assertRefused(regions.replace(listing.apply(4)), Refusal.OVERLOADED);
+    assertRefused(regions.replace(names.apply(4), 4096, false), Refusal.OVERLOADED);
   }
 
   @Test
@@ -179,8 +190,8 @@ class MetadataTest {
     assertThat(regions.knewAllLately(List.of("us", "eu"))).isTrue();
     assertThat(regions.knewAllLately(List.of("us", "ap"))).isFalse();
     assertRefused(regions.retire("us"), Refusal.NOT_FOUND);
-    assertRefused(regions.replace(new Listing(List.of("a", "b"), 1, false)), Refusal.INVALID);
-    regions.replace(new Listing(List.of("eu"), 5, true)).get();
+    assertRefused(regions.replace(List.of("a", "b"), 1, false), Refusal.INVALID);
+    regions.replace(List.of("eu"), 5, true).get();
     assertRefused(elsewhere.register(List.of("eu", "ap"), "", Integer.MAX_VALUE), Refusal.INVALID);
   }
 

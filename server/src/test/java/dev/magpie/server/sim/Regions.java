@@ -4,6 +4,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.RegionRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A fixed list of regions, from which one can be retired for a while. */
 final class Regions implements RegionRegistry {
@@ -50,7 +51,8 @@ final class Regions implements RegionRegistry {
   }
 
   @Override
-  public CompletableFuture<Listing> replace(Listing listing) {
+  public CompletableFuture<Listing> replace(
+      List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed) {
     return list();
   }
 }

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.cluster.RegionRegistry.Listing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,11 +37,6 @@ record RegionChange(List<String> regions, @Nullable Integer limit, @Nullable Boo
         regions,
         limit.isInt() ? limit.intValue() : null,
         fixed.isBoolean() ? fixed.booleanValue() : null);
-  }
-
-  Listing applyTo(Listing old) {
-    return new Listing(
-        regions, limit == null ? old.limit() : limit, fixed == null ? old.fixed() : fixed);
   }
 
   private static JsonNode read(byte[] body) {

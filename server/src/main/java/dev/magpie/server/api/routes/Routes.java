@@ -155,8 +155,8 @@ public final class Routes {
     RegionRegistry regions = backend.regions();
     return json(
         supplyAsync(() -> RegionChange.parse(request.content()), workers)
-            .thenCompose(change -> regions.list().thenApply(change::applyTo))
-            .thenCompose(regions::replace));
+            .thenCompose(
+                change -> regions.replace(change.regions(), change.limit(), change.fixed())));
   }
 
   private CompletableFuture<Response> retire(String region) {
