@@ -5,6 +5,7 @@ import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,6 +13,12 @@ import org.slf4j.LoggerFactory;
 class Elections extends QuorumCnxManager {
   private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
   private static final int DIALLING_THREADS = 20;
+
+  /** An election takes well under a second, so this disturbs none that can end. */
+  static final long REDIAL_MS = 5000;
+
+  // Since when this voter has been electing over the same connections.
+  private @Nullable Long electingSinceMs;
 
   Elections(QuorumPeer peer) {
     super(
@@ -24,6 +31,22 @@ class Elections extends QuorumCnxManager {
         peer.getQuorumListenOnAllIPs(),
         DIALLING_THREADS,
         false);
+  }
+
+  /**
+   * Call now and then, on one thread. These connections have no timeout, and TCP repeats what was
+   * sent into a split of the network ever more rarely, in the end every two minutes. So an election
+   * that goes on closes them. Its next votes connect anew, which also replaces the other end.
+   */
+  void redialIfStuck(boolean electing, long nowMs) {
+    if (!electing) {
+      electingSinceMs = null;
+    } else if (electingSinceMs == null) {
+      electingSinceMs = nowMs;
+    } else if (nowMs - electingSinceMs >= REDIAL_MS) {
+      electingSinceMs = nowMs;
+      softHalt();
+    }
   }
 
   /**

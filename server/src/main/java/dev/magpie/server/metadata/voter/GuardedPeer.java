@@ -56,6 +56,7 @@ final class GuardedPeer extends QuorumPeer {
   private final Guard guard;
   private volatile @Nullable VoterRun run;
   private volatile @Nullable Term term;
+  private volatile @Nullable Elections elections;
   private volatile long promisedEpoch;
   // What our leader said when we began to follow it.
   private @Nullable Standing followed;
@@ -224,6 +225,14 @@ final class GuardedPeer extends QuorumPeer {
     }
   }
 
+  /** Call now and then, on one thread. */
+  void redialIfStuck() {
+    Elections now = elections;
+    if (now != null) {
+      now.redialIfStuck(getPeerState() == ServerState.LOOKING, System.nanoTime() / 1_000_000);
+    }
+  }
+
   /** On busy processors a live leader falls silent too, and an election would add to the load. */
   static int leaderSilenceMs(long usualStallMs) {
     return (int)
@@ -352,7 +361,9 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   public QuorumCnxManager createCnxnManager() {
-    return isSslQuorum() ? VoterTls.elections(this) : new Elections(this);
+    Elections created = isSslQuorum() ? VoterTls.elections(this) : new Elections(this);
+    elections = created;
+    return created;
   }
 
   @Override

@@ -523,6 +523,7 @@ public final class Voter implements AutoCloseable {
       running.followSeats();
       running.renewProof();
       running.adjustPatience();
+      running.redialIfStuck();
       passOnOverrule(running);
       // A single voter's memory would then be the last copy.
       if (running.serving() && !otherVoters.none()) {

@@ -23,7 +23,6 @@ import javax.net.ssl.SSLContext;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.quorum.Leader;
-import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.UnifiedServerSocket.UnifiedSocket;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +68,7 @@ public final class VoterTls implements Supplier<SSLContext> {
     return ServerCnxnFactory.createFactory();
   }
 
-  static QuorumCnxManager elections(QuorumPeer peer) {
+  static Elections elections(QuorumPeer peer) {
     return new Elections(peer) {
       private volatile boolean halted;
 
