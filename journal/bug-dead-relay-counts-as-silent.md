@@ -24,3 +24,7 @@ A relay whose answer takes over 100 ms gets up to nine more small questions in e
 ## Test
 
 `RollCallScenariosTest.sendersThatDiedWithARelayHoldAWindowForThreeSecondsAtMost`.
+
+## Review
+
+A tester who did not write the fix killed three of nine real nodes in turn, each with two punctual senders, 0.6 s before a window's end. Each result was complete after 3.6 s. With a paused node it took 8.0 s, as documented. Whether a killed node was a relay was not checked.

@@ -34,3 +34,7 @@ After a short fault of one node and then a failure of another, some moved three 
 
 On real nodes, ten short pauses of different nodes in turn had once made a result take 13.3 s. In 60 simulated runs of that pattern one result took over 11 s, namely 12.6 s, and we traced it.
 Eight pauses, of all five nodes, fell between the window's end and its result, and they renewed the wait for a punctual sender that was behind, as P36 demands. So that is no case of one node at fault. The real run itself was not traced.
+
+## Review
+
+A tester who did not write the fix ran three real nodes with a grace of 4 s, and killed, stopped, paused and cut off one node at a time, in 47 steps. All 71 results were complete, and the latest took 10.1 s. The code before the fix was not run in this way.

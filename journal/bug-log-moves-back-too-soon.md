@@ -21,4 +21,8 @@ While results are that late, a node gets no planned log for up to 14 s after its
 
 ## Test
 
-`StutterScenariosTest.aNodeThatRestartsAtOnceTakesNoLogBackWhileResultsAreLate`. The run on real nodes has not been repeated.
+`StutterScenariosTest.aNodeThatRestartsAtOnceTakesNoLogBackWhileResultsAreLate`.
+
+## Review
+
+A tester who did not write the fix repeated the run on four real nodes three times, with seeds that had shown the delay. The latest results took 8.2 to 8.3 s. The delay used to show in about one run of three, so this supports the fix but does not prove it.

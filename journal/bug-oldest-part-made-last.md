@@ -23,3 +23,7 @@ None.
 ## Test
 
 `FailoverScenariosTest.thoseHeirsMakeTheOldestPartsFirst`.
+
+## Review
+
+A tester who did not write the fix read it, and ran three real nodes with windows of 1 s through 56 overlapping faults and repairs. All 179 results were complete and agreed with the replay of 42,055 events. No compute threads were made to hang, and the gain in time was not measured.

@@ -24,3 +24,7 @@ None.
 ## Test
 
 `PeerLinkTest` has the failures that both transports gave in German. The test above was run in German again by hand, and passes.
+
+## Review
+
+A tester who did not write the fix read it, and [killed real nodes](bug-dead-relay-counts-as-silent.md) that ran with `LC_ALL=C.utf8 LANGUAGE=de`. Results took 3.6 s. That their errors were in fact German was not checked.

@@ -23,3 +23,7 @@ A group that has been silent since before one short outage, and has had its 2.5 
 ## Test
 
 `ResultsLogOutageScenariosTest.norDoShortOnesThatKeepComing` and `norDoPausesOfThePublisherThatKeepComing`.
+
+## Review
+
+A tester who did not write the fix read it, and found the changed test as strict as before. Short outages that keep coming were not tried on real nodes. [Long ones were](bug-outage-puts-partial-result-off.md).

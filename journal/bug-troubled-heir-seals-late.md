@@ -32,3 +32,7 @@ A result can [still take over 11 s](bug-heir-waits-out-own-stall.md) while sende
 In `StutterScenariosTest`: `anHeirThatStalledEarlierInTheWindowSealsInTimeToo`, `soDoesOneThatStalledForLong` and `norDoesACommonStallEarlierInTheWindow`.
 
 The new rule also covers the short stalls with which `FailoverRulesTest` showed that results which have caught up end any trouble. It now shows that with stalls of three seconds. The old scenarios still run.
+
+## Review
+
+A tester who did not write the fix read it, and found the changed scenarios as strict as before: they keep their times and their assertions. [Random faults of one real node at a time](bug-grace-puts-deadline-off.md) kept the bound, but none was aimed at an heir that had stalled.
