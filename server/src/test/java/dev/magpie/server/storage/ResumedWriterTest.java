@@ -336,6 +336,21 @@ class ResumedWriterTest extends OldMetadataFixture {
     written.append(writer, 1);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The other half may only be cut off",
+      withExceptions = AssertionError.class)
+  void norWasOneWhileHalfOfTheMachinesAreDownToo() throws Exception {
+    cluster.stop(ALL);
+    cluster.start("a", "b", "c", "d");
+    Client client = cluster.client();
+    long ledger = client.store.fleet().create(LOG, List.of(ALL), false).join();
+    cluster.stop("a", "d");
+    keepFromTheMetadataForLong("c");
+
+    assertThat(sendMarker(client.store, ledger, "c")).isEqualTo(Added.SYNCED);
+  }
+
   /** It still knows what it never had, so one other member is enough for a takeover. */
   @Test
   void suchAMemberStillVouchesAndTakesNewLedgers() throws Exception {

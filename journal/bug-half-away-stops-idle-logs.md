@@ -1,0 +1,26 @@
+# Idle logs stop while half of the storage and the voters' quorum are away
+
+Status: open.
+
+Found by a tester of the fixes to storage.
+
+## How it showed
+
+Four real nodes had windows of 40 s. Two were killed, which were also two of the three voters. Results stopped until those returned (P43), in both runs. Before [the fix that caused it](bug-split-bookie-seems-in-touch.md), they stayed on time.
+
+## Cause
+
+A bookie that has been idle for 30 s goes on taking appends only if it reaches the metadata, or more than half of the storage machines. Only windows of over 30 s leave a log idle for so long.
+
+## Fix
+
+None. The fix that caused it stays, because the old bug could lose saved events. A bookie cannot tell a half that is silent from one that is cut off and goes on.
+Two ways were weighed and not built: to let the half with the lowest name win, which mends only half of the cases, and to count machines whose ports are closed, which mends none in which the machines are off.
+
+## Cost
+
+None.
+
+## Test
+
+`ResumedWriterTest.norWasOneWhileHalfOfTheMachinesAreDownToo` is expected to fail.
