@@ -30,3 +30,4 @@ The check does not find the loss of only some logs or of the snapshots. That sti
 A tester who did not write the fix emptied the folder of each running voter in turn, on real nodes under load. Each copied its database again, and nothing was lost in a crash of all with one more lost disk.
 But the first version of the fix did not write the files `voters` and `identity` again. With two seats passed on and all three folders emptied so, the next start of all found no quorum.
 With all three passed on, the voters founded a new cluster, and the nodes refused to start because their storage held the old one's data. Both runs passed if each node was stopped to be emptied.
+That has [been fixed since](bug-emptied-folder-loses-list-of-voters.md).

@@ -1,5 +1,7 @@
 package dev.magpie.server.metadata;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,10 +13,16 @@ import java.nio.file.Path;
 final class FirstStart {
   private static final String FILE = "first-start";
 
-  private FirstStart() {}
+  private final Path dataDir;
+  private final KeptFile file;
+
+  FirstStart(Path dataDir) {
+    this.dataDir = dataDir;
+    file = new KeptFile(dataDir.resolve(FILE));
+  }
 
   /** Without a readable file, it is the node's very first. */
-  static int of(Path dataDir) {
+  int read() {
     try {
       return Integer.parseInt(Files.readString(dataDir.resolve(FILE)).strip());
     } catch (IOException | NumberFormatException missingOrDamaged) {
@@ -22,9 +30,13 @@ final class FirstStart {
     }
   }
 
-  static void write(Path dataDir, int start) throws IOException {
-    if (start != of(dataDir)) {
-      DurableFiles.replace(dataDir.resolve(FILE), draft -> Files.writeString(draft, start + "\n"));
+  void write(int start) throws IOException {
+    if (start != read()) {
+      file.write((start + "\n").getBytes(UTF_8));
     }
+  }
+
+  void restore() {
+    file.restore();
   }
 }

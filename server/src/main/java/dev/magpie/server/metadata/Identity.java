@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.protocol.Version;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -36,8 +35,12 @@ public record Identity(String clusterId, String nodeId, int format) {
     return Optional.of(new Identity(parts.group(2), parts.group(3), format));
   }
 
-  void writeTo(Path dataDir) throws IOException {
-    DurableFiles.replace(dataDir.resolve(FILE), draft -> Files.writeString(draft, line()));
+  static KeptFile fileIn(Path dataDir) {
+    return new KeptFile(dataDir.resolve(FILE));
+  }
+
+  void writeTo(KeptFile file) throws IOException {
+    file.write(line().getBytes(UTF_8));
   }
 
   private String line() {

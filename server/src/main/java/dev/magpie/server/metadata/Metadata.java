@@ -48,6 +48,8 @@ public final class Metadata implements AutoCloseable {
   private final NodeConfig config;
   private final Store store;
   private final Charter charter;
+  private final KeptFile identityFile;
+  private final FirstStart firstStart;
   private final Presence presence;
   private final StoredDirectory directory;
   private final StoredRegions regions;
@@ -62,10 +64,18 @@ public final class Metadata implements AutoCloseable {
     T run() throws JoinRefused, ExecutionException, InterruptedException;
   }
 
-  private Metadata(NodeConfig config, Peers peers, Store store, Charter charter) {
+  private Metadata(
+      NodeConfig config,
+      Peers peers,
+      Store store,
+      Charter charter,
+      KeptFile identityFile,
+      FirstStart firstStart) {
     this.config = config;
     this.store = store;
     this.charter = charter;
+    this.identityFile = identityFile;
+    this.firstStart = firstStart;
     presence = new Presence(store, peers, config.self());
     directory = new StoredDirectory(store, config.id(), presence);
     store.wentBack().thenRun(() -> evicted.complete(new JoinRefused(WENT_BACK)));
@@ -97,6 +107,8 @@ public final class Metadata implements AutoCloseable {
       Supplier<List<Seat>> seats,
       LongSupplier firstWindow)
       throws JoinRefused, IOException, InterruptedException {
+    KeptFile identityFile = Identity.fileIn(config.dataDir());
+    FirstStart firstStart = new FirstStart(config.dataDir());
     Optional<Identity> identity = Identity.of(config.dataDir());
     if (identity.isPresent() && !identity.get().nodeId().equals(config.id())) {
       throw new JoinRefused(config.dataDir() + " holds the data of " + identity.get().nodeId());
@@ -105,7 +117,7 @@ public final class Metadata implements AutoCloseable {
     try {
       Charter charter = persist(() -> charter(store, config, identity, firstWindow));
       charter.admit(config.settings(), StorageKind.of(config));
-      Metadata metadata = new Metadata(config, peers, store, charter);
+      Metadata metadata = new Metadata(config, peers, store, charter, identityFile, firstStart);
       metadata.stamped = identity.isPresent();
       store.admitSessionsBy(CHARTER, metadata::isOurCharter);
       metadata.enter(voters, seats);
@@ -157,6 +169,12 @@ public final class Metadata implements AutoCloseable {
    */
   public CompletableFuture<JoinRefused> evicted() {
     return evicted;
+  }
+
+  /** Marks the data folder again if its marks were deleted. May wait for the disk. */
+  public void restoreFiles() {
+    firstStart.restore();
+    identityFile.restore();
   }
 
   /** Ends the session, so that the others see at once that this node is gone. */
@@ -219,13 +237,13 @@ public final class Metadata implements AutoCloseable {
 
   private void enter(Supplier<List<Endpoint>> voters, Supplier<List<Seat>> seats)
       throws JoinRefused, InterruptedException {
-    int firstStart = FirstStart.of(config.dataDir());
+    int first = firstStart.read();
     if (stamped) {
       persist(this::ownEntry);
     }
     persist(presence::hold);
     // On older metadata the starts are counted anew.
-    stamped &= presence.start() >= firstStart;
+    stamped &= presence.start() >= first;
     persist(
         () ->
             new ClusterCopy(store, directory, config, voters.get(), seats.get())
@@ -308,7 +326,7 @@ public final class Metadata implements AutoCloseable {
     if (stored.exists()) {
       return Optional.of(Json.read(stored.bytes(), Member.class));
     }
-    if (Removals.cameAfter(store, config.id(), FirstStart.of(config.dataDir()))) {
+    if (Removals.cameAfter(store, config.id(), firstStart.read())) {
       throw new JoinRefused(
           config.id()
               + " was removed from the cluster; to join as a new node, empty "
@@ -321,8 +339,8 @@ public final class Metadata implements AutoCloseable {
   private void stamp() {
     try {
       if (!stamped) {
-        new Identity(clusterId(), config.id(), Version.FORMAT).writeTo(config.dataDir());
-        FirstStart.write(config.dataDir(), presence.start());
+        new Identity(clusterId(), config.id(), Version.FORMAT).writeTo(identityFile);
+        firstStart.write(presence.start());
         stamped = true;
       }
     } catch (IOException e) {

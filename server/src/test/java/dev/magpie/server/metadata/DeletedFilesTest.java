@@ -1,9 +1,11 @@
 package dev.magpie.server.metadata;
 
 import static dev.magpie.server.metadata.Rig.await;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,6 +33,38 @@ class DeletedFilesTest {
       Rig.delete(cluster.dataDir("v1"));
       cluster.start(ALL);
       cluster.assertNothingLost(ALL);
+    }
+  }
+
+  /** The files of x are written in this run of it, and those of v1 were found at its start. */
+  @Test
+  void soItDoesTheFilesThatNameItsSeatAndItsCluster(@TempDir Path dir) throws Exception {
+    String[] seated = {"v1", "v2", "x"};
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      // It has joined before with another disk, so it has a first start to note.
+      cluster.start("x");
+      cluster.node("x").join();
+      cluster.stop("x");
+      Rig.delete(cluster.dataDir("x"));
+      cluster.handOver("v0", "x");
+      cluster.write("v1", 5);
+      for (String voter : seated) {
+        cluster.awaitNoted(voter, "x");
+      }
+      cluster.stop("v1");
+      cluster.start("v1");
+      cluster.node("v1").join();
+
+      for (String name :
+          List.of("x/voters", "x/identity", "x/first-start", "v1/voters", "v1/identity")) {
+        Path file = dir.resolve(name);
+        byte[] before = Files.readAllBytes(file);
+        Files.delete(file);
+        await(name + " is back", () -> Files.exists(file));
+        assertThat(file).hasBinaryContent(before);
+      }
+      cluster.restart(seated);
+      cluster.assertNothingLost(seated);
     }
   }
 }

@@ -46,7 +46,7 @@ class FormatTest {
     assertThat(data.toFile().list()).containsExactly("identity");
     assertThat(identity).hasContent(FIRST_IDENTITY);
 
-    new Identity("c", "n1", Version.FORMAT + 1).writeTo(data);
+    new Identity("c", "n1", Version.FORMAT + 1).writeTo(Identity.fileIn(data));
     assertThatThrownBy(() -> Identity.checkFormat(data)).hasMessageContaining("a later release");
   }
 
@@ -60,7 +60,7 @@ class FormatTest {
 
   @Test
   void whatTheFirstReleaseComparesNeverMatches(@TempDir Path dir) throws Exception {
-    new Identity("c", "n1", Version.FORMAT).writeTo(dir);
+    new Identity("c", "n1", Version.FORMAT).writeTo(Identity.fileIn(dir));
     Charter charter =
         Charter.found(
             new ClusterSettings(Layout.of(1000, 16, 16), "auto", "auto", 1, 2, 1000),

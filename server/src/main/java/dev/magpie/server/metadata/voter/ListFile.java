@@ -26,9 +26,13 @@ final class ListFile {
   }
 
   static DurableFiles.Content contentOf(List<?> items) {
-    byte[] json = Json.toBytes(items);
-    byte[] bytes = ByteBuffer.allocate(4 + json.length).putInt(checksum(json)).put(json).array();
+    byte[] bytes = bytesOf(items);
     return draft -> Files.write(draft, bytes);
+  }
+
+  static byte[] bytesOf(List<?> items) {
+    byte[] json = Json.toBytes(items);
+    return ByteBuffer.allocate(4 + json.length).putInt(checksum(json)).put(json).array();
   }
 
   static <T> List<T> read(Path file, Class<T[]> type) throws IOException {

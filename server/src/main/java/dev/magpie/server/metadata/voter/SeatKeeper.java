@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -48,6 +49,7 @@ public final class SeatKeeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SeatKeeper.class);
   private static final long TICK_MS = 100;
   private static final int TICKS_BETWEEN_SEARCHES = 10;
+  private static final long RESTORE_MS = 500;
   private static final long ASK_MS = 1000;
   private static final long CATCH_UP_PAUSE_MS = 50;
   private static final int CATCH_UP_TRIES = 20;
@@ -57,6 +59,9 @@ public final class SeatKeeper implements AutoCloseable {
   private final Seating seating;
   private final LongSupplier elapsedMs;
   private final Thread thread = Threads.daemon("seats", this::keep);
+  // Apart from that thread and from the session's, since even a look at a file may wait for the
+  // disk.
+  private final ScheduledExecutorService restorer = Threads.scheduler("kept-files");
   private final Map<String, CompletableFuture<?>> reminders = new HashMap<>();
   private final Map<String, CompletableFuture<?>> introductions = new HashMap<>();
   // The addresses of the voters that have answered this node.
@@ -93,6 +98,7 @@ public final class SeatKeeper implements AutoCloseable {
                     Refusal.unavailable(
                         config.id() + " is now at the address of " + request.heir())));
     thread.start();
+    restorer.scheduleWithFixedDelay(this::restoreFiles, RESTORE_MS, RESTORE_MS, MILLISECONDS);
   }
 
   public void joined(Metadata member) {
@@ -150,15 +156,29 @@ public final class SeatKeeper implements AutoCloseable {
 
   @Override
   public void close() {
+    restorer.shutdownNow();
     thread.interrupt();
     try {
       thread.join();
+      restorer.awaitTermination(RESTORE_MS, MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
     Voter now = voter;
     if (now != null) {
       now.close();
+    }
+  }
+
+  /**
+   * Without its seats, an heir would not open its database at the next start. Without the marks of
+   * their cluster, such voters would then found another.
+   */
+  private void restoreFiles() {
+    seating.restoreFile();
+    Metadata member = metadata;
+    if (member != null) {
+      member.restoreFiles();
     }
   }
 

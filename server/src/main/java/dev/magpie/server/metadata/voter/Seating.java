@@ -3,6 +3,7 @@ package dev.magpie.server.metadata.voter;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.metadata.KeptFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ public final class Seating {
           .thenComparing(seat -> seat.moves() == 0 ? "" : Endpoint.of(seat).peerAddress());
 
   private final Endpoint self;
-  private final Path file;
+  private final KeptFile file;
   // The addresses of the voters in the configuration, also as those voters give them.
   private final Set<String> listed = ConcurrentHashMap.newKeySet();
   // Empty if the disk knew the seats.
@@ -59,10 +60,11 @@ public final class Seating {
 
   public Seating(NodeConfig config) throws IOException {
     self = config.self();
-    file = config.dataDir().resolve("voters");
+    Path path = config.dataDir().resolve("voters");
+    file = new KeptFile(path);
     config.voters().forEach(voter -> listed.add(voter.peerAddress()));
     seats = config.voters().stream().map(voter -> voter.inSeat(0, 0)).toList();
-    List<Seat> kept = ListFile.read(file, Seat[].class);
+    List<Seat> kept = ListFile.read(path, Seat[].class);
     if (!seats.isEmpty() && !kept.isEmpty()) {
       if (seats.size() != kept.size()) {
         LOG.warn(
@@ -291,9 +293,14 @@ public final class Seating {
   /** For one thread only. A configuration that nothing has confirmed may yet be corrected. */
   void save(List<Seat> now) throws IOException {
     if (!now.equals(saved) && (!now.equals(configured) || now.size() == fixedCount)) {
-      ListFile.write(file, now);
+      file.write(ListFile.bytesOf(now));
       saved = now;
     }
+  }
+
+  /** Saves again what was saved last, if that was deleted. May wait for the disk. */
+  void restoreFile() {
+    file.restore();
   }
 
   static long lastHandover(List<Seat> seats) {
