@@ -13,7 +13,7 @@ Only the publisher's memory says for how long a group has been silent. A new pub
 
 ## Fix
 
-None yet. We tried to treat every takeover as [a long outage of the results log](../docs/architecture.md#when-a-window-closes), after which silent groups get as much time as the next deadline leaves, and at least 2.5 s. The failing test then passed.
+None yet. We tried to treat every takeover as [a long outage of the results log](bug-outage-puts-partial-result-off.md), after which silent groups then got as much time as the next deadline leaves, and at least 2.5 s. The failing test then passed.
 But a restart of all nodes is a takeover too, and then the groups are silent only because they are still opening their logs. Of 20 such restarts with slow takeovers and windows of 1 s, two now had partial results, against none before.
 A partial result stays partial for ever, while this bug only delays one. So we took the change back.
 

@@ -1,6 +1,6 @@
 # An outage of the results log puts a partial result off
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -14,20 +14,20 @@ To keep a publisher from [giving up on every shard](bug-empty-results-after-outa
 
 After an outage of up to 2.5 s the deadline stands, and groups get just 2.5 s from the log's return.
 
-That first fix left longer outages as they were, because groups may then need new sessions and takeovers, and a result that gives them up too soon stays empty for good. So a partial result could still come 8 s after the log's return,
-even if its deadline lay after that return. It also left [short outages that keep coming](bug-short-outages-put-partial-result-off.md).
+[Short outages that keep coming](bug-short-outages-put-partial-result-off.md) were mended later.
 
-Now a long outage earns the groups as much time as the promise leaves. The wait begins again, but ends 2 s after the deadline of the first window whose result can still be in time. That need not be the next window to publish,
-since an older one would hold it up. Groups always get at least 2.5 s, and `max_wait` still counts from about the log's return for a group that reports progress. A pause of the publisher is treated as an outage of its length.
+**Still open:** after a longer outage, or as long a pause of the publisher, the wait begins again. So a partial result can come 8 s after the log's return, even if its deadline lay after that return.
+
+We tried to end that second wait 2 s after the first deadline that could still be kept, and after 2.5 s at the earliest. That kept the promise, but [left results empty that would have been complete](bug-short-allowance-empties-results.md), so we took it back.
+When the log returns, the publisher cannot tell a group that is dead from one that shared the outage and needs a few seconds more. A result that gives the second up lacks it for good, which is worse than one that is five seconds late.
 
 ## Cost
 
-After an outage, a group that has been silent for the whole wait may have only 2.5 s to show itself, instead of 8. With the default window it has between the two, and with windows of a second always about 2.5 s.
-So a group that needs longer after a common outage is missing from results that would have been complete, but late.
+After a short outage, a group that has been silent for the whole wait has 2.5 s to show itself, instead of 8.
 
 ## Test
 
-In `ResultsLogOutageScenariosTest`: `aShortOutageOfTheResultsLogPutsNoPartialResultOffForLong`, `norDoesALongOneThatEndsBeforeTheDeadline`, `norDoesTheWaitForAnEarlierWindow` and `afterALongOutageGroupsGetAsMuchTimeAsThePromiseLeaves`.
+`ResultsLogOutageScenariosTest.aShortOutageOfTheResultsLogPutsNoPartialResultOffForLong`. Beside it, `norDoesALongOneThatEndsBeforeTheDeadline` and `norDoesTheWaitForAnEarlierWindow` are expected to fail.
 
 ## Review
 

@@ -46,12 +46,6 @@ public final class Publisher {
   /** A gap this long between ticks means that the publisher was away, not the shards. */
   private static final long PAUSED_MS = 1000;
 
-  /** A partial result is promised within this time of its deadline. */
-  private static final long PROMISED_MS = 3000;
-
-  /** What a result may need to be folded and stored. */
-  private static final long PUBLISHING_MS = 1000;
-
   /** The least that groups get after an outage of the results log. A longer outage is long. */
   private static final long RETURN_MS = 2500;
 
@@ -147,8 +141,8 @@ public final class Publisher {
   }
 
   private void tick() {
+    followOutages();
     long unpublished = context.firstWindow() + tenure.nextIndex();
-    followOutages(unpublished);
     tenure.setDueIn(layout.endOf(unpublished) + context.graceMs() - context.timeMs());
     expiry.tick();
     advance();
@@ -158,7 +152,7 @@ public final class Publisher {
    * While no result can be stored, giving a group up would show nobody anything sooner. A pause of
    * the publisher is such an outage too.
    */
-  private void followOutages(long unpublished) {
+  private void followOutages() {
     long nowMs = loop.nowMs();
     long leastMs = Math.min(context.partialAfterMs(), RETURN_MS);
     boolean inReach = tenure.reachesQuorum();
@@ -168,9 +162,8 @@ public final class Publisher {
       allowance.grant(leastMs);
     } else {
       allowance.grantAgain(leastMs);
-      // Groups may need new sessions and owners, so the wait begins again as far as it may.
-      long sinceMs = nowMs - forfeitedMs(unpublished);
-      Arrays.setAll(awaitedSinceMs, group -> Math.max(awaitedSinceMs[group], sinceMs));
+      // Groups may need new sessions and owners, and a result that lacks them does so for good.
+      Arrays.fill(awaitedSinceMs, nowMs);
     }
     if (inReach) {
       inReachMs = nowMs;
@@ -179,14 +172,6 @@ public final class Publisher {
       tenure.tryDisks();
     }
     lastTickMs = nowMs;
-  }
-
-  /** By how much a whole wait from now would delay the first result that can still be in time. */
-  private long forfeitedMs(long unpublished) {
-    long timeMs = context.timeMs();
-    long lateFromMs = timeMs - context.partialAfterMs() - PROMISED_MS;
-    long window = Math.max(unpublished, layout.windowOf(lateFromMs));
-    return Math.max(0, timeMs - layout.endOf(window) - (PROMISED_MS - PUBLISHING_MS));
   }
 
   private void advance() {
