@@ -73,10 +73,14 @@ final class Standby {
   /**
    * Takes this place in line, where -1 is none, and tells whether it is still in line. Each claim
    * changes the loads by which the line was chosen, so the line stands still while the owner lags.
+   * Just after a claim the nodes' views differ, and each could leave the first place to another. So
+   * a standby only moves forward then: of two that are first, only one can win its claim.
    */
   boolean moveTo(int place) {
     if (lagMs() < settings.timeoutMs() / 2) {
-      rank = place;
+      boolean viewsHaveSettled = loop.nowMs() >= sinceMs + settings.timeoutMs();
+      boolean forward = place >= 0 && place < rank;
+      rank = viewsHaveSettled || forward ? place : rank;
     }
     return rank >= 0;
   }

@@ -14,7 +14,6 @@ import dev.magpie.server.cluster.Readiness;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogStore;
-import dev.magpie.server.runtime.DirectLoop;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.takeover.Heartbeats.Reply;
@@ -34,17 +33,22 @@ class StandbyTest {
   private static final DurableMark DEPOSED = new DurableMark(1, 10, 1);
   private static final DurableMark CURRENT = new DurableMark(2, 20, 2);
 
-  /** The standby would replay afresh at each turn, and might read entries that were dropped. */
-  @Test
-  void theMarkOfADeposedOwnerIsNotFollowed() {
+  private final FailoverSettings settings = new FailoverSettings(400, Readiness.FOLLOW);
+  private final Map<Object, Reply> replies =
+      new HashMap<>(Map.of("owner", reply(3, CURRENT), "deposed", reply(1, DEPOSED)));
+  private final List<Object> followed = new ArrayList<>();
+  private final Member owner;
+  private final FailureDetector detector;
+  // It is the first in line.
+  private final Standby standby;
+  private long nowMs;
+
+  StandbyTest() {
     TreeMap<String, Member> members = new TreeMap<>();
     for (String id : List.of("self", "owner", "deposed")) {
       members.put(id, new Member(id, id, null, Set.of(Role.SHARD), id, id, id, Availability.READY));
     }
     ClusterView view = new ClusterView(members, members.keySet(), new TreeMap<>(), Guidance.NONE);
-    // The owner has held the log before, and does not know yet that it has it again.
-    Map<Object, Reply> replies =
-        new HashMap<>(Map.of("owner", reply(1, DEPOSED), "deposed", reply(1, DEPOSED)));
     Context context =
         new Context(
             "self",
@@ -56,23 +60,68 @@ class StandbyTest {
             null,
             null,
             null);
-    List<Object> followed = new ArrayList<>();
     FailoverController.Duties duties =
         stub(
             FailoverController.Duties.class,
-            arguments -> completedFuture(followed.add(arguments[1])));
-    Loop loop = new DirectLoop();
-    FailoverSettings settings = new FailoverSettings(400, Readiness.FOLLOW);
-    FailureDetector detector = new FailureDetector(context, loop, settings);
-    Member owner = members.get("owner");
-    Standby standby = new Standby(context, loop, settings, detector, duties, LOG, 3, owner, 0);
+            arguments ->
+                arguments.length == 1
+                    ? (Object) false
+                    : completedFuture(followed.add(arguments[1])));
+    Loop loop =
+        new Loop() {
+          @Override
+          public long nowMs() {
+            return nowMs;
+          }
 
+          @Override
+          public void schedule(long delayMs, Runnable task) {}
+
+          @Override
+          public void execute(Runnable task) {
+            task.run();
+          }
+        };
+    detector = new FailureDetector(context, loop, settings);
+    owner = members.get("owner");
+    standby = new Standby(context, loop, settings, detector, duties, LOG, 3, owner, 0);
+  }
+
+  /** The standby would replay afresh at each turn, and might read entries that were dropped. */
+  @Test
+  void theMarkOfADeposedOwnerIsNotFollowed() {
+    // The owner has held the log before, and does not know yet that it has it again.
+    replies.put("owner", reply(1, DEPOSED));
     for (int tick = 0; tick < 6; tick++) {
-      detector.tick(List.of(owner), 0, false, false, false);
-      standby.tick();
+      tick();
       replies.put("owner", reply(3, CURRENT));
     }
     assertThat(followed).containsOnly(CURRENT);
+  }
+
+  /** By their own views, the other standbys may be leaving the first place to this one. */
+  @Test
+  void theFirstPlaceIsNotGivenUpJustAfterAClaim() {
+    for (; nowMs < settings.timeoutMs(); nowMs += settings.heartbeatMs()) {
+      assertThat(isFirstAfterMovingTo(1)).isTrue();
+      assertThat(isFirstAfterMovingTo(-1)).isTrue();
+    }
+    assertThat(isFirstAfterMovingTo(1)).isFalse();
+    assertThat(standby.moveTo(-1)).isFalse();
+  }
+
+  /** Only the first standby follows an owner that is well. */
+  private boolean isFirstAfterMovingTo(int place) {
+    tick();
+    standby.moveTo(place);
+    followed.clear();
+    tick();
+    return !followed.isEmpty();
+  }
+
+  private void tick() {
+    detector.tick(List.of(owner), 0, false, false, false);
+    standby.tick();
   }
 
   private static Reply reply(long epoch, DurableMark mark) {
