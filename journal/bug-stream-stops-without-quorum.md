@@ -1,6 +1,6 @@
-# Without a quorum of voters, most nodes refuse results that they could reach
+# Without a quorum of voters, most nodes refused results that they could reach
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -8,19 +8,21 @@ Found by a tester of the core, on real nodes. Only the voters' ports were cut. O
 
 ## Cause
 
-A result that is not in a node's memory is read from the log. To read in the open segment, a node must know that its manifest is right about that entry. It learns that from the voters, or from the writer's mark, and only the first standby is given the mark.
+A result that is not in a node's memory is read from the log. To read in the open segment, a node must know that its manifest is right about that entry. It learns that from the voters, or from the writer's mark, and only the first standby was given the mark.
 
 ## Fix
 
-One was built, and is not yet merged. The news of each result carried the publisher's mark, and relays passed it on. With it both tests below passed, and so did the tester's case.
-But it changes the course of every simulation, and two cases of `ClockRateScenariosTest` with a fourth machine then failed. Those have since been mended.
-With it, `FailingRecoveryScenariosTest.aNewOwnerThatItsStandbysNeverHeardGetsNoMoreThanTheTimeout` still fails, for 8 of 40 seeds and its own among them. Without it, 2 of 40 fail.
-Just after many claims the standbys rank themselves by different views, and can all leave the first place to another, which costs one more timeout. That must be mended first.
+The news of each result carries the publisher's mark, and relays pass it on. Every node so knows the results log's manifest before the voters are lost, and how far it holds. A mark that has come by this way is used only for reads, and not as evidence in a takeover, since it may be older than one that the node has heard as a standby.
+
+To ask the publisher for missing results was weighed. That would not serve a node that reaches the storage but not the publisher.
+
+The fix changes the course of every simulation, and so brought to light [a fault in the order of standbys](bug-standbys-leave-first-place-empty.md), which was mended first.
 
 ## Cost
 
-None.
+The answer to `Follow` and to the two confirmations has a new field. Every node reads the results log's manifest once for each new segment, and a few times a second while its mark names another segment than its manifest does.
+A node that has not learnt of the open segment before the quorum was lost still answers 503 for what is not in its memory.
 
 ## Test
 
-Both tests of `NoQuorumReadsTest`, which are expected to fail.
+Both tests of `NoQuorumReadsTest` failed before the fix. In the tester's case all three nodes now serve the old result, and their streams are current.

@@ -47,6 +47,11 @@ public interface LogStore {
   void expectReads(String log, DurableMark mark);
 
   /**
+   * The same for a mark that has come through other nodes, and may be older than an earlier one.
+   */
+  void expectReadsByHearsay(String log, DurableMark mark);
+
+  /**
    * How long this node's own way to storage is holding its calls up. A slow or dead storage node
    * does not count while others answer, since no other node would reach it any better.
    */

@@ -6,6 +6,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.SharedSettings;
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
@@ -53,8 +54,11 @@ public final class ResultFeed {
    */
   record ConfirmAbove() implements Peers.Request<Latest> {}
 
-  /** The result itself comes along if it is news and at hand. */
-  record Latest(long window, byte @Nullable [] json, Expired expired) {}
+  /**
+   * The result itself comes along if it is news and at hand. By the publisher's mark, the others
+   * can be read from the log while the voters have no quorum.
+   */
+  record Latest(long window, byte @Nullable [] json, Expired expired, @Nullable DurableMark mark) {}
 
   private record Waiter(long window, CompletableFuture<Void> published) {}
 
@@ -91,6 +95,7 @@ public final class ResultFeed {
   private volatile long learnedMs = Long.MIN_VALUE;
   private volatile OptionalLong freshnessMs = OptionalLong.empty();
   private volatile @Nullable Tenure publisher;
+  private volatile @Nullable DurableMark heardMark;
 
   // These belong to the loop.
   private @Nullable CompletableFuture<Latest> following;
@@ -352,7 +357,7 @@ public final class ResultFeed {
           long window = latest();
           byte[] json = window > request.after() ? cache.get(window) : null;
           return new Latest(
-              window, json != null && json.length <= MAX_SENT_BYTES ? json : null, gone);
+              window, json != null && json.length <= MAX_SENT_BYTES ? json : null, gone, mark());
         });
   }
 
@@ -377,6 +382,7 @@ public final class ResultFeed {
       loop.after(
           following,
           reply -> {
+            hear(reply.mark());
             learn(reply.window(), reply.json(), reply.expired());
             followFailures = firstHand || (direct && !isOverdue()) ? 0 : followFailures + 1;
           },
@@ -385,6 +391,19 @@ public final class ResultFeed {
             followFailures++;
           });
     }
+  }
+
+  private void hear(@Nullable DurableMark mark) {
+    DurableMark earlier = heardMark;
+    if (mark != null && (earlier == null || mark.end() >= earlier.end())) {
+      heardMark = mark;
+      context.logs().expectReadsByHearsay(Context.RESULTS_LOG, mark);
+    }
+  }
+
+  private @Nullable DurableMark mark() {
+    Tenure tenure = publisher;
+    return tenure == null || tenure.hasEnded() ? heardMark : tenure.mark();
   }
 
   private boolean isOverdue() {
@@ -447,6 +466,6 @@ public final class ResultFeed {
 
   private Latest latestWithoutResult() {
     Expired gone = expired();
-    return new Latest(latest(), null, gone);
+    return new Latest(latest(), null, gone, null);
   }
 }

@@ -201,6 +201,11 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public void expectReadsByHearsay(String log, DurableMark mark) {
+    manifests.settleByWordOf(log, mark);
+  }
+
+  @Override
   public long delayMs() {
     return Math.max(health.delayMs(), shared.writers().unansweredMs());
   }

@@ -363,7 +363,8 @@ public final class Tenure {
     return hindrance;
   }
 
-  @Nullable DurableMark mark() {
+  /** Null until the log is taken over. Thread-safe. */
+  public @Nullable DurableMark mark() {
     LogWriter taken = writer;
     return taken == null ? null : taken.mark();
   }

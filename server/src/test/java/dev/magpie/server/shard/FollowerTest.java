@@ -235,6 +235,9 @@ class FollowerTest {
     public void expectReads(String log, DurableMark mark) {}
 
     @Override
+    public void expectReadsByHearsay(String log, DurableMark mark) {}
+
+    @Override
     public boolean canFence(String log) {
       return true;
     }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The voters have no quorum, and all of the storage answers. */
 @Tag("slow")
@@ -18,9 +17,6 @@ class NoQuorumReadsTest {
   private final Simulation world = settled(1, Plan.of(5, 1000, 8000));
 
   @Test
-  @ExpectedToFail(
-      value = "Only the first standby hears how far the results log is durable",
-      withExceptions = AssertionError.class)
   void everyNodeReadsAResultThatItNoLongerHasInMemory() {
     world.scheduler.runFor(5000);
     world.metadata.down.lastFor(120_000);
@@ -32,9 +28,6 @@ class NoQuorumReadsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the first standby hears how far the results log is durable",
-      withExceptions = AssertionError.class)
   void everyNodeReadsAResultThatItHasSleptThrough() {
     world.scheduler.runFor(5000);
     Host publisher = world.ownerOf(Context.RESULTS_LOG);

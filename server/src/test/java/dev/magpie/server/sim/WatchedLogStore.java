@@ -147,6 +147,11 @@ final class WatchedLogStore implements LogStore {
   }
 
   @Override
+  public void expectReadsByHearsay(String log, DurableMark mark) {
+    store.expectReadsByHearsay(log, mark);
+  }
+
+  @Override
   public boolean canFence(String log) {
     return store.canFence(log);
   }
