@@ -17,13 +17,16 @@ A relay is asked once, and if that question is lost, it counts as silent. When t
 While a relay has not answered, it is asked every 100 ms about itself alone. If its port is closed, the next node takes its place at once.
 We did not repeat the whole question, because above a silent node each level of the tree would then multiply it by ten.
 
+That left ten questions in a call, and the simulation loses all ten about once in a thousand calls. The test still failed for one or two of 40 seeds, which the author found when another fix changed the course of the runs.
+So after the first repeat, a node is now asked every 50 ms. That makes such a loss about 500 times rarer, but does not rule it out.
+
 ## Cost
 
-A relay whose answer takes over 100 ms gets up to nine more small questions in each call.
+A node whose answer takes over 100 ms gets up to 18 more small questions in each call.
 
 ## Test
 
-`RollCallScenariosTest.sendersThatDiedWithARelayHoldAWindowForThreeSecondsAtMost`.
+`RollCallScenariosTest.sendersThatDiedWithARelayHoldAWindowForThreeSecondsAtMost` and `soTheyDoIfManyQuestionsInARowAreLost`.
 
 ## Review
 

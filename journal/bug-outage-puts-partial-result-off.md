@@ -34,5 +34,5 @@ After a short outage, a group that has been silent for the whole wait has 2.5 s 
 Someone else repeated the short outage in the simulation. Outages of 0.2 and 0.6 s did no harm, but [those of 1.2 s put the result off for as long as they kept coming](bug-short-outages-put-partial-result-off.md).
 
 A tester who did not write the fix ran faults of two or all of three real nodes, before and after the second fix. Pauses of 12 and 35 s, cuts of 12 to 15 s, failing syncs and restarts of two nodes left every result complete.
-But the cost above can be large. With windows of 1 s and all links cut for about 24 s, the voters came back 3 to 5 s after storage. In two runs of two, about 20 results were then published without any shard. Before the fix both runs were complete.
+But the second fix, which has since been undone, had a large cost. With windows of 1 s and all links cut for about 24 s, the voters came back 3 to 5 s after storage. In two runs of two, about 20 results were then published without any shard. Before the fix both runs were complete.
 The voters are late because TCP backs off on their election connections. After a cut of 28 s that emptied the results with and without the fix.

@@ -35,6 +35,9 @@ public final class RollCall {
   /** A question may be lost with a connection that the node's last process left behind. */
   private static final long ASK_AGAIN_MS = 100;
 
+  /** Further repeats come sooner, because a dead node counts as silent if all of them are lost. */
+  private static final long REPEAT_MS = 50;
+
   private static final long PAUSE_MS = 50;
   private static final long NEVER_MS = Integer.MAX_VALUE;
   private static final int FAN_OUT = 4;
@@ -170,13 +173,13 @@ public final class RollCall {
     long leftMs = untilMs - loop.nowMs();
     if (nodes.size() == 1 || leftMs <= 0) {
       CompletableFuture<Answer> answer = new CompletableFuture<>();
-      keepAsking(nodes.get(0), untilMs, answer);
+      keepAsking(nodes.get(0), ASK_AGAIN_MS, untilMs, answer);
       return answer;
     }
     List<String> rest = List.copyOf(nodes.subList(1, nodes.size()));
     CompletableFuture<Answer> relayed =
         context.peers().ask(nodes.get(0), new Question(rest), leftMs).copy();
-    watchRelay(nodes.get(0), relayed);
+    watchRelay(nodes.get(0), ASK_AGAIN_MS, relayed);
     return relayed.exceptionallyComposeAsync(
         failure -> {
           CompletableFuture<Answer> own =
@@ -193,9 +196,9 @@ public final class RollCall {
    * Fails the awaited answer if the relay turns out to be dead. It is asked only about itself,
    * since to repeat the whole question would multiply it at each level above a silent node.
    */
-  private void watchRelay(String relay, CompletableFuture<Answer> relayed) {
+  private void watchRelay(String relay, long afterMs, CompletableFuture<Answer> relayed) {
     loop.schedule(
-        ASK_AGAIN_MS,
+        afterMs,
         () -> {
           if (relayed.isDone()) {
             return;
@@ -209,7 +212,7 @@ public final class RollCall {
                       relayed.completeExceptionally(failure);
                     }
                   });
-          watchRelay(relay, relayed);
+          watchRelay(relay, REPEAT_MS, relayed);
         });
   }
 
@@ -217,7 +220,8 @@ public final class RollCall {
     return Loop.cause(failure) instanceof NoAnswer none && none.portClosed();
   }
 
-  private void keepAsking(String node, long untilMs, CompletableFuture<Answer> answer) {
+  private void keepAsking(
+      String node, long againMs, long untilMs, CompletableFuture<Answer> answer) {
     long leftMs = untilMs - loop.nowMs();
     if (answer.isDone() || leftMs <= 0) {
       answer.complete(Answer.SILENT);
@@ -234,7 +238,7 @@ public final class RollCall {
                 answer.complete(Answer.DEAD);
               }
             });
-    loop.schedule(ASK_AGAIN_MS, () -> keepAsking(node, untilMs, answer));
+    loop.schedule(againMs, () -> keepAsking(node, REPEAT_MS, untilMs, answer));
   }
 
   private void sumUp(long calledMs, Answer answer) {

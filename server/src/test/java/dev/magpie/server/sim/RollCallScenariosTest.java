@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Clusters that are so large that nodes pass the roll call's question on. */
@@ -15,11 +16,24 @@ class RollCallScenariosTest {
 
   @Test
   void sendersThatDiedWithARelayHoldAWindowForThreeSecondsAtMost() {
+    assertDeadRelayHoldsNoWindowForLong(1);
+  }
+
+  /** Half of the questions to a dead node are lost, so in some runs many in a row are. */
+  @Test
+  @Tag("slow")
+  void soTheyDoIfManyQuestionsInARowAreLost() {
+    for (int seed = 2; seed <= 20; seed++) {
+      assertDeadRelayHoldsNoWindowForLong(seed);
+    }
+  }
+
+  private static void assertDeadRelayHoldsNoWindowForLong(int seed) {
     Seeds.silenceNodes();
     ClusterSettings settings =
         new ClusterSettings(new Layout(2000, 8, 2, 4), "auto", "auto", GRACE_MS, 3000, 60_000);
     Simulation world =
-        new Simulation(new Scheduler(1, line -> {}), new Plan(9, 9, settings, 600_000));
+        new Simulation(new Scheduler(seed, line -> {}), new Plan(9, 9, settings, 600_000));
     world.hosts.forEach(world::start);
     world.demandRecovery();
     Fleet fleet = new Fleet(world);
