@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a tester of the clients, and confirmed by the one who fixed it.
+
 ## How it showed
 
 Suspected by a tester of the clients for `top` and `rollup`. A test with a broken writer showed it for those and for `verify`. A script would take an empty or cut file for the answer.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a tester of the core, and confirmed by the one who fixed it.
+
 ## How it showed
 
 A tester of the core suspected it, and the author showed it on three real nodes that knew each other by name. Their name server fell silent, which did no harm by itself.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a tester of the clients, and confirmed by the one who fixed it.
+
 ## How it showed
 
 Suspected by a tester of the clients, and shown with a scripted node. A reader that was paused for longer than `results_retention` never got another result.

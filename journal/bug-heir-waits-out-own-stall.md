@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by the author of the fix that left it open.
+
 ## How it showed
 
 Left open by [the fix for shorter stalls](bug-troubled-heir-seals-late.md), and then shown by the author in the simulation. On full processors, one node's groups stood still for 4 s. A second after that, another node stranded the senders, stalled, and then died.

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by the author of the fix that left it open.
+
 ## How it showed
 
 Left open by [the fix for shorter graces](bug-grace-puts-deadline-off.md), and then shown by the author in the simulation. With a grace of 7.5 s, one owner stalled twice and then hung.

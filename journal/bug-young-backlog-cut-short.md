@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by the author of the fix that left it open.
+
 ## How it showed
 
 Left open by [the fix for paced backlogs](bug-paced-backlog-cut-short.md), and then shown by the author with a test of `SealPolicy`. After an outage of 2 s across a window's end, a sender without watermarks sent a batch every 1.1 s.
