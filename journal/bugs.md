@@ -6,6 +6,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 
 ## Open
 
+- [A node stays connected to the wrong member after an address has changed hands](bug-address-passes-to-another-member.md)
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
 - [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
