@@ -24,3 +24,8 @@ A partition that the topic had from the first still begins by timestamps, so rec
 ## Test
 
 `BeginningTest.anAddedPartitionBeginsAtItsStartHoweverOldItsRecordsAre` failed before the fix. The tester's case now saves all 120 records.
+
+## Review
+
+A tester who did not write the fix used a real broker and three real nodes. All records were saved, also with old timestamps, when a topic grew under a running bridge, twice while the cluster was out of reach, and after this build had opened an earlier build's group.
+Records [are still skipped](bug-bridge-upgrade-skips-added-partition.md) if the topic grows before that. The changed `BeginningTest` keeps its old case under a new name and is as strict, by reading.

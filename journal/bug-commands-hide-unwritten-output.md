@@ -23,3 +23,8 @@ A pipe whose reader has left now gives the status 1 too, without a message. A co
 ## Test
 
 `VerifyCommandTest.aCommandFailsIfItsOutputCannotBeWritten` failed before the fix in all four cases.
+
+## Review
+
+A tester who did not write the fix sent the output of `status`, `top`, `top --once`, `regions`, `verify`, `--help` and `--version` to a full device, beside real nodes. Each exited with 1 and the reason. So did `status` with a closed output, and `top` exited with 1 when its reader left.
+`verify --follow` asks only when it ends, so it goes on checking when its output is full or its reader has left.

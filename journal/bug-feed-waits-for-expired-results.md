@@ -23,3 +23,8 @@ A caller of `ResultFeed` can now see a gap where results have expired, and not o
 ## Test
 
 `ClusterApiTest.aFeedGoesOnWithTheOldestResultThatIsKeptWhenItResumes` failed before the fix.
+
+## Review
+
+A tester who did not write the fix paused `top` for about 40 s beside three real nodes that kept results for 8 s and were killed in turn. It went on and named just the 11 windows that it had missed. Another `top`, which was not paused, showed 54 windows without a gap.
+A paused `verify --follow` met expired events first, and failed as it should. Its own leap over expired results, and the torture's use of the feed, were only read.

@@ -21,3 +21,7 @@ The client has one more setting. A copy of the cluster has the same id, and is n
 ## Test
 
 `SenderTest.aClientThatIsToldItsClusterSendsNothingToAnotherThatGreetsFirst` failed while the id was ignored. `LoadIT.loadSendsNothingToAnotherClusterAtAMembersUrl` fails if `load` does not pass the id on. In the tester's case the named cluster now gets all 1,000 events.
+
+## Review
+
+A tester who did not write the fix reran the first case with two real clusters. The named one got all 1,000 events, and the other none. The code was read, and nothing was found. `bench` and `torture` were not run.

@@ -21,3 +21,8 @@ None.
 ## Test
 
 `MetadataTest.theConfiguredRegionLimitStillCountsAfterTheListWasReplacedWithoutOne`.
+
+## Review
+
+A tester who did not write the fix ran `regions fix`, `open` and `retire` and `PUT /v1/regions` without a limit on three real nodes, and restarted them with another `region_limit`. The new limit counted, and one from `--limit` outlasted a further change.
+A list beyond the configured limit got 400. The changed tests only follow the new signature and are as strict, by reading.

@@ -21,6 +21,7 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where one bridge after another begins to read. The cluster is out of reach throughout. */
 class BeginningTest {
@@ -98,6 +99,15 @@ class BeginningTest {
   void anOffsetThatWasSetFromOutsideBringsNoHistoryIn() throws Exception {
     offsets.put(FIRST, new OffsetAndMetadata(7));
     assertThat(beginningOf(SECOND, 500L)).isEqualTo(500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A mark of an earlier build does not say where its group began",
+      withExceptions = AssertionError.class)
+  void aPartitionThatWasAddedToTheGroupOfAnEarlierBuildBeginsAtItsStart() throws Exception {
+    offsets.put(FIRST, Mark.startingAt(7).toCommit());
+    assertThat(beginningOf(SECOND, 500L)).isZero();
   }
 
   /** Runs a bridge that has this partition for a moment. */

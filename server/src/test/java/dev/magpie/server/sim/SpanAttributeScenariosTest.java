@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator changes the attribute that names a span's source, and with it the span's group. */
 @Tag("slow")
@@ -224,6 +225,29 @@ class SpanAttributeScenariosTest {
   @Test
   void aNodeThatReachesOnlyItsLastRelayFindsIt() {
     assertThat(triesUntilConfirmed(7, 4)).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A batch goes to its group's owner only directly",
+      withExceptions = AssertionError.class)
+  void aNodeThatIsCutOffFromTheOwnerOfAnExportsGroupStillTakesIt() {
+    Simulation world = started(1);
+    Layout layout = world.plan.layout();
+    Host owner = world.ownerOf(Context.groupLog(layout.groupOf(layout.rowStartOf("api"))));
+    Host node = world.hosts.get((owner.index + 1) % 3);
+    world.network.link(node, owner).cut.lastFor(60_000);
+    world.network.link(owner, node).cut.lastFor(60_000);
+    world.scheduler.runFor(5000);
+
+    int export = newExport(world.scheduler.timeOfDayMs());
+    List<CompletableFuture<Boolean>> tries = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      tries.add(save(world, requireNonNull(node.core()), export));
+      world.scheduler.runFor(10_000);
+    }
+
+    assertThat(tries).anyMatch(one -> one.isDone() && !one.isCompletedExceptionally());
   }
 
   /** A node is cut off from the deciding group, and from the first so many others. */
