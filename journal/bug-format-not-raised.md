@@ -25,3 +25,8 @@ There is no upgrade in place from builds with format 6.
 ## Test
 
 `FormatShapesTest` now holds the messages against `format-7.txt`. It sees records only, so it did not notice the changed key, and no test fails without this fix.
+
+## Review
+
+A tester who did not write the fix restarted one of three real nodes of format 6 with this build, three times. It exited with 1 and the reason, and every file of its folder was unchanged. With its old build it was well again within 6 s.
+The first case passes too, if the machine is not busy: it allows 6 s for the exit, which took 7.7 s once beside another cluster. An empty node that joins a cluster of format 6 was not tried.
