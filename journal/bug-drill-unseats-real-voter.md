@@ -51,3 +51,7 @@ In `BranchTest`, `aHandoverInADrillUnseatsNoRealVoter`, `norDoesItMisleadARetire
 A tester who did not write the fix ran drills with handovers and restarts on real nodes. The real cluster was unharmed by a drill beside it as it ran, and by drills of three and of five voters that left out a voter which had moved. A real cluster whose nodes all moved at once went on.
 The first version of the fix left a hole, which the code before it had too. If a drill of five voters listed only the three that it had, the other seats kept their real addresses. A handover then captured a real voter, and the real cluster had no quorum afterwards.
 The tester also found that a drill cannot give up a left-out voter that has ever moved while the real one is up, since `give-up` asks the real one.
+
+Another tester who did not write the fix ran a drill that listed three of five voters, beside one real voter that had moved before. A fourth voter joined the drill late, a seat passed on, and the drill restarted. The real voter kept its seats, and the real cluster lost nothing.
+A real cluster whose three voters all moved while one was down went on, and took that one back. If three of five moved and listed only each other, the other two waited until their configurations named the new addresses, and then got their seats back.
+This also showed an older bug, in which [a voter that was down misses a move](bug-absent-voter-misses-move.md).

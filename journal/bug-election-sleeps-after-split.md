@@ -21,3 +21,8 @@ A voter that waits long for a quorum makes a new connection to each live voter e
 ## Test
 
 `ElectionsTest.anElectionThatGoesOnConnectsAnew` shows the new connection. No test in CI makes the split itself, which needs a packet filter.
+
+## Review
+
+A tester who did not write the fix cut five real voters with TLS off from each other, under load. All was well 6 s after a cut of 60 s, and 5 s after one of 29 s. So it was after one voter's cut followed by another's crash, and after a pause of four for 40 s. Open files and threads did not pile up, and nothing was lost.
+Three voters with TLS also recovered within seconds when a quarter of the election's packets were dropped, and elected leaders when its connections had a round trip of 0.4 s. With 1.5 s they never elected one, but the code before the fix did not either.

@@ -31,3 +31,8 @@ A file that is damaged, and not deleted, still shows only at the next start. `lo
 
 `DeletedFilesTest.soItDoesTheFilesThatNameItsSeatAndItsCluster` fails without the fix. `KeptFileTest` covers a refused write, and what must be left alone.
 The tester's two cases were run again on real nodes under load, once each. Both times the same cluster came back within 7 s of the crash of all, with every acknowledged event.
+
+## Review
+
+A tester who did not write the fix removed the whole data folder of each running voter in turn, after two seats had passed on, and repeated the case with three. The same cluster came back from a crash of all, with every event.
+Voters and a node without a vote also rejoined when they were killed about a second after their folders were emptied. A node that is emptied as it runs and is then removed is now refused at its next start, and says that its folder must be emptied.

@@ -43,3 +43,6 @@ Another engineer only read the argument, and found no hole in it for three nodes
 
 A tester who did not write the fix ran four real nodes with one voter down, and gave another a clock source that was 50% fast. For 55 s the time stayed within 0.1 s. It gained 3.7 s while the fourth node was paused for about 7 s, since only three machines were then left, and 1.5 s while the other voter was paused for 3 s. Nothing was lost.
 A slow clock source was not tried on real nodes. By reading, the test with exact speeds is as strict as the one that it replaces.
+
+A second tester measured both versions of that test, for 20 seeds. The old one failed in 30 of 40 runs, because its machines gained only 9.1 to 9.7 s, and each another amount. The new one passed all 40, losing 0.7 s at most, and fails if the nodes follow the earliest time.
+It is looser in one respect: it allows the whole second that its limit means, where the old one left 0.1 to 0.7 s by chance.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `HandoverTest.aSmallNodeTakesNoSeat` fails without the fix.
+
+## Review
+
+A tester who did not write the fix saw `replace-voter` refuse a real small node, with the seats unchanged. The node took the seat once it was no longer small, and the cluster went on without another voter after that node was made small again.

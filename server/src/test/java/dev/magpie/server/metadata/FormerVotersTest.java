@@ -233,6 +233,29 @@ class FormerVotersTest {
     }
   }
 
+  /** It has just started, so it must hear both others before it may vote. */
+  @Test
+  @ExpectedToFail(
+      value = "A running voter does not record its move for a voter that was down",
+      withExceptions = AssertionError.class)
+  void aVoterThatWasDownLearnsAnAddressThatTheOthersHaveFromTheirConfigurations() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      Endpoint former = cluster.endpoint("v0");
+      cluster.stop(FOUNDERS);
+      cluster.moveTo("v0", Rig.endpoint("v0"));
+      cluster.start("v0", "v1");
+      cluster.overrule("v0", "v1");
+      cluster.awaitServing("v0", "v1");
+      cluster.node("v0").join();
+      cluster.node("v1").join();
+      cluster.moveTo("v0", former);
+      cluster.start("v2");
+
+      RunningTime.sleep(2 * OUT_OF_TOUCH_MS);
+      assertThat(cluster.node("v2").waitingFor()).isEmpty();
+    }
+  }
+
   @Test
   void aNodeThatHasAnotherNameForAVoterKeepsIt() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
