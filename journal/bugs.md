@@ -13,6 +13,8 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [After an upgrade, `--since now` skips records in a partition that was added meanwhile](bug-bridge-upgrade-skips-added-partition.md)
 - [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
+- [Reads of results that a node cannot reach hold up those that it can](bug-hopeless-reads-hold-others-up.md)
+- [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
 - [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)

@@ -4,12 +4,16 @@ import static dev.magpie.server.sim.Scenario.settled;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Preconditions;
+import dev.magpie.protocol.Event;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.ResultFeed;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The voters have no quorum, and all of the storage answers. */
 @Tag("slow")
@@ -42,6 +46,62 @@ class NoQuorumReadsTest {
         }
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the publisher knows how far the overflow log is durable",
+      withExceptions = AssertionError.class)
+  void everyNodeReadsAResultThatIsTooLargeForItsEntry() {
+    world.scheduler.runFor(5000);
+    world.metadata.down.lastFor(120_000);
+    long window = world.plan.layout().windowOf(world.scheduler.timeOfDayMs()) + 1;
+    long timeMs = world.plan.layout().endOf(window) - 1;
+    Source source = new Source(world, "odd", "t", 0);
+    world.sources.add(source);
+    for (int first = 0; first < 4000; first += 1000) {
+      // A control character takes six bytes in the result.
+      source.send(
+          IntStream.range(first, first + 1000)
+              .mapToObj(i -> new Event(timeMs, "m" + i, "\u0001".repeat(122) + i, 1))
+              .toList());
+    }
+    world.scheduler.runFor(15_000);
+    byte[] json = world.model.published().get((int) (window - world.model.firstWindow)).json();
+    Preconditions.checkState(json.length > 3 << 20, "the result has only %s bytes", json.length);
+
+    world.hosts.forEach(host -> assertServes(host, window));
+  }
+
+  /** The node sleeps through a takeover, so it does not know where the later results are. */
+  @Test
+  @ExpectedToFail(
+      value = "Reads that wait for the voters take all turns from those that need none",
+      withExceptions = AssertionError.class)
+  void readsThatNeedTheVotersHoldNoOtherUp() {
+    world.scheduler.runFor(5000);
+    long old = world.model.latest();
+    world.scheduler.runFor(70_000);
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+    Host sleeper = world.hosts.get((publisher.index + 1) % world.hosts.size());
+    sleeper.paused.lastFor(25_000);
+    publisher.crash();
+    world.scheduler.runFor(24_000);
+    long later = world.model.latest();
+    world.metadata.down.lastFor(120_000);
+    world.scheduler.runFor(5000);
+    ResultFeed feed = requireNonNull(sleeper.core()).feed();
+    CompletableFuture<List<byte[]>> alone = feed.read(old, old);
+    world.scheduler.runFor(1000);
+    Preconditions.checkState(alone.isDone() && !alone.isCompletedExceptionally(), alone);
+
+    for (long window = later - 9; window <= later; window++) {
+      var unused = feed.read(window, window);
+    }
+    CompletableFuture<List<byte[]>> read = feed.read(old - 1, old - 1);
+    world.scheduler.runFor(5000);
+
+    assertThat(read).isCompleted();
   }
 
   private void assertServes(Host host, long window) {

@@ -1,0 +1,24 @@
+# Reads of results that a node cannot reach hold up those that it can
+
+Status: open.
+
+## How it showed
+
+Found by a tester of [the fix for reads without a quorum](bug-stream-stops-without-quorum.md), on four real nodes. One was cut off from the voters, and the publisher was then restarted, so that node did not know where the later results lay. It served an earlier result from the log at once.
+Then ten readers kept asking it for ten later results, each with a timeout of 5 s. In two runs of two, a request for an earlier result now got no answer in 20 s. Without those readers it was answered at once. Nothing was lost or wrong.
+
+## Cause
+
+`ResultFeed.read` lets two reads of the log run at a time, and 128 wait. A read that needs the voters keeps its turn for about 5 s before it fails, and is begun even if its reader has given up. Reads that need only the storage wait in the same line. The line is older than that fix.
+
+## Fix
+
+None has been tried. A read could find its manifest first, and only then wait for a turn.
+
+## Cost
+
+None.
+
+## Test
+
+`NoQuorumReadsTest.readsThatNeedTheVotersHoldNoOtherUp`, which is expected to fail.
